@@ -4,6 +4,8 @@ import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.manager.roles.Spread;
+import io.starling.cluster.memory.MemoryGauge;
+import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.placement.Host;
 import io.starling.cluster.placement.Placement;
 import io.starling.cluster.placement.Round;
@@ -19,17 +21,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tells placement who the hosts are, and keeps what its last round found. */
 final class Regions {
     /** Below this, a host's part would not be worth its messages. */
     private static final double LEAST_CAPACITY = 0.25;
 
+    /** Of the nodes' budgets. Data that was stored under other limits, or on more nodes, can take more than writes may add. */
+    private static final double NO_TWINS_FROM_SHARE = 1.5;
+
+    private static final double TWINS_AGAIN_SHARE = 1.3;
+
     Round round = new Round(Reconfiguration.getDefaultInstance(), true, List.of(), Set.of());
+
+    private static final String NO_TWINS =
+            "The nodes have no memory for a second region of each box, so a lost node makes queries stale. Add nodes or memory.";
 
     private final Configuration configuration;
     private final Roll roll;
     private final Placement placement;
+    private boolean twins = true;
     /** Those that the last round knew of. */
     private final Map<Peer, NodeRecord.Drain> drains = new HashMap<>();
 
@@ -40,6 +52,8 @@ final class Regions {
     }
 
     void plan(Reconfiguration.Builder change, Relays relays, long nowNanos) {
+        twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
+        placement.allowTwins(twins);
         round = placement.plan(
                 configuration.regions(),
                 configuration.lastRegion(),
@@ -51,6 +65,21 @@ final class Regions {
         configuration.members().stream()
                 .filter(node -> node.getDrain() != NodeRecord.Drain.NONE)
                 .forEach(node -> drains.put(node.getPeer(), node.getDrain()));
+    }
+
+    List<String> problems() {
+        return twins
+                ? round.problems()
+                : Stream.concat(Stream.of(NO_TWINS), round.problems().stream()).toList();
+    }
+
+    private double shareWithTwins() {
+        List<NodeMemory> all = configuration.members().stream()
+                .flatMap(node -> roll.of(node).stream())
+                .map(Contact::memory)
+                .toList();
+        List<NodeMemory> hosts = all.stream().filter(node -> node.hosts() > 0).toList();
+        return hosts.size() < 2 ? 0 : MemoryGauge.shareOfHosts(all, hosts);
     }
 
     /** Whether a round has seen the node drain, and found nothing more to take from it. */

@@ -67,7 +67,7 @@ final class StatusReport {
                 .of(
                         status,
                         wantedVoters,
-                        Stream.of(stalledDisks(), planner.fullness.problems(), planner.regions.round.problems(), complaints())
+                        Stream.of(stalledDisks(), planner.fullness.problems(), planner.regions.problems(), complaints())
                                 .flatMap(List::stream)
                                 .toList());
         return status.addAllProblems(problems).build();

@@ -109,8 +109,7 @@ public final class MemoryGauge {
                 .mapToLong(size -> size.getHeld() - size.getSpare())
                 .sum();
         double ledgerBytes = tableBytes * Math.min(copies, keepers.size());
-        double regionBytes =
-                (double) tables.stream().mapToLong(TableSize::getIndexed).sum() * Math.min(REGION_COPIES, hosts.size());
+        double regionBytes = indexedBytes(tables) * Math.min(REGION_COPIES, hosts.size());
         List<NodeMemory> all = Stream.concat(keepers.stream(), hosts.stream()).toList();
         double share = Math.max(
                 shareOf(ledgerBytes + regionBytes, all),
@@ -120,6 +119,18 @@ public final class MemoryGauge {
             share = Math.max(share, keeper.shareOf(tableBytes));
         }
         return share;
+    }
+
+    /** How full these hosts are with their own copies and two regions of every box, as a share of their budgets. */
+    public static double shareOfHosts(List<NodeMemory> members, List<NodeMemory> hosts) {
+        double ledgerBytes = hosts.stream()
+                .mapToDouble(node -> node.ledgerBytes() - node.spareBytes())
+                .sum();
+        return shareOf(ledgerBytes + REGION_COPIES * indexedBytes(largestCopies(members)), hosts);
+    }
+
+    private static double indexedBytes(List<TableSize> tables) {
+        return (double) tables.stream().mapToLong(TableSize::getIndexed).sum();
     }
 
     /** A node that is listed twice counts once. */

@@ -20,6 +20,7 @@ public final class Placement {
     private final Redrawing redrawing;
     private final Levelling levelling;
     private long plannedNanos;
+    private boolean twins = true;
 
     public Placement(long nowNanos) {
         plannedNanos = nowNanos;
@@ -47,8 +48,11 @@ public final class Placement {
         if (!hosts.isEmpty()) {
             lifecycle.advance();
             costs.measure(seconds);
-            siting.survey();
+            siting.survey(twins);
             budget.begin(ledgerThreads, costs.objects(), draft.tiles.size(), nowNanos);
+            if (!twins) {
+                redundancy.shedTwins();
+            }
             redundancy.fillHoles();
             boolean whole = redundancy.restore();
             boolean mayLoad = whole && budget.allowsHotSpot(draft.workers);
@@ -66,5 +70,10 @@ public final class Placement {
             draft.check();
         }
         return new Round(draft.edits(), lifecycle.hasHoles(), redundancy.problems(), redundancy.undrained());
+    }
+
+    /** Whether the hosts have the memory for a second region of each box. It holds from the next round on. */
+    public void allowTwins(boolean allowed) {
+        twins = allowed;
     }
 }

@@ -63,6 +63,20 @@ final class Redundancy {
         }
     }
 
+    /** Ends the twins that are still loading. {@link #trim} would wait until they had filled their hosts. */
+    void shedTwins() {
+        for (Tile tile : draft.tiles.values()) {
+            for (Copy copy : List.copyOf(tile.copies)) {
+                if (copy.builds()
+                        && copy.share() == 0
+                        && copy.forerunner == null
+                        && tile.any(other -> other.share() > 0 && other.stays() && !Lifecycle.hasFailed(other))) {
+                    draft.end(copy);
+                }
+            }
+        }
+    }
+
     /** Adds copies where a loss or a drain has left too few. Returns false if some wait for the budget. */
     boolean restore() {
         List<Tile> wanting = draft.tiles.values().stream()

@@ -30,9 +30,9 @@ final class Siting {
         this.draft = draft;
     }
 
-    void survey() {
+    void survey(boolean twins) {
         int hosts = draft.workers.size();
-        byNode = largest(worker -> worker.number) < 1;
+        byNode = twins && largest(worker -> worker.number) < 1;
         byMachine = largest(worker -> worker.machine) < MOST_IN_ONE_PLACE;
         byZone = largest(worker -> worker.zone) < MOST_IN_ONE_PLACE;
         inCommon = new double[hosts];

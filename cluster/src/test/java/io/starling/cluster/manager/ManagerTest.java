@@ -425,6 +425,21 @@ class ManagerTest {
         assertThat(cluster.status(3).orElseThrow().getNodesCount()).isEqualTo(4);
     }
 
+    @Test
+    void nodesThatComeBackTooSmallForTwinsKeepOneRegionOfEachBox() {
+        var cluster = new TestCluster(3);
+        cluster.place(50_000, 10);
+        cluster.world.nodes().forEach(SimNode::crash);
+        cluster.world.nodes().forEach(node -> node.heapBytes(12 << 20));
+
+        IntStream.range(0, 3).forEach(cluster::start);
+
+        ClusterStatus status = cluster.await(s -> objectsInRegions(s) == 50_000);
+        assertThat(status.getProblemsList()).anyMatch(problem -> problem.contains("no memory for a second region"));
+        IntStream.range(3, 6).forEach(cluster::start);
+        cluster.await(s -> objectsInRegions(s) == 100_000);
+    }
+
     private static boolean isEven(ClusterStatus status, int objects) {
         Map<String, Long> byOwner = status.getRegionsList().stream()
                 .collect(Collectors.groupingBy(
@@ -460,5 +475,11 @@ class ManagerTest {
                 .map(NodeStatus::getZone)
                 .distinct()
                 .count();
+    }
+
+    private static long objectsInRegions(ClusterStatus status) {
+        return status.getRegionsList().stream()
+                .mapToLong(RegionStatus::getObjects)
+                .sum();
     }
 }
