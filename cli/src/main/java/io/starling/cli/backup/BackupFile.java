@@ -33,6 +33,11 @@ public final class BackupFile {
     /** What a whole backup holds. Removed and expired ids count as objects. */
     public record Summary(long snapshot, long objects) {}
 
+    /** Takes a part, with its bytes and where those lie in the file. */
+    interface RecordReader {
+        void read(long offset, byte[] encoded, ExportPart part) throws IOException;
+    }
+
     private final CRC32C checksum = new CRC32C();
     private final DataOutputStream out;
     private long snapshot;
@@ -66,7 +71,12 @@ public final class BackupFile {
 
     /** Passes on each part once its checksum holds. Only a return shows that the file is whole. */
     public static Summary read(Path file, Consumer<ExportPart> parts) throws IOException {
+        return readRecords(file, (offset, encoded, part) -> parts.accept(part));
+    }
+
+    static Summary readRecords(Path file, RecordReader records) throws IOException {
         var checksum = new CRC32C();
+        long offset = MAGIC.length + Integer.BYTES;
         long objects = 0;
         try (var in = new DataInputStream(
                 new CheckedInputStream(new BufferedInputStream(InputFile.open(file), BUFFER_BYTES), checksum))) {
@@ -96,7 +106,8 @@ public final class BackupFile {
                     return new Summary(part.getSnapshot(), objects);
                 }
                 objects += part.getObjectsCount();
-                parts.accept(part);
+                records.read(offset + Integer.BYTES, encoded, part);
+                offset += Integer.BYTES + length + Integer.BYTES;
             }
         } catch (EOFException e) {
             throw broken(file, "cut off", objects);

@@ -88,7 +88,7 @@ public final class Backups {
         var tally = new Tally(client);
         var others = new Tally(client);
         Queue<StoredObject> leftOut = new ConcurrentLinkedQueue<>();
-        BackupFile.read(file, part -> {
+        EvenParts.read(file, part -> {
             write(tally, part.getObjectsList(), leftOut::add);
             write(others, part.getKeysList(), key -> {});
             progress.accept("Restored " + tally.settled() + " of " + checked.objects() + " objects");

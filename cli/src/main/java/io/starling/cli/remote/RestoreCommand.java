@@ -2,7 +2,9 @@ package io.starling.cli.remote;
 
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Backups;
+import io.starling.model.BadInput;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -31,6 +33,10 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (!checkOnly && Files.exists(file) && !Files.isRegularFile(file)) {
+            throw BadInput.of(
+                    "%s is not an ordinary file, and a restore reads it more than once. Save it to one", file);
+        }
         BackupFile.Summary summary = BackupFile.read(file, part -> {});
         System.out.println(file + " is whole: " + summary.objects() + " objects at snapshot " + summary.snapshot());
         if (!checkOnly) {

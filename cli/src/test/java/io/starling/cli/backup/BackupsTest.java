@@ -1,6 +1,7 @@
 package io.starling.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Server;
 import io.grpc.Status;
@@ -10,17 +11,71 @@ import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StoredObject;
+import io.starling.cli.remote.RestoreCommand;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.shards.Shards;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import picocli.CommandLine;
 
 class BackupsTest {
+    /** A cluster refuses to let one shard grow far beyond the others. */
+    @Test
+    void aRestoreFillsAllShardsEvenly(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("fleet.backup");
+        Map<Integer, ExportPart.Builder> byShard = new TreeMap<>();
+        for (int car = 0; car < 64_000; car++) {
+            var object = StoredObject.newBuilder().setId("car-" + car).build();
+            byShard.computeIfAbsent(
+                            shardOf(object), shard -> ExportPart.newBuilder().setSnapshot(1))
+                    .addObjects(object);
+        }
+        try (var out = Files.newOutputStream(file)) {
+            var backup = new BackupFile(out);
+            for (ExportPart.Builder part : byShard.values()) {
+                backup.add(part.build());
+            }
+            backup.finish();
+        }
+        int[] counts = new int[Shards.COUNT];
+        Set<String> ids = new HashSet<>();
+
+        EvenParts.read(file, part -> {
+            for (StoredObject object : part.getObjectsList()) {
+                assertThat(ids.add(object.getId())).isTrue();
+                assertThat(++counts[shardOf(object)]).isLessThan(ids.size() / Shards.COUNT + 150);
+            }
+        });
+
+        assertThat(ids).hasSize(64_000);
+    }
+
+    @Test
+    void aRestoreRefusesWhatItCannotReadTwice() {
+        var command = new CommandLine(new RestoreCommand());
+        command.parseArgs("/dev/null");
+
+        assertThatThrownBy(command.<RestoreCommand>getCommand()::call).hasMessageContaining("not an ordinary file");
+    }
+
+    private static int shardOf(StoredObject object) {
+        return IdBytes.shard(object.getIdBytes().toByteArray());
+    }
+
     /** The client gives the second code when a gateway falls silent. */
     @ParameterizedTest
     @EnumSource(names = {"UNAVAILABLE", "DEADLINE_EXCEEDED"})
