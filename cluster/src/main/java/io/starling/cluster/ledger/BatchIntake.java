@@ -18,6 +18,8 @@ final class BatchIntake {
     /** Gateways send at about the same moment, so one sync can take all their batches if it waits this long. */
     private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
 
+    private static final long MOST_WAITING_BYTES = 32 << 20;
+
     private final Env env;
     private final StepBacklog backlog;
     private final SharedLog log;
@@ -41,6 +43,11 @@ final class BatchIntake {
         return backlog.bytes() > mostBytes;
     }
 
+    /** Its disk is so far behind that it takes no batch at all. Its copies then catch up like any that were away. */
+    boolean isStalled() {
+        return log.waitingBytes() > mostBytes;
+    }
+
     /** A node that is full takes only committed batches, without which its copies could never make room. */
     void onBatches(Address from, Envelope envelope) {
         WriteBatches message = envelope.getLedger().getBatches();
@@ -56,7 +63,10 @@ final class BatchIntake {
         for (WriteBatch part : message.getBatchesList()) {
             boolean decided =
                     StepBacklog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
-            StoredBatch batch = decided || (!isFull() && !log.isFull()) ? backlog.add(part) : null;
+            boolean hasRoom = decided
+                    ? !isStalled()
+                    : !isFull() && log.waitingBytes() <= Math.min(MOST_WAITING_BYTES, mostBytes / 2);
+            StoredBatch batch = hasRoom ? backlog.add(part) : null;
             if (batch == null) {
                 continue;
             }
@@ -67,6 +77,8 @@ final class BatchIntake {
             }
             if (!decided) {
                 gather();
+            } else if (log.waitingBytes() > mostBytes / 4) {
+                log.want();
             }
         }
     }

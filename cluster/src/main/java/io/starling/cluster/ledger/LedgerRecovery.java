@@ -26,6 +26,7 @@ final class LedgerRecovery {
     final ShardCopies copies = new ShardCopies();
     final StepBacklog backlog = new StepBacklog();
     final List<Segment> segments = new ArrayList<>();
+    final LoggedBatches.Index logged = new LoggedBatches.Index();
     final Format1Files format1;
 
     private final Disk disk;
@@ -83,7 +84,7 @@ final class LedgerRecovery {
     }
 
     private void replay(Segment segment, String name) {
-        StoredFiles.readSegment(disk, name, bytes -> {
+        StoredFiles.readSegment(disk, name, (bytes, offset) -> {
             LogRecord record = LogRecord.parseFrom(bytes);
             LedgerFiles.checkFormat(name, record.getFormat());
             if (record.getSegment() != segment.number) {
@@ -95,6 +96,12 @@ final class LedgerRecovery {
             }
             copies.forEach(this::advance);
             copies.trim(backlog, mostBacklogBytes);
+            logged.onSynced(record, offset);
+            logged.forgetThrough(backlog.base());
+            // Until the first step is dropped, a copy that is founded further on may need them all.
+            if (backlog.bytes() > mostBacklogBytes / 2 && backlog.base().getNumber() > 0) {
+                backlog.shedThrough(copies.needsAfter(), batch -> true);
+            }
             return !record.getLast();
         });
     }

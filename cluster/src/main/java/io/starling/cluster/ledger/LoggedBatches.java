@@ -25,11 +25,10 @@ final class LoggedBatches {
 
     private static final int MOST_READ_BYTES = 8 << 20;
 
+    final Index index;
+
     private final Env env;
     private final Env.Lane lane;
-
-    /** In the order of the log. */
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
     private int reads;
 
@@ -38,34 +37,41 @@ final class LoggedBatches {
 
     private record Place(long segment, long offset, int bytes) {}
 
-    LoggedBatches(Env env, Env.Lane lane) {
-        this.env = env;
-        this.lane = lane;
-    }
+    /** Where in the log the batches lie. */
+    static final class Index {
+        /** In the order of the log. */
+        private final ArrayDeque<Entry> entries = new ArrayDeque<>();
 
-    void onSynced(LogRecord record, long offset) {
-        var place = new Place(record.getSegment(), offset, record.getSerializedSize());
-        for (LogFact fact : record.getFactsList()) {
-            if (fact.hasBatch()) {
-                WriteBatch batch = fact.getBatch();
-                entries.add(
-                        new Entry(batch.getWriter(), batch.getOpened(), batch.getNumber(), batch.getShards(), place));
+        void onSynced(LogRecord record, long offset) {
+            var place = new Place(record.getSegment(), offset, record.getSerializedSize());
+            for (LogFact fact : record.getFactsList()) {
+                if (fact.hasBatch()) {
+                    WriteBatch batch = fact.getBatch();
+                    entries.add(new Entry(
+                            batch.getWriter(), batch.getOpened(), batch.getNumber(), batch.getShards(), place));
+                }
+            }
+        }
+
+        /** Nobody will ask for what this step has decided. */
+        void forgetThrough(Step step) {
+            while (!entries.isEmpty() && isDecided(entries.getFirst(), step)) {
+                entries.removeFirst();
             }
         }
     }
 
-    /** Nobody will ask for what this step has decided. */
-    void forgetThrough(Step step) {
-        while (!entries.isEmpty() && isDecided(entries.getFirst(), step)) {
-            entries.removeFirst();
-        }
+    LoggedBatches(Env env, Env.Lane lane, Index index) {
+        this.env = env;
+        this.lane = lane;
+        this.index = index;
     }
 
     /** Reads as many of these as a budget allows, and hands them on, on the actor's thread. */
     void read(Map<BatchName, Long> shardsByName, Consumer<List<WriteBatch>> then) {
         Set<Place> places = new LinkedHashSet<>();
         int bytes = 0;
-        for (Entry entry : entries) {
+        for (Entry entry : index.entries) {
             long wanted = shardsByName.getOrDefault(new BatchName(entry.writer, entry.number), 0L);
             if ((wanted & entry.shards) != 0 && bytes < MOST_READ_BYTES && places.add(entry.place)) {
                 bytes += entry.place.bytes;

@@ -66,7 +66,7 @@ final class OpenLedger {
         this.mostBacklogBytes = mostBacklogBytes;
         copies = recovery.copies;
         backlog = recovery.backlog;
-        logged = new LoggedBatches(env, lane);
+        logged = new LoggedBatches(env, lane, recovery.logged);
         log = new SharedLog(env, copies, recovery.segments, logged, this::onSync);
         intake = new BatchIntake(env, backlog, log, mostBacklogBytes);
         cutter = new CutterLink(env, copies, backlog);
@@ -146,7 +146,7 @@ final class OpenLedger {
             cutter.onHead(from, cluster, head.getNumber() > before + 1);
             copies.trim(backlog, mostBacklogBytes);
             backlog.shedThrough(copies.needsAfter(), batch -> log.hasSynced(batch.loggedBy));
-            logged.forgetThrough(backlog.base());
+            logged.index.forgetThrough(backlog.base());
         } else if (message.getSteps().getStepsList().contains(head)) {
             // A cutter that waits for this disk makes no newer step.
             heardStep = true;
@@ -157,7 +157,7 @@ final class OpenLedger {
     /** Syncs first, since the next cut waits for that, and applies while the disk works. */
     void work() {
         log.flush();
-        if (stepper.work()) {
+        if (stepper.work() && !intake.isStalled()) {
             gaps.review();
         }
     }

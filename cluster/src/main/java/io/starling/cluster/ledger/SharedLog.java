@@ -20,7 +20,6 @@ final class SharedLog {
     /** No ack waits for anything but a batch, so on an idle node the steps are synced only this often. */
     private static final long IDLE_SYNC_NANOS = MILLISECONDS.toNanos(400);
 
-    private static final long MOST_WAITING_BYTES = 32 << 20;
     /** A record is ended once it has this size, which bounds the memory for writing and reading it. */
     private static final int ENOUGH_RECORD_BYTES = 2 << 20;
 
@@ -92,8 +91,9 @@ final class SharedLog {
         wanted |= env.nanos() - syncStartNanos > IDLE_SYNC_NANOS && copies.count() > 0;
     }
 
-    boolean isFull() {
-        return waitingBytes > MOST_WAITING_BYTES;
+    /** Those that no sync has begun to write. */
+    long waitingBytes() {
+        return waitingBytes;
     }
 
     /** The number of the sync that will take what is added now. */
@@ -160,7 +160,7 @@ final class SharedLog {
         long[] offsets = new long[records.size()];
         lane.submit(() -> writer.write(records, spare, offsets), () -> {
             for (int i = 0; i < offsets.length; i++) {
-                logged.onSynced(records.get(i), offsets[i]);
+                logged.index.onSynced(records.get(i), offsets[i]);
             }
             syncing = false;
             lastSyncNanos = env.nanos() - syncStartNanos;

@@ -3,6 +3,7 @@ package io.starling.cluster.ledger;
 import static io.starling.cluster.ledger.LedgerCluster.LEDGERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Filter;
@@ -16,19 +17,25 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.LogRecord;
 import io.starling.cluster.wire.WriteBatch;
+import io.starling.cluster.wire.WriterRun;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +50,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
+    private static final int SMALL_HEAP = 32 << 20;
+
     /** {@code -Dledger.seeds=N} runs more. */
     static Stream<Arguments> seeds() {
         return LongStream.range(0, Long.getLong("ledger.seeds", 6))
@@ -437,6 +446,93 @@ class LedgerTest {
         }
 
         assertThat(disk.bytes()).isLessThan(level * 3 / 2);
+    }
+
+    @Test
+    void aNodeWhoseDiskStallsTakesNoMoreThanItHasRoomFor() {
+        var cluster = new LedgerCluster(5);
+        SimNode node = cluster.world.node("d");
+        node.crash();
+        node.heapBytes(SMALL_HEAP);
+        cluster.boot("d");
+        cluster.awaitHealth();
+        var pulled = new AtomicInteger();
+        cluster.tap = (from, to, message) -> {
+            if (from.slot() == Address.LEDGER && to.node().equals("d")) {
+                pulled.addAndGet(message.getLedger().getBatches().getSerializedSize());
+            }
+            return message;
+        };
+
+        node.laneDelay(World.millis(12_000), World.millis(12_001));
+        writeLargeRows(cluster, 200);
+        assertThat(pulled.get()).isLessThan(SMALL_HEAP / 4);
+
+        node.laneDelay(100_000, World.millis(1));
+        cluster.run(24_000);
+        cluster.finish();
+    }
+
+    @Test
+    void aReplayKeepsInMemoryOnlyWhatItHasRoomForAndServesTheRestFromTheLog() {
+        var world = new World(1);
+        SimDisk disk = world.node("a").disk(Address.LEDGER);
+        var log = new SegmentWriter(disk);
+        int steps = 200;
+        for (int step = 1; step <= steps; step++) {
+            // No second copy has stored more than the first step, so a peer may ask for any other.
+            var record = LogRecord.newBuilder().setFormat(LedgerFiles.FORMAT).setSegment(1);
+            record.addFactsBuilder().setFounded(1);
+            record.addFactsBuilder()
+                    .getBatchBuilder()
+                    .setWriter(1)
+                    .setOpened(1)
+                    .setNumber(step)
+                    .setFormat(Row.FORMAT)
+                    .setShards(1)
+                    .addEntries(ByteString.copyFrom(new byte[100_000]));
+            record.addFactsBuilder()
+                    .getStepBuilder()
+                    .setNumber(step)
+                    .setSnapshot(step * 100_000L)
+                    .setKept(1)
+                    .addWriters(WriterRun.newBuilder()
+                            .setWriter(1)
+                            .setAfter(step - 1)
+                            .setThrough(step));
+            log.write(List.of(record.build()), null, new long[1]);
+        }
+        var recovery = new LedgerRecovery(disk, 1, 1 << 20);
+
+        recovery.run();
+
+        assertThat(recovery.copies.get(0).step).isEqualTo(steps);
+        assertThat(recovery.backlog.bytes()).isLessThanOrEqualTo(1 << 20);
+        List<WriteBatch> served = new ArrayList<>();
+        world.node("a").boot().spawn(Address.LEDGER, env -> {
+            new LoggedBatches(env, env.newLane("reads"), recovery.logged)
+                    .read(Map.of(new BatchName(1, 7), 1L), served::addAll);
+            return (from, message) -> {};
+        });
+        world.runFor(World.millis(100));
+        assertThat(served).extracting(WriteBatch::getNumber).containsExactly(7L);
+    }
+
+    /** Each request takes about 500 KB. */
+    private static void writeLargeRows(LedgerCluster cluster, int requests) {
+        for (int seq = 1; seq <= requests; seq++) {
+            List<Write> writes = new ArrayList<>();
+            for (int car = 0; car < 64; car++) {
+                var write = report().setId("large-" + car).setSeq(seq);
+                for (int tag = 0; tag < 64; tag++) {
+                    write.getTagsBuilder().addValues(car + "-" + tag + "x".repeat(120));
+                }
+                writes.add(write.build());
+            }
+            assertThat(cluster.write(writes.toArray(Write[]::new)).getOutcomesList())
+                    .containsOnly(Outcome.APPLIED);
+            cluster.run(40);
+        }
     }
 
     @Test

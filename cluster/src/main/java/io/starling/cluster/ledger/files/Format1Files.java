@@ -137,7 +137,7 @@ public final class Format1Files {
 
     private void readSegment(String name, IntPredicate wanted) {
         long number = Long.parseLong(name.substring(SEGMENT.length()));
-        StoredFiles.readSegment(disk, name, bytes -> {
+        StoredFiles.readSegment(disk, name, (bytes, offset) -> {
             Format1Record record = Format1Record.parseFrom(bytes);
             if (record.getSegment() != number) {
                 return false;

@@ -26,7 +26,7 @@ public final class StoredFiles {
 
     /** Takes one record of a segment, and returns whether more should follow. */
     public interface RecordReader {
-        boolean read(ByteBuffer record) throws InvalidProtocolBufferException;
+        boolean read(ByteBuffer record, long offset) throws InvalidProtocolBufferException;
     }
 
     private StoredFiles() {}
@@ -76,10 +76,12 @@ public final class StoredFiles {
             // A process that was killed leaves writes that can be read, but that a power cut would still lose.
             file.sync();
             var reader = new Records.Reader(file, 0);
+            long offset = 0;
             for (ByteBuffer record = reader.next(); record != null; record = reader.next()) {
-                if (!into.read(record)) {
+                if (!into.read(record, offset)) {
                     return;
                 }
+                offset = reader.offset();
             }
             LOG.info(
                     "{} ends at byte {} of {} without a last record: the node stopped there, or the rest is damaged.",
