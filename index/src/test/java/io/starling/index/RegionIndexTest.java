@@ -4,21 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.PartialSink;
 import io.starling.index.selections.Grids;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Cases that random regions are too small for, or would only meet by luck. {@link CheckedRegion} checks each settle. */
 class RegionIndexTest {
@@ -42,6 +46,24 @@ class RegionIndexTest {
         region.settle(2);
         assertThat(region.subscribers.get(circle).changes).isOne();
         assertThat(region.subscribers.get(nearest).changes).isOne();
+    }
+
+    /** So many labels show at once what would take millions of objects with the usual number. */
+    @Test
+    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aChangeOfLabelsTakesTimeInProportionToTheirNumber() {
+        var objects = new RegionObjects(Box.GLOBE);
+        String[] tags = IntStream.range(0, 100_000).mapToObj(Integer::toString).toArray(String[]::new);
+        ObjectState marked = Report.still(1, LON, LAT, 1, tags).toState(true, true);
+        ObjectState unmarked = Report.still(1, LON, LAT, 1, Arrays.copyOf(tags, tags.length - 1))
+                .toState(true, true);
+        for (int change = 0; change < 500; change++) {
+            objects.put(change % 2 == 0 ? marked : unmarked);
+        }
+        assertThat(objects.tagLists.count(objects.labels.acquireTag(ByteString.copyFromUtf8("99999"))))
+                .isZero();
+        assertThat(objects.tagLists.count(objects.labels.acquireTag(ByteString.copyFromUtf8("0"))))
+                .isOne();
     }
 
     @Test

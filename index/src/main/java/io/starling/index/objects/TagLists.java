@@ -24,6 +24,9 @@ public final class TagLists {
     private int[] onlySlots = {};
     private int[] @Nullable [] lists = {};
 
+    /** The old set's tags, during a change. To search it for each new one would stop a host when millions change at once. */
+    private boolean[] held = {};
+
     TagLists(ObjectTable table, LabelTable sets) {
         this.table = table;
         this.sets = sets;
@@ -54,13 +57,17 @@ public final class TagLists {
     /** The record has the new labels already. Either set may be {@link LabelTable#ABSENT}. */
     void onRelabeled(int slot, int oldSet, int newSet) {
         // Joining comes first, so that the tags that stay never seem unused.
+        for (int tag : sets.tags(oldSet)) {
+            held[tag] = true;
+        }
         for (int tag : sets.tags(newSet)) {
-            if (!sets.has(oldSet, tag)) {
+            if (tag >= held.length || !held[tag]) {
                 append(tag, slot);
             }
             counts[tag]++;
         }
         for (int tag : sets.tags(oldSet)) {
+            held[tag] = false;
             if (--counts[tag] == 0) {
                 lists[tag] = null;
             }
@@ -72,6 +79,7 @@ public final class TagLists {
             counts = Arrays.copyOf(counts, tag + tag / 2 + 4);
             onlySlots = Arrays.copyOf(onlySlots, counts.length);
             lists = Arrays.copyOf(lists, counts.length);
+            held = Arrays.copyOf(held, counts.length);
         }
         int[] list = lists[tag];
         if (counts[tag] == 0) {
