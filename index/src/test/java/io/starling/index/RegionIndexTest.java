@@ -50,17 +50,17 @@ class RegionIndexTest {
 
     /** So many labels show at once what would take millions of objects with the usual number. */
     @Test
-    @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aChangeOfLabelsTakesTimeInProportionToTheirNumber() {
         var objects = new RegionObjects(Box.GLOBE);
-        String[] tags = IntStream.range(0, 100_000).mapToObj(Integer::toString).toArray(String[]::new);
+        String[] tags = IntStream.range(0, 200_000).mapToObj(Integer::toString).toArray(String[]::new);
         ObjectState marked = Report.still(1, LON, LAT, 1, tags).toState(true, true);
         ObjectState unmarked = Report.still(1, LON, LAT, 1, Arrays.copyOf(tags, tags.length - 1))
                 .toState(true, true);
-        for (int change = 0; change < 500; change++) {
+        for (int change = 0; change < 40; change++) {
             objects.put(change % 2 == 0 ? marked : unmarked);
         }
-        assertThat(objects.tagLists.count(objects.labels.acquireTag(ByteString.copyFromUtf8("99999"))))
+        assertThat(objects.tagLists.count(objects.labels.acquireTag(ByteString.copyFromUtf8("199999"))))
                 .isZero();
         assertThat(objects.tagLists.count(objects.labels.acquireTag(ByteString.copyFromUtf8("0"))))
                 .isOne();

@@ -76,7 +76,7 @@ public final class BackupFile {
 
     static Summary readRecords(Path file, RecordReader records) throws IOException {
         var checksum = new CRC32C();
-        long offset = MAGIC.length + Integer.BYTES;
+        long offset = (long) MAGIC.length + Integer.BYTES;
         long objects = 0;
         try (var in = new DataInputStream(
                 new CheckedInputStream(new BufferedInputStream(InputFile.open(file), BUFFER_BYTES), checksum))) {

@@ -107,6 +107,13 @@ public final class WriteFixture {
         writes.add(Writes.mark(
                 prefix + "-expired", Mark.newBuilder().addAdd("held").setKey("hold")));
         writes.add(Writes.renew(prefix + "-expired", List.of("held"), "renewal", Duration.ofNanos(1000)));
+        String taxi = prefix + "-taxi";
+        var claim = Mark.newBuilder().addAdd("claimed").setHolder("a");
+        var release = Mark.newBuilder().addDrop("claimed").setHolder("a").setKey("2");
+        writes.add(Writes.mark(taxi, claim.setKey("1")));
+        writes.add(Writes.mark(taxi, release));
+        writes.add(Writes.mark(taxi, claim.setKey("3")));
+        writes.add(Writes.mark(taxi, release));
         for (int seq = 1; seq <= 3; seq++) {
             String id = prefix + "-restored-" + seq;
             writes.add(Writes.update(id, 2, 3, 4).build());

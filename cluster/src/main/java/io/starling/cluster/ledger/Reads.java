@@ -25,6 +25,8 @@ final class Reads {
     private static final long LOOKUP_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     /** Each export holds a copy of each record that changes while it runs. */
+    private static final int ROOM_PER_CHEAP_EXPORT = 100;
+
     private static final int MOST_EXPORTS = 2;
 
     private static final long EXPORT_ABANDONED_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -46,12 +48,15 @@ final class Reads {
 
         long askedNanos;
 
+        /** For lack of memory. It stays, so that its gateway is told why. */
+        boolean ended;
+
         Export(ExportAsk hold) {
             this.hold = hold;
         }
 
         boolean awaits(int shard) {
-            return hold.getShardsList().contains(shard) && !images.containsKey(shard);
+            return !ended && hold.getShardsList().contains(shard) && !images.containsKey(shard);
         }
     }
 
@@ -79,8 +84,21 @@ final class Reads {
         for (Export export : List.copyOf(exports.values())) {
             if (nowNanos - export.askedNanos > EXPORT_ABANDONED_NANOS) {
                 release(export.hold.getToken());
+            } else if (isTooDear(export)) {
+                export.ended = true;
+                export.images.values().forEach(TableImage::close);
+                export.images.clear();
             }
         }
+    }
+
+    /** A quiet cluster's export costs next to nothing, and goes on however full the heap is. */
+    private boolean isTooDear(Export export) {
+        return env.room().isShort()
+                && export.images.values().stream()
+                                .mapToLong(TableImage::keptBytes)
+                                .sum()
+                        > env.room().limitBytes() / ROOM_PER_CHEAP_EXPORT;
     }
 
     /** The copy's table will not change up to this snapshot, so it serves each export that waits for one by then. */
@@ -105,6 +123,10 @@ final class Reads {
                 release(ask.getToken());
                 return;
             }
+        }
+        Export export = exports.get(ask.getToken());
+        if (export != null && export.ended) {
+            result.setFailure("it is short of memory for the objects that have changed since the export began");
         }
         Mail.send(env, from, LedgerMessage.newBuilder().setExportResult(result));
     }

@@ -2,13 +2,17 @@ package io.starling.cluster.ledger;
 
 import static io.starling.cluster.ledger.LedgerCluster.LEDGERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
+import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
@@ -22,6 +26,7 @@ import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -48,6 +53,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerTest {
     private static final int SMALL_HEAP = 32 << 20;
@@ -249,6 +255,58 @@ class LedgerTest {
         WriteReply again = cluster.write(claim("ride"));
         assertThat(again.getOutcomesList()).containsExactly(Outcome.APPLIED);
         assertThat(again.getSnapshots(0)).isEqualTo(first.getSnapshots(1));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: clocks that are ahead after an outage expire objects and claims early",
+            withExceptions = AssertionError.class)
+    void anObjectKeepsItsTimeToLiveWhenTheClocksAreAheadAfterAPowerCut() {
+        var cluster = new LedgerCluster(3);
+        cluster.loaded = false;
+        cluster.write(report().setTtlSeconds(1800).build());
+
+        restartWithClocksAnHourAhead(cluster);
+
+        assertThat(cluster.<GetReply>call(reply -> cluster.router.get("car", reply))
+                        .hasObject())
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: two restarted voters of three wait for the third",
+            withExceptions = AssertionError.class)
+    void twoVotersOfThreeServeAfterAPowerCut() {
+        var cluster = new LedgerCluster(3);
+        cluster.loaded = false;
+        cluster.run(2000);
+        String away = cluster.awaitHealth().getNodesList().stream()
+                .filter(NodeStatus::getVoter)
+                .findFirst()
+                .orElseThrow()
+                .getName();
+        LEDGERS.forEach(name -> cluster.world.node(name).powerLoss());
+
+        LEDGERS.stream().filter(name -> !name.equals(away)).forEach(cluster::boot);
+        cluster.run(20_000);
+
+        assertThat(cluster.write(report().build()).getOutcomesList()).containsExactly(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-13: one bad bit in the first record of its log keeps a voter from starting",
+            withExceptions = AssertionError.class)
+    void aVoterStartsDespiteABadBitInItsFirstRecord() {
+        var cluster = new LedgerCluster(3);
+        cluster.world.node("a").crash();
+        Disk.File log = cluster.world.node("a").disk(Address.SEQUENCER).open("raft");
+        ByteBuffer first = ByteBuffer.allocate(1);
+        log.read(Records.HEADER_BYTES, first);
+        log.write(Records.HEADER_BYTES, ByteBuffer.wrap(new byte[] {(byte) (first.get(0) ^ 1)}));
+
+        assertThatCode(() -> cluster.boot("a")).doesNotThrowAnyException();
     }
 
     private static void restartWithClocksAnHourAhead(LedgerCluster cluster) {
@@ -533,6 +591,27 @@ class LedgerTest {
                     .containsOnly(Outcome.APPLIED);
             cluster.run(40);
         }
+    }
+
+    @Test
+    void anExportEndsBeforeWhatChangesBehindItFillsTheHeap() {
+        var cluster = new LedgerCluster(5);
+        for (String name : LEDGERS) {
+            cluster.world.node(name).crash();
+            cluster.world.node(name).heapBytes(SMALL_HEAP);
+            cluster.boot(name);
+            cluster.awaitHealth();
+        }
+        WritePort.Export export = cluster.router.export();
+        cluster.<ExportPart>call(export::next);
+
+        LEDGERS.forEach(name -> cluster.world.node(name).room().onMeasured(SMALL_HEAP));
+        cluster.run(1000);
+
+        assertThatThrownBy(() -> {
+                    while (cluster.<ExportPart>call(export::next).getObjectsCount() > 0) {}
+                })
+                .hasMessageContaining("short of memory");
     }
 
     @Test

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a load balancer needs of a node: that one which stands by answers, health checks, and gRPC over HTTP/1.1. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -330,6 +331,18 @@ class BalancerTest {
                     .extracting(WatchOp::getUnwatch)
                     .containsExactly("a", "b", "c", "d");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "limit-4: behind a proxy that repeats and shows no sign of itself, a refused write may have applied",
+            withExceptions = AssertionError.class)
+    void aWriteThatAProxyHasRepeatedWithoutAWordIsNotCalledRefused() throws Exception {
+        gateway.post("/v1/write", UPDATE);
+        near.outage = Optional.of("cut off");
+
+        assertThat(node.post("/v1/write", UPDATE).body()).doesNotContain("\"refused\"");
     }
 
     @Test

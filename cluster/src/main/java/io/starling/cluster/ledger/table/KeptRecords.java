@@ -48,6 +48,10 @@ final class KeptRecords {
         changed.set(slot);
     }
 
+    long bytes() {
+        return (long) blocks.size() * BLOCK_BYTES;
+    }
+
     ObjectRecord record(int slot) {
         int place = places.get(slot);
         return place == NONE

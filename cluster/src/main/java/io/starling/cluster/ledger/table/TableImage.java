@@ -52,6 +52,11 @@ public final class TableImage implements AutoCloseable {
         pages.drop(records);
     }
 
+    /** Of the records that have changed since it was taken. */
+    public long keptBytes() {
+        return records.bytes();
+    }
+
     public int slots() {
         return head.getSlots();
     }

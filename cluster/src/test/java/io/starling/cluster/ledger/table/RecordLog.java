@@ -64,6 +64,9 @@ public final class RecordLog {
         List<StoredObject> backup = other.backup();
         for (int i = random.nextInt(20); i > 0; i--) {
             StoredObject stored = backup.get(random.nextInt(backup.size()));
+            stored = stored.toBuilder()
+                    .setInsist(!stored.hasKey() && random.nextBoolean())
+                    .build();
             writes.add(random.nextInt(writes.size()), TestTable.restoring(stored));
         }
         return writes;

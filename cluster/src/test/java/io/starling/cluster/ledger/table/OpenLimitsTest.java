@@ -1,0 +1,117 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.INVALID;
+import static io.starling.api.v1.Outcome.SUPERSEDED;
+import static io.starling.cluster.ledger.table.TestTable.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a table gets wrong, since it lacks the facts or the room to do better. */
+class OpenLimitsTest {
+    private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
+    private static final String MARK = "id:'car' op:MARK ";
+    private static final String RESTORE = "id:'car' op:RESTORE stored{seq:1 placed:true marks:'banned'}";
+    private static final String FORGET = "op:FORGET forget{gone_seconds:60}";
+
+    private final TestTable table = new TestTable();
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-3: a key of format 1 answers for another operation",
+            withExceptions = AssertionError.class)
+    void aKeyOfFormatOneIsInvalidForAnotherOperation() {
+        markInFormatOne("add:'claimed' key:'ride'");
+
+        assertThat(table.write(MARK + "mark{add:'banned' key:'ride'}")).containsExactly(INVALID);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-4: a late copy of a release without a key drops its holder's next claim",
+            withExceptions = AssertionError.class)
+    void aLateReleaseWithoutAKeyLeavesTheNextClaim() {
+        String claim = MARK + "mark{add:'claimed' holder:'a' key:'%d'}";
+        String release = MARK + "mark{drop:'claimed' holder:'a'}";
+
+        table.write(claim.formatted(1), release, claim.formatted(2), release);
+
+        assertThat(table.object("car").getMarksList()).containsExactly("claimed");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: an old report brings back an id that has been forgotten",
+            withExceptions = AssertionError.class)
+    void aForgottenIdStillOutranksItsOldReports() {
+        table.write(REPORT + 1, "id:'car' op:REMOVE seq:2");
+        table.snapshot += 100 * SECOND;
+        table.write(FORGET);
+
+        assertThat(table.write(REPORT + 1)).containsExactly(SUPERSEDED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: one seq from the future blocks an object until its epoch is raised",
+            withExceptions = AssertionError.class)
+    void aSeqFromTheFutureBlocksNoLaterReport() {
+        long nowMillis = table.snapshot / 1000;
+        table.write(REPORT + 2 * nowMillis);
+
+        assertThat(table.write(REPORT + nowMillis)).containsExactly(APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: a restore revives a mark that 0.3.0 dropped",
+            withExceptions = AssertionError.class)
+    void aRestoreLeavesOutAMarkThatFormatOneDropped() {
+        markInFormatOne("add:'banned' key:'1'");
+        markInFormatOne("drop:'banned' key:'2'");
+
+        table.write(RESTORE);
+
+        assertThat(table.object("car").getMarksList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: a restore revives a dropped mark of an id that has been forgotten",
+            withExceptions = AssertionError.class)
+    void aRestoreLeavesOutADroppedMarkOfAForgottenId() {
+        table.write(MARK + "mark{add:'banned' key:'1'}", MARK + "mark{drop:'banned' key:'2'}");
+        table.snapshot += 100 * SECOND;
+
+        table.write(FORGET, RESTORE);
+
+        assertThat(table.object("car").getMarksList()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-13: the keys of one object's marks get those of its whole shard refused",
+            withExceptions = AssertionError.class)
+    void oneObjectsKeysLeaveRoomForAnothersClaim() {
+        table.write(REPORT + 1, "id:'other' lon:1 lat:2 seq:1");
+        table.limit = GrowthLimit.of(100_000, true);
+        table.write(IntStream.range(0, 5000)
+                .mapToObj("id:'other' op:MARK mark{key:'%d'}"::formatted)
+                .toArray(String[]::new));
+
+        assertThat(table.write(MARK + "mark{add:'claimed' key:'ride'}")).containsExactly(APPLIED);
+    }
+
+    private void markInFormatOne(String fields) {
+        ByteString mark = TestTable.parse("mark{" + fields + "}").getMark().toByteString();
+        byte[] head = {(byte) (Write.Op.MARK_VALUE | 64), 3, 'c', 'a', 'r', (byte) mark.size()};
+        new Format1Table(table.table).apply(List.of(ByteString.copyFrom(head).concat(mark)), ++table.snapshot);
+    }
+}
