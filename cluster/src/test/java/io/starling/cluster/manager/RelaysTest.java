@@ -47,6 +47,25 @@ class RelaysTest {
     }
 
     @Test
+    void aGroupWithNearlyAllHostsHasNoRelayForBothTwinsToDependOn() {
+        var cluster = new TestCluster(60, node -> node < 3 ? "machine" + node : "shared", node -> "");
+        cluster.place(300, 10);
+        cluster.await(s -> s.getNodesCount() == 60);
+        cluster.world.runFor(World.millis(3_000));
+        Set<String> relays = new TreeSet<>();
+        cluster.world.network().tap((from, to, message) -> {
+            if (to.slot() == Address.RELAY) {
+                relays.add(to.node());
+            }
+            return message;
+        });
+
+        assertThat(cluster.seqsNear(10)).hasSize(300);
+        cluster.world.runFor(World.millis(500));
+        assertThat(relays).isEmpty();
+    }
+
+    @Test
     void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
         var cluster = new TestCluster(NODES, node -> "machine" + node / 2, node -> "");
         cluster.place(3000, 10);

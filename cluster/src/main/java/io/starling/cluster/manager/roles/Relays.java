@@ -31,6 +31,9 @@ public final class Relays {
     /** For fewer nodes, a relay saves less than its two hops cost. */
     private static final int LEAST_GROUP = 4;
 
+    /** The others could not hold the twins of a larger group, so one link to its relay would cut a gateway off from both. */
+    private static final double MOST_HOSTS_IN_A_GROUP = 0.75;
+
     private final Configuration configuration;
     private final List<Group> groups;
     private final Map<String, String> relayByGroup;
@@ -94,6 +97,7 @@ public final class Relays {
         // A power of two, of numbers that a fault does not change, so that the groups seldom do.
         int perZone = Integer.highestOneBit(Math.max(1, GROUPS_PER_CENTRAL_NODE * central / zones));
         Map<String, List<NodeRecord>> byZone = nodes.stream().collect(groupingBy(NodeRecord::getZone));
+        double mostHosts = MOST_HOSTS_IN_A_GROUP * hostsOf(configuration.members());
         List<Group> groups = new ArrayList<>();
         nodes.stream()
                 .collect(groupingBy(
@@ -102,11 +106,15 @@ public final class Relays {
                     // Twins are in different zones if there are several, so there any node of the zone may relay.
                     List<NodeRecord> candidates =
                             zones > 1 ? byZone.getOrDefault(members.get(0).getZone(), members) : members;
-                    if (members.size() >= LEAST_GROUP) {
+                    if (members.size() >= LEAST_GROUP && hostsOf(members) <= mostHosts) {
                         groups.add(new Group(name, members, candidates));
                     }
                 });
         return groups;
+    }
+
+    private static int hostsOf(Collection<NodeRecord> nodes) {
+        return nodes.stream().mapToInt(NodeRecord::getHosts).sum();
     }
 
     /** Keeps the recorded relays that are suitable, and gives the other groups the best that are left. */
