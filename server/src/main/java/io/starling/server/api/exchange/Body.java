@@ -1,6 +1,7 @@
 package io.starling.server.api.exchange;
 
 import io.starling.cluster.port.Arrival;
+import io.starling.server.api.guard.Budget;
 import java.io.IOException;
 
 /** Takes a request's body, on its exchange's lane. */
@@ -14,6 +15,11 @@ public interface Body {
 
     /** What it has taken and must still work through. With little of that, it runs on the event loop. */
     long begunBytes();
+
+    /** Since when it has held the start of a line whose rest has not come, or {@link Budget#NOT_WAITING}. */
+    default long begunNanos() {
+        return Budget.NOT_WAITING;
+    }
 
     /** No more has arrived for now, or something else has happened that the body may have waited for. */
     default void lull() throws IOException {}

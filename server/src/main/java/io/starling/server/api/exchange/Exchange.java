@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import com.google.common.primitives.Longs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
@@ -52,6 +53,9 @@ public final class Exchange implements Budget.Holder {
     private volatile Runnable onRoom = () -> run(NOTHING);
     private volatile @Nullable Consumer<String> onEvicted;
     private volatile long bodyAwaitedSince = Budget.NOT_WAITING;
+    private volatile long lineAwaitedSince = Budget.NOT_WAITING;
+    private volatile long frameAwaitedSince = Budget.NOT_WAITING;
+    private long hungrySince = Budget.NOT_WAITING;
     private volatile boolean offLoop;
     private @Nullable Body body;
     private boolean sent;
@@ -115,9 +119,14 @@ public final class Exchange implements Budget.Holder {
         bodyAwaitedSince = awaited ? memory.nanos() : Budget.NOT_WAITING;
     }
 
+    /** Since when part of a WebSocket's frame has been held, or {@link Budget#NOT_WAITING}. */
+    public void setFrameAwaited(long sinceNanos) {
+        frameAwaitedSince = sinceNanos;
+    }
+
     @Override
     public long waitingSince() {
-        return Math.min(bodyAwaitedSince, response.waitingSince());
+        return Longs.min(bodyAwaitedSince, lineAwaitedSince, frameAwaitedSince, response.waitingSince());
     }
 
     /** For a response that has begun and can still end with a reason. */
@@ -128,7 +137,8 @@ public final class Exchange implements Budget.Holder {
     @Override
     public void evict(String reason) {
         Consumer<String> end = onEvicted;
-        if (!response.isStarted()) {
+        // A writer's earlier lines may have applied, which a status of 503 would deny.
+        if (!response.isStarted() && writer == null) {
             run(() -> refuse(Refusal.unavailable(reason)));
         } else if (end == null || response.hasWaited(Budget.GRACE_NANOS)) {
             channel.abortAfter(0);
@@ -243,6 +253,11 @@ public final class Exchange implements Budget.Holder {
             }
             chunks.onHanded();
         } while (body != null && !response.isEnded() && body.hungry() && !chunks.isEmpty());
+        if (body != null) {
+            // The time for which the node took nothing is not the caller's.
+            hungrySince = body.hungry() ? Math.min(hungrySince, memory.nanos()) : Budget.NOT_WAITING;
+            lineAwaitedSince = Math.max(hungrySince, body.begunNanos());
+        }
     }
 
     private static void pass(BodyQueue.Chunk chunk, Body reader) throws IOException {

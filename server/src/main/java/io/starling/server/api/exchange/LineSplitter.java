@@ -2,10 +2,11 @@ package io.starling.server.api.exchange;
 
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
 import java.util.Arrays;
 
-/** Cuts a body into parsed lines, wherever its chunks end. A line that is too long is skipped, and fails alone. */
+/** Cuts a body into parsed lines, wherever its chunks end. A line that is too long, or finds no room, is skipped, and fails alone. */
 public final class LineSplitter {
     private static final byte[] EMPTY = new byte[0];
 
@@ -14,6 +15,7 @@ public final class LineSplitter {
     private final Lines.Taker lines;
     private byte[] partial = EMPTY;
     private int partialLength;
+    private long begunNanos = Budget.NOT_WAITING;
     private boolean skipping;
 
     /** No chunk may be longer than the longest line. */
@@ -50,33 +52,39 @@ public final class LineSplitter {
         return partialLength;
     }
 
+    /** When that line began, or {@link Budget#NOT_WAITING} without one. */
+    public long begunNanos() {
+        return begunNanos;
+    }
+
     private void keep(byte[] bytes, int offset, int length) {
         if (skipping) {
             return;
         }
         int needed = partialLength + length;
         if (needed > mostLineBytes) {
-            skip(bytes, offset, length, "the line is over the limit of " + mostLineBytes + " bytes");
+            skip(bytes, offset, length, "the line is over the limit of " + mostLineBytes + " bytes", false);
             return;
         }
         if (needed > partial.length) {
             int capacity = Math.min(mostLineBytes, Math.max(needed, 2 * partial.length));
             if (!memory.add(capacity - partial.length) && needed > WholeBody.FREE_BYTES) {
                 memory.give(capacity - partial.length);
-                skip(bytes, offset, length, "the line is too long: " + memory.refusal());
+                skip(bytes, offset, length, "the line was not taken: " + memory.refusal(), true);
                 return;
             }
             partial = Arrays.copyOf(partial, capacity);
         }
         System.arraycopy(bytes, offset, partial, partialLength, length);
+        begunNanos = partialLength == 0 && length > 0 ? memory.nanos() : begunNanos;
         partialLength = needed;
     }
 
-    private void skip(byte[] bytes, int offset, int length, String error) {
-        lines.take(
-                partialLength > 0
-                        ? Lines.salvage(partial, 0, partialLength, error)
-                        : Lines.salvage(bytes, offset, length, error));
+    private void skip(byte[] bytes, int offset, int length, String error, boolean noRoom) {
+        Line.Bad start = partialLength > 0
+                ? Lines.salvage(partial, 0, partialLength, error)
+                : Lines.salvage(bytes, offset, length, error);
+        lines.take(new Line.Bad(start.id(), start.query(), start.version(), error, noRoom));
         forget();
         skipping = true;
     }
@@ -87,5 +95,6 @@ public final class LineSplitter {
         }
         partial = EMPTY;
         partialLength = 0;
+        begunNanos = Budget.NOT_WAITING;
     }
 }

@@ -174,7 +174,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             exchange = started;
             if (WebSocket.isAskedFor(request)) {
                 started.response.closeAfterwards();
-                context.pipeline().addBefore(context.name(), null, new WebSocket(request, started.memory));
+                context.pipeline().addBefore(context.name(), null, new WebSocket(started));
             }
             Exchange.Task serving = routes.admit(started);
             started.setPatient(

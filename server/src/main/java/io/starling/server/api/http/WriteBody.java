@@ -140,6 +140,11 @@ final class WriteBody implements Body, Lines.Taker {
     }
 
     @Override
+    public long begunNanos() {
+        return splitter.begunNanos();
+    }
+
+    @Override
     public void chunk(byte[] bytes) {
         stopped = spool == null ? null : spool.refusal();
         if (stopped == null) {
@@ -172,7 +177,8 @@ final class WriteBody implements Body, Lines.Taker {
         lines().add(
                         line instanceof Line.Bad bad
                                 ? bad
-                                : new Line.Bad("op must be update, remove or mark here; watches go to /v1/watch"));
+                                : new Line.Bad("op must be update, remove or mark here; watches go to /v1/watch"),
+                        mayRepeat);
     }
 
     private OutcomeLines lines() {

@@ -17,12 +17,21 @@ public sealed interface Line {
      */
     record Watching(WatchOp op, boolean changes, boolean versioned, double atMs) implements Line {}
 
-    /** A line that cannot be read, with as much as can be told of what it meant. */
+    /**
+     * A line that cannot be read, with as much as can be told of what it meant.
+     *
+     * @param noRoom whether the node lacked the memory for it, so that it may be good and can be sent again
+     */
     record Bad(
             @Nullable String id,
             @Nullable String query,
             @Nullable Long version,
-            String error) implements Line {
+            String error,
+            boolean noRoom) implements Line {
+        public Bad(@Nullable String id, @Nullable String query, @Nullable Long version, String error) {
+            this(id, query, version, error, false);
+        }
+
         public Bad(String error) {
             this(null, null, null, error);
         }

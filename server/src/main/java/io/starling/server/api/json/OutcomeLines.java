@@ -20,6 +20,9 @@ public final class OutcomeLines {
     private static final byte[] RETRY = ascii(",\"retryAfterMs\":");
     private static final byte[] ERROR = ascii(",\"error\":");
 
+    /** Callers who keep the buffers full are ended after this long. */
+    private static final int NO_ROOM_RETRY_MS = 1000;
+
     /** By the outcome's number. */
     private static final byte[][] OUTCOMES = IntStream.range(
                     0, Outcome.getDescriptor().getValues().size())
@@ -44,11 +47,17 @@ public final class OutcomeLines {
         ends.add(begun.size());
     }
 
-    public void add(Line.Bad line) {
-        (line.id() == null ? begun.add(ascii("null")) : begun.quoted(line.id()))
-                .add(OUTCOMES[Outcome.INVALID_VALUE])
-                .add(ERROR)
-                .quoted(line.error());
+    /** One that found no room is refused, unless a proxy may have sent it to another node too. */
+    public void add(Line.Bad line, boolean mayRepeat) {
+        ByteBuilder out = line.id() == null ? begun.add(ascii("null")) : begun.quoted(line.id());
+        if (line.noRoom()) {
+            out.add(OUTCOMES[mayRepeat ? Outcome.UNKNOWN_VALUE : Outcome.REFUSED_VALUE])
+                    .add(RETRY)
+                    .whole(NO_ROOM_RETRY_MS);
+        } else {
+            out.add(OUTCOMES[Outcome.INVALID_VALUE]);
+        }
+        out.add(ERROR).quoted(line.error());
         ends.add(~begun.size());
     }
 

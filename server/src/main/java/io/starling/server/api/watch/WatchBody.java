@@ -72,6 +72,11 @@ public final class WatchBody implements Body, Lines.Taker {
     }
 
     @Override
+    public long begunNanos() {
+        return splitter.begunNanos();
+    }
+
+    @Override
     public void take(WriteDraft write) {
         lines.add(new Line.Bad("op must be watch, unwatch or ping here; writes go to /v1/write"));
     }

@@ -36,6 +36,7 @@ final class WatchLines {
     private static final byte[] ACCEPTED = ascii(",\"accepted\":true}\n");
     private static final byte[] ERROR = ascii(",\"error\":");
     private static final byte[] NO_ROOM = ascii(",\"noRoom\":true}\n");
+    private static final byte[] END = ascii("}\n");
     private static final byte[] PROGRESS = ascii("{\"progress\":");
     private static final byte[] STALE = ascii(",\"stale\":true,\"except\":[");
     private static final byte[] FRESH = ascii(",\"stale\":false,\"except\":[");
@@ -169,10 +170,8 @@ final class WatchLines {
             results[number] = held;
             heldBytes += held.bytes();
             output.next().add(lineStart).add(ACCEPTED);
-        } else if (receipt.getNoRoom()) {
-            output.next().add(lineStart).add(ERROR).quoted(receipt.getError()).add(NO_ROOM);
         } else {
-            tellError(output, lineStart, receipt.getError());
+            tellError(output, lineStart, receipt.getError(), receipt.getNoRoom());
         }
         takeUnanswerableSteps(output);
     }
@@ -184,7 +183,7 @@ final class WatchLines {
                 drop(dropped.name());
             } else if (step instanceof Failed failed) {
                 Line.Bad line = failed.line();
-                tellError(output, lineStart(line.query(), line.version()), line.error());
+                tellError(output, lineStart(line.query(), line.version()), line.error(), line.noRoom());
             }
         }
     }
@@ -263,7 +262,8 @@ final class WatchLines {
         return (version == null ? start : start.add(VERSION).whole(version)).toArray();
     }
 
-    private static void tellError(LineOutput output, byte[] lineStart, String error) throws IOException {
-        output.next().add(lineStart).add(ERROR).quoted(error).add('}').add('\n');
+    private static void tellError(LineOutput output, byte[] lineStart, String error, boolean noRoom)
+            throws IOException {
+        output.next().add(lineStart).add(ERROR).quoted(error).add(noRoom ? NO_ROOM : END);
     }
 }

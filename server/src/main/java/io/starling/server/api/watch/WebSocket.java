@@ -1,6 +1,7 @@
 package io.starling.server.api.watch;
 
 import com.google.common.base.Splitter;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
@@ -30,10 +31,12 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
+import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Budget;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,13 +50,13 @@ public final class WebSocket extends ChannelDuplexHandler {
     private static final byte[] LINE_END = {'\n'};
 
     private final HttpRequest request;
-    private final Budget.Account memory;
+    private final Exchange exchange;
     private boolean upgraded;
     private boolean closing;
 
-    public WebSocket(HttpRequest request, Budget.Account memory) {
-        this.request = request;
-        this.memory = memory;
+    public WebSocket(Exchange exchange) {
+        this.exchange = exchange;
+        request = exchange.request;
     }
 
     public static boolean isAskedFor(HttpRequest request) {
@@ -148,12 +151,21 @@ public final class WebSocket extends ChannelDuplexHandler {
         protected WebSocketFrameDecoder newWebsocketDecoder() {
             return new WebSocket13FrameDecoder(decoderConfig()) {
                 private int heldBytes;
+                private long begunNanos = Budget.NOT_WAITING;
+
+                @Override
+                protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+                    super.decode(context, in, out);
+                    begunNanos = out.isEmpty() ? begunNanos : Budget.NOT_WAITING;
+                }
 
                 @Override
                 public void channelReadComplete(ChannelHandlerContext context) throws Exception {
                     int before = heldBytes;
                     heldBytes = actualReadableBytes();
-                    if (!memory.add((long) heldBytes - before) && heldBytes > WholeBody.FREE_BYTES) {
+                    begunNanos = heldBytes == 0 ? Budget.NOT_WAITING : Math.min(begunNanos, exchange.memory.nanos());
+                    exchange.setFrameAwaited(begunNanos);
+                    if (!exchange.memory.add((long) heldBytes - before) && heldBytes > WholeBody.FREE_BYTES) {
                         context.channel().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.TRY_AGAIN_LATER));
                         context.close();
                     }
