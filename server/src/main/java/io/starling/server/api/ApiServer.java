@@ -7,6 +7,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.ssl.SslContext;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.Ports;
 import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
@@ -69,13 +70,20 @@ public final class ApiServer implements AutoCloseable {
             Meters meters,
             Supplier<String> metricsText) {}
 
-    /** Returns once the port is bound. */
+    /** For a process that holds nothing else. */
     public static ApiServer start(Ports ports, Setup setup) throws IOException {
-        long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
-        return start(ports, setup, bufferBytes, (int) Math.min(Limits.CONNECTIONS, bufferBytes / Holdings.FREE_BYTES));
+        return start(ports, setup, new NodeRoom(Long.MAX_VALUE));
     }
 
-    static ApiServer start(Ports ports, Setup setup, long bufferBytes, int mostConnections) throws IOException {
+    /** Returns once the port is bound. */
+    public static ApiServer start(Ports ports, Setup setup, NodeRoom room) throws IOException {
+        long bufferBytes = Runtime.getRuntime().maxMemory() / Limits.HEAP_PARTS;
+        return start(
+                ports, setup, room, bufferBytes, (int) Math.min(Limits.CONNECTIONS, bufferBytes / Holdings.FREE_BYTES));
+    }
+
+    static ApiServer start(Ports ports, Setup setup, NodeRoom room, long bufferBytes, int mostConnections)
+            throws IOException {
         Tls tls = setup.tls();
         SslContext toNodes = tls == null ? null : tls.toNodes();
         Workers workers = new Workers(setup.threads());
@@ -87,6 +95,7 @@ public final class ApiServer implements AutoCloseable {
                 workers,
                 setup.meters()
                         .counter("callers_evicted_total", "Calls that were ended to free the buffers that they held."));
+        memory.drawOn(room);
         Budget strangers = memory.part(STRANGERS_ONE_IN);
         DoubleConsumer fullness =
                 setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");

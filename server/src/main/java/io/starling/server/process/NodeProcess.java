@@ -61,7 +61,7 @@ public final class NodeProcess {
         }
         node = Node.start(settings, platform);
         if (publicPorts.isPresent()) {
-            publicPorts.get().listen(node.ports(), platform.watchdog());
+            publicPorts.get().listen(node.ports(), platform.watchdog(), platform.room());
             publicPorts.get().reportTo(node.admin());
         }
         LOG.info(

@@ -2,6 +2,7 @@ package io.starling.server.process;
 
 import io.netty.channel.EventLoopGroup;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.Access;
@@ -51,14 +52,15 @@ final class PublicPorts {
         return metrics.metersOf(actor);
     }
 
-    void listen(Optional<Ports> ports, Watchdog watchdog) throws IOException {
+    void listen(Optional<Ports> ports, Watchdog watchdog, NodeRoom room) throws IOException {
         if (ports.isPresent()) {
             InetSocketAddress address = listeners.api().orElseThrow();
             try {
                 api = ApiServer.start(
                         ports.get(),
                         new ApiServer.Setup(
-                                address, publicAddress, access, tls, apiThreads, metersOf("public"), metrics::text));
+                                address, publicAddress, access, tls, apiThreads, metersOf("public"), metrics::text),
+                        room);
                 api.loops().forEach(watchdog::watchLoop);
             } catch (IOException e) {
                 throw Sockets.cannotListen(address, e);

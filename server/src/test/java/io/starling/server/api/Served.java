@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.grpc.ManagedChannel;
 import io.grpc.netty.NettyChannelBuilder;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.Ports;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Tls;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -59,7 +61,7 @@ final class Served implements AutoCloseable {
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         var setup = new ApiServer.Setup(
                 address, "127.0.0.1:" + port, access, tls, loops, metrics.metersOf("public"), () -> "up 1\n");
-        server = ApiServer.start(ports, setup, bufferBytes, connections);
+        server = ApiServer.start(ports, setup, new NodeRoom(Long.MAX_VALUE), bufferBytes, connections);
     }
 
     HttpResponse<String> get(String path, String... headers) throws Exception {
@@ -101,6 +103,18 @@ final class Served implements AutoCloseable {
     /** HTTP/1.0, so that the reply is not chunked. */
     static String rawPost(String path, String body) {
         return "POST " + path + " HTTP/1.0\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    /** Returns the stream's id. */
+    static String openWebSocket(Socket socket, String header) throws IOException {
+        String handshake = "GET /v1/watch HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n" + header
+                + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+        socket.getOutputStream().write(handshake.getBytes(ISO_8859_1));
+        var text = new StringBuilder();
+        while (text.indexOf("}") < 0) {
+            text.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+        }
+        return text.substring(text.lastIndexOf(":") + 2, text.lastIndexOf("\""));
     }
 
     Watcher watch(String body) throws Exception {

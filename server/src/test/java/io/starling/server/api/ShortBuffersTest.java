@@ -2,13 +2,20 @@ package io.starling.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
 import io.starling.server.api.guard.Budget;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,8 +24,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(Served.PATIENCE_SECONDS)
 class ShortBuffersTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}";
-    private static final String HANDSHAKE = "GET /v1/watch HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-            + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
 
     private final ScriptedPorts cluster = new ScriptedPorts();
     private Served served;
@@ -62,7 +67,7 @@ class ShortBuffersTest {
                 Socket stalled = served.connect()) {
             var subscriber = cluster.subscribers.take();
             if (place.equals("frame")) {
-                openWebSocket(stalled, "");
+                Served.openWebSocket(stalled, "");
                 stalled.getOutputStream().write(frameHead(200_000));
             } else {
                 send(stalled, "POST " + place + " HTTP/1.1\r\nContent-Length: 200000\r\n\r\n");
@@ -81,6 +86,51 @@ class ShortBuffersTest {
         }
     }
 
+    /** The gateway sends no frame, so the errors wait as they would for a reader who does not read. */
+    @Test
+    void errorsThatWaitCountWithTheirNames() throws Exception {
+        try (var stream = served.watch("")) {
+            for (int i = 0; i < 8 && cluster.streamClosed.getCount() > 0; i++) {
+                stream.send("{\"query\":\"" + "n".repeat(100_000) + "\"}");
+            }
+
+            assertThat(cluster.streamClosed.await(5, TimeUnit.SECONDS)).isTrue();
+        }
+    }
+
+    @Test
+    void theLinesOfALongMessageAreTakenAPieceAtATime() throws Exception {
+        String ping = "{\"op\":\"ping\",\"token\":1}\n";
+        try (Socket socket = served.connect()) {
+            Served.openWebSocket(socket, "");
+            socket.getOutputStream().write(frameHead(10_000L * ping.length()));
+            send(socket, ping.repeat(10_000));
+
+            for (int taken = 0; taken < 10_000; ) {
+                int ops = cluster.watchRequests.take().getOpsCount();
+                assertThat(ops).isLessThanOrEqualTo((64 << 10) / ping.length() + 1);
+                taken += ops;
+            }
+        }
+    }
+
+    @Test
+    void messagesThatAPausedGrpcCallHasNotTakenCount() throws Exception {
+        cluster.acknowledger = never -> {};
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();
+        var request = WriteRequest.newBuilder()
+                .addAllWrites(Collections.nCopies(50_000, Write.getDefaultInstance()))
+                .build();
+
+        assertThatThrownBy(() -> {
+                    for (int i = 0; i < 60; i++) {
+                        call.write(request, 5, TimeUnit.SECONDS);
+                    }
+                    call.read(5, TimeUnit.SECONDS);
+                })
+                .hasMessageStartingWith("UNAVAILABLE");
+    }
+
     private double evictions() {
         return served.metrics
                 .text()
@@ -88,16 +138,6 @@ class ShortBuffersTest {
                 .filter(line -> line.startsWith("starling_callers_evicted_total"))
                 .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
                 .sum();
-    }
-
-    /** Returns the stream's id. */
-    private static String openWebSocket(Socket socket, String header) throws IOException {
-        send(socket, HANDSHAKE + header + "\r\n");
-        var text = new StringBuilder();
-        while (text.indexOf("}") < 0) {
-            text.append((char) socket.getInputStream().read());
-        }
-        return text.substring(text.lastIndexOf(":") + 2, text.lastIndexOf("\""));
     }
 
     /** Of a text of over 65,535 bytes, with a mask that changes nothing. */

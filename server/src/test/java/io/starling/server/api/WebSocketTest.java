@@ -90,6 +90,16 @@ class WebSocketTest {
     }
 
     @Test
+    void aPostReachesOneWhoseHandshakeGaveALength() throws Exception {
+        try (var served = new Served(cluster.ports());
+                var socket = served.connect()) {
+            String id = Served.openWebSocket(socket, "Content-Length: 0\r\n");
+
+            assertThat(served.post("/v1/watch/" + id, WATCH).body()).contains("\"lines\":1");
+        }
+    }
+
+    @Test
     void tokensAndTheSiteGuardApply(@TempDir Path folder) throws Exception {
         String reader = "a/reader's(token)?>>";
         String writer = "a-writers-token-here";

@@ -205,7 +205,7 @@ public final class Exchange implements Budget.Holder {
 
     /** Runs a task here, and turns what it throws into a response. */
     public void guarded(Task task) {
-        if (response.isEnded() || over.isDone()) {
+        if (isDone()) {
             return;
         }
         try {
@@ -222,6 +222,10 @@ public final class Exchange implements Budget.Holder {
         } catch (IOException gone) {
             channel.close();
         }
+    }
+
+    private boolean isDone() {
+        return response.isEnded() || over.isDone();
     }
 
     private void refuse(Refusal refusal) throws IOException {
@@ -243,7 +247,7 @@ public final class Exchange implements Budget.Holder {
         }
         do {
             BodyQueue.Chunk chunk;
-            while ((body == null || body.hungry()) && (chunk = chunks.take()) != null) {
+            while ((body == null || body.hungry()) && !isDone() && (chunk = chunks.take()) != null) {
                 if (body != null) {
                     pass(chunk, body);
                 }
@@ -252,7 +256,7 @@ public final class Exchange implements Budget.Holder {
                 body.lull();
             }
             chunks.onHanded();
-        } while (body != null && !response.isEnded() && body.hungry() && !chunks.isEmpty());
+        } while (body != null && !isDone() && body.hungry() && !chunks.isEmpty());
         if (body != null) {
             // The time for which the node took nothing is not the caller's.
             hungrySince = body.hungry() ? Math.min(hungrySince, memory.nanos()) : Budget.NOT_WAITING;

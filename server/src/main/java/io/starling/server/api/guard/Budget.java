@@ -1,5 +1,6 @@
 package io.starling.server.api.guard;
 
+import io.starling.cluster.env.NodeRoom;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class Budget {
     private final AtomicLong usedBytes = new AtomicLong();
     private final Set<Account> evictable = ConcurrentHashMap.newKeySet();
     private @Nullable Budget whole;
+    private @Nullable NodeRoom room;
     private volatile long searchedNanos;
 
     /** @param what completes "the limit of 10 bytes of ..." */
@@ -77,6 +79,24 @@ public final class Budget {
         return part;
     }
 
+    /** From now on it charges the node's account too, and has a quarter of its limit while that is short. */
+    public void drawOn(NodeRoom ofNode) {
+        room = ofNode;
+    }
+
+    private long limitNow() {
+        return room != null && room.isShort() ? limitBytes / 4 : limitBytes;
+    }
+
+    private long charge(long bytes) {
+        if (whole != null) {
+            whole.charge(bytes);
+        } else if (room != null) {
+            room.charge(bytes);
+        }
+        return usedBytes.addAndGet(bytes);
+    }
+
     public Account open() {
         return new Account(null);
     }
@@ -92,15 +112,16 @@ public final class Budget {
 
     private boolean makeRoom(Account asker) {
         long nowNanos = clock.getAsLong();
+        long limit = limitNow();
         if (nowNanos - searchedNanos >= SEARCH_NANOS) {
             searchedNanos = nowNanos;
-            evictDownTo(limitBytes / 2, nowNanos - GRACE_NANOS, "it kept the node waiting");
+            evictDownTo(limit / 2, nowNanos - GRACE_NANOS, "it kept the node waiting");
         }
         if (asker.holder == null || (whole == null && nowNanos - asker.openedNanos < GRACE_NANOS)) {
-            return usedBytes.get() <= limitBytes;
+            return usedBytes.get() <= limit;
         }
-        if (usedBytes.get() > limitBytes + limitBytes / 8) {
-            evictDownTo(limitBytes, NOT_WAITING, "it held the most");
+        if (usedBytes.get() > limit + limit / 8) {
+            evictDownTo(limit, NOT_WAITING, "it held the most");
         }
         return !asker.evicted;
     }
@@ -129,7 +150,7 @@ public final class Budget {
     }
 
     private String refusal() {
-        return "this node is at its limit of " + limitBytes + " bytes of " + what;
+        return "this node is at its limit of " + limitNow() + " bytes of " + what;
     }
 
     /** One call's share. Closing it gives everything back, so no path out of a call can leak. */
@@ -162,15 +183,12 @@ public final class Budget {
                     return !evicted || bytes <= 0;
                 }
                 heldBytes += bytes;
-                used = usedBytes.addAndGet(bytes);
-                if (whole != null) {
-                    whole.usedBytes.addAndGet(bytes);
-                }
+                used = charge(bytes);
                 if (!listed && holder != null && heldBytes >= LEAST_EVICTED_BYTES) {
                     listed = evictable.add(this);
                 }
             }
-            return bytes <= 0 || used <= limitBytes - limitBytes / 4 || makeRoom(this);
+            return bytes <= 0 || used <= limitNow() / 4 * 3 || makeRoom(this);
         }
 
         /** Counts an answer that may wait for a slow reader. A small one fits even when others have used up the room. */

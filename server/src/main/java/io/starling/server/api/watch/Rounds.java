@@ -5,7 +5,6 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ final class Rounds {
 
     private final Exchange exchange;
     private final Connection connection;
-    private final LongSupplier heldBytes;
+    private final WatchLines lines;
     private final Writer writer;
     private final Runnable run = this::run;
     private final Runnable round = this::round;
@@ -50,11 +49,10 @@ final class Rounds {
     /** Set from the start, so that nothing is written before the stream's first line. */
     private boolean writing = true;
 
-    /** @param heldBytes the most that a round may repeat of earlier frames */
-    Rounds(Exchange exchange, LongSupplier heldBytes, Writer writer) {
+    Rounds(Exchange exchange, WatchLines lines, Writer writer) {
         this.exchange = exchange;
         this.connection = exchange.channel;
-        this.heldBytes = heldBytes;
+        this.lines = lines;
         this.writer = writer;
     }
 
@@ -133,7 +131,7 @@ final class Rounds {
             filling = empty;
             takenLastWord = lastWord;
         }
-        if (taken.bytes() + (taken.hasNews() ? heldBytes.getAsLong() : 0) <= Exchange.LIGHT_BYTES) {
+        if (taken.bytes() + lines.stepBytes() + (taken.hasNews() ? lines.heldBytes() : 0) <= Exchange.LIGHT_BYTES) {
             round();
         } else {
             exchange.workers.execute(round);

@@ -39,7 +39,7 @@ public final class WatchBody implements Body, Lines.Taker {
 
     public static WatchBody opening(Exchange exchange, WatchStream stream) {
         var body = new WatchBody(exchange, stream, true);
-        if (!HttpUtil.isContentLengthSet(exchange.request)) {
+        if (WebSocket.isAskedFor(exchange.request) || !HttpUtil.isContentLengthSet(exchange.request)) {
             body.awaitTrickle();
         }
         return body;

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one stream's frames into lines. Frames that have queued up are merged, so a reader gets the newest state. */
@@ -60,6 +61,7 @@ final class WatchLines {
     private final ReadyMembers ready = new ReadyMembers();
     private Newsroom newsroom = new Newsroom();
     private final Queue<Step> steps = new ConcurrentLinkedQueue<>();
+    private final AtomicLong stepBytes = new AtomicLong();
     private final Object2IntOpenHashMap<String> numbers = new Object2IntOpenHashMap<>(1);
 
     /** By number. A stream's numbers are small. */
@@ -81,6 +83,7 @@ final class WatchLines {
     void abandon() {
         results = new HeldResult[1];
         newsroom = new Newsroom();
+        while (nextStep() != null) {}
         memory.give(countedBytes);
         countedBytes = 0;
         heldBytes = 0;
@@ -89,7 +92,23 @@ final class WatchLines {
     /** Notes a step before the gateway hears of it, from any thread. Returns false when the node has no room. */
     boolean expect(Step step) {
         steps.add(step);
-        return memory.add(STEP_BYTES);
+        stepBytes.addAndGet(bytesOf(step));
+        return memory.add(bytesOf(step));
+    }
+
+    /** Of the steps that wait. A round may write a line for each. */
+    long stepBytes() {
+        return stepBytes.get();
+    }
+
+    /** A name has not been checked yet, or is what was wrong. */
+    private static long bytesOf(Step step) {
+        String name = step instanceof Failed failed
+                ? failed.line().query()
+                : step instanceof Watched watched ? watched.wishes().name() : ((Dropped) step).name();
+        return STEP_BYTES
+                + (name == null ? 0 : 2L * name.length())
+                + (step instanceof Failed failed ? failed.line().error().length() : 0);
     }
 
     /** Writes what the frames say. Throws a {@link Refusal}, between two lines, when the results do not fit. */
@@ -189,8 +208,12 @@ final class WatchLines {
     }
 
     private @Nullable Step nextStep() {
-        memory.give(STEP_BYTES);
-        return steps.poll();
+        Step step = steps.poll();
+        if (step != null) {
+            stepBytes.addAndGet(-bytesOf(step));
+            memory.give(bytesOf(step));
+        }
+        return step;
     }
 
     private void drop(String name) {

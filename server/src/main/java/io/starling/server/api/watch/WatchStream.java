@@ -59,7 +59,7 @@ public final class WatchStream implements QueryPort.Subscriber {
         this.id = id;
         this.exchange = exchange;
         lines = new WatchLines(exchange.memory);
-        rounds = new Rounds(exchange, lines::heldBytes, this::write);
+        rounds = new Rounds(exchange, lines, this::write);
         this.queries = queries;
         this.streams = streams;
     }

@@ -32,6 +32,7 @@ import io.netty.util.ReferenceCountUtil;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Budget;
 import java.nio.charset.StandardCharsets;
@@ -104,10 +105,13 @@ public final class WebSocket extends ChannelDuplexHandler {
                 context.writeAndFlush(frame).addListener(ChannelFutureListener.CLOSE);
             }
         } else if (!(frame instanceof PingWebSocketFrame)) {
+            // In pieces as short as a body's, since all the lines of a piece are parsed before any is counted.
+            ByteBuf rest = frame.content();
+            while (rest.readableBytes() > LineOutput.PIECE_BYTES) {
+                context.fireChannelRead(new DefaultHttpContent(rest.readRetainedSlice(LineOutput.PIECE_BYTES)));
+            }
             context.fireChannelRead(new DefaultHttpContent(
-                    frame.isFinalFragment()
-                            ? Unpooled.wrappedBuffer(frame.content(), Unpooled.wrappedBuffer(LINE_END))
-                            : frame.content()));
+                    frame.isFinalFragment() ? Unpooled.wrappedBuffer(rest, Unpooled.wrappedBuffer(LINE_END)) : rest));
         } else if (context.channel().isWritable()) {
             context.writeAndFlush(new PongWebSocketFrame(frame.content()));
         } else {

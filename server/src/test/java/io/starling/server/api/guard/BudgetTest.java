@@ -2,6 +2,7 @@ package io.starling.server.api.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.env.NodeRoom;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,23 @@ class BudgetTest {
         assertThat(large.add(1)).isFalse();
         large.give(40 * MB);
         assertThat(budget.fullness()).isEqualTo(36 / 80.0);
+    }
+
+    @Test
+    void whileTheNodeIsShortOfHeapCallersHaveAQuarter() {
+        var room = new NodeRoom(200 * MB);
+        budget.drawOn(room);
+        call("large", 30, false);
+        Budget.Account modest = call("modest", 1, false);
+        assertThat(room.usedBytes()).isEqualTo(31 * MB);
+        nowNanos += Budget.GRACE_NANOS;
+
+        room.onMeasured(210 * MB);
+
+        assertThat(call("new", 0, false).take(MB)).isFalse();
+        assertThat(modest.add(MB)).isTrue();
+        assertThat(evicted).containsExactly("large");
+        assertThat(room.isShort()).isFalse();
     }
 
     @Test
