@@ -16,8 +16,8 @@ closed, so a small health check always gets in. After that it charges heads, ope
 themselves. `OpenCalls` unpacks at most 16 KiB. A body is kept only after the role check. The metrics port closes its oldest
 connection beyond 32, and a heap under 240 MB takes fewer than 10,000 connections.
 
-A first version also counted the unsent bytes of admitted HTTP callers, which their exchanges count already. Another kept the
-bytes of a failed gRPC call until the next read was over, and so refused the call after it. Existing tests caught both.
+A first version also counted the unsent bytes of admitted HTTP callers, which their exchanges count already. Another counted
+the bytes that came for a failed gRPC call, which are thrown away, and so now and then refused the call after it. Existing tests caught both.
 
 **Cost.** Each read of a gRPC connection walks its open calls. An open call counts 3 KiB, which is an estimate. Not measured.
 

@@ -42,8 +42,11 @@ public final class Http2Load implements Holdings.Gauge {
         sending = false;
         try {
             streams.forEachActiveStream(stream -> {
-                untakenBytes += streams.local().flowController().unconsumedBytes(stream);
-                sending |= stream.state() != Http2Stream.State.HALF_CLOSED_REMOTE;
+                // What comes for a call that has ended is thrown away, though its window is never given back.
+                if (stream.state() != Http2Stream.State.HALF_CLOSED_LOCAL) {
+                    untakenBytes += streams.local().flowController().unconsumedBytes(stream);
+                }
+                sending |= stream.state() == Http2Stream.State.OPEN;
                 return true;
             });
         } catch (Http2Exception impossible) {
