@@ -10,6 +10,7 @@ import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Ring;
+import io.starling.api.v1.Watch;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Effort;
@@ -65,6 +66,21 @@ public final class QueryRules {
         checkTexts("the filter's none", filter.getNoneList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
     }
 
+    public static void check(Watch watch) {
+        checkKnown("the watch", watch);
+        checkName(watch.getName());
+        checkWhole("version", watch.getVersion());
+        check(watch.getQuery());
+    }
+
+    /** Checks a {@code uint64}, of which only the lower half is allowed. */
+    public static void checkWhole(String field, long value) {
+        if (value < 0) {
+            throw BadInput.of(
+                    "%s must be from 0 to %d, but is %s", field, Long.MAX_VALUE, Long.toUnsignedString(value));
+        }
+    }
+
     /** Checks a standing query's name. */
     public static void checkName(String name) {
         checkText("a query's name", name, Limits.NAME_BYTES);
@@ -116,11 +132,14 @@ public final class QueryRules {
     }
 
     /** A newer client's field may narrow the result, so to skip it would give a wrong answer. */
-    private static void checkKnown(String what, Message message) {
+    public static void checkKnown(String what, Message message) {
         if (!message.getUnknownFields().isEmpty()) {
             throw BadInput.of(
-                    "%s has fields that this server does not know, with the numbers %s",
-                    what, message.getUnknownFields().asMap().keySet());
+                    "%s has fields that this server does not know, or of the wrong type, with the numbers %s",
+                    what,
+                    message.getUnknownFields().asMap().keySet().stream()
+                            .limit(10)
+                            .toList());
         }
     }
 
@@ -168,6 +187,7 @@ public final class QueryRules {
         Effort effort = new Effort();
         for (int p = 0; p < area.getPolygonsCount(); p++) {
             Polygon polygon = area.getPolygons(p);
+            checkKnown("a polygon", polygon);
             if (polygon.getRingsCount() == 0) {
                 throw BadInput.of("within: polygon %d has no ring", p);
             }
@@ -234,6 +254,7 @@ public final class QueryRules {
     }
 
     private static void checkRing(Ring ring) {
+        checkKnown("it", ring);
         int count = ring.getLonLatCount();
         if (count % 2 != 0) {
             throw BadInput.of("its %d numbers are not pairs of lon and lat", count);

@@ -48,7 +48,7 @@ public final class TagFields {
         int given = 0;
         for (field.open(bytes, from, to); field.next(); ) {
             if (field.number() != Tags.VALUES_FIELD_NUMBER || field.type() != WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-                continue;
+                throw new Cursor.Broken("its tags have a field that is no text, or that this server does not know");
             }
             if (!Utf8.isValid(field.bytes(), field.start(), field.end())) {
                 throw new Cursor.Broken("a tag is not in UTF-8");

@@ -25,7 +25,7 @@ public final class Writes {
     private boolean startsWithAdminOp;
     private boolean restricted;
 
-    /** Throws {@link Cursor.Broken} if the bytes do not divide into entries. */
+    /** Throws {@link Cursor.Broken} if the bytes do not divide into entries and known fields. */
     public Writes(byte[] bytes, int length) {
         this.bytes = bytes;
         this.length = length;
@@ -44,6 +44,9 @@ public final class Writes {
             } else if (field.number() == WriteRequest.BEHIND_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 behind = field.value() != 0;
+            } else {
+                throw new Cursor.Broken(
+                        "its field " + field.number() + " is of the wrong type, or one that this server does not know");
             }
         }
     }

@@ -393,6 +393,8 @@ class BalancerTest {
         assertThat(callOverHttp1("starling.v1.Starling/Write", "", message + message))
                 .contains("grpc-status: 0");
         assertThat(near.writes).hasValue(2);
+        assertThat(callOverHttp1("starling.v1.Starling/Write", "", message.substring(0, 7)))
+                .contains("grpc-status: 3", "cut short");
         assertThat(callOverHttp1("starling.v1.Starling/Write", "starling-live: 100%\r\n", ""))
                 .contains("grpc-status: 3", "not '100%25'");
         assertThat(callOverHttp1("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "", "\0\0\0\0\2:\0"))

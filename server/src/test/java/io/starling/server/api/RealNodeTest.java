@@ -5,12 +5,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
+import io.starling.api.v1.Area;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Polygon;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Ring;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Tags;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
@@ -152,6 +161,85 @@ class RealNodeTest {
 
         call.write(requestOf(UnknownFieldSet.Field.newBuilder().addGroup(UnknownFieldSet.getDefaultInstance())));
         assertThatThrownBy(call::read).hasMessageContainingAll("INVALID_ARGUMENT", "no valid WriteRequest");
+    }
+
+    @Test
+    void aTagOfTheWrongTypeIsInvalid() throws Exception {
+        var tags = Tags.newBuilder().setUnknownFields(number(Tags.VALUES_FIELD_NUMBER));
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();
+
+        call.write(WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder()
+                        .setId("lax")
+                        .setSeq(1)
+                        .setLon(-70)
+                        .setLat(-70)
+                        .setTags(tags))
+                .build());
+
+        assertThat(call.read().getOutcomesList()).containsExactly(Outcome.INVALID);
+    }
+
+    @Test
+    void aWatchWithAnUnknownFieldOrTooHighAVersionIsRejected() throws Exception {
+        var ring = Ring.newBuilder().addAllLonLat(List.of(-70.0, -70.0, -69.0, -70.0, -70.0, -69.0, -70.0, -70.0));
+        var polygon = Polygon.newBuilder().addRings(ring);
+        List<Watch.Builder> watches = List.of(
+                watchOf(polygon).setUnknownFields(number(99)),
+                watchOf(polygon).setVersion(-1),
+                watchOf(polygon.clone().setUnknownFields(number(99))),
+                watchOf(Polygon.newBuilder().addRings(ring.clone().setUnknownFields(number(1)))),
+                watchOf(polygon));
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();
+        List<Receipt> receipts = new ArrayList<>();
+
+        for (Watch.Builder watch : watches) {
+            call.write(WatchRequest.newBuilder()
+                    .addOps(WatchOp.newBuilder().setWatch(watch))
+                    .build());
+        }
+        while (receipts.size() < watches.size()) {
+            receipts.addAll(call.read().getReceiptsList());
+        }
+
+        assertThat(receipts)
+                .map(receipt -> receipt.getError().isEmpty())
+                .containsExactly(false, false, false, false, true);
+        call.cancel("done", null);
+    }
+
+    @Test
+    void anUnknownFieldOutsideAnyEntryFailsItsCall() throws Exception {
+        var stub = StarlingGrpc.newBlockingV2Stub(served.grpc());
+        var write = stub.write();
+        write.write(WriteRequest.newBuilder().setUnknownFields(number(99)).build());
+
+        assertThatThrownBy(write::read).hasMessageContainingAll("INVALID_ARGUMENT", "99");
+        assertThatThrownBy(() -> stub.get(GetRequest.newBuilder()
+                        .setId("lax")
+                        .setUnknownFields(number(99))
+                        .build()))
+                .hasMessageContainingAll("INVALID_ARGUMENT", "99");
+        var watch = stub.watch();
+        watch.write(WatchRequest.newBuilder()
+                .addOps(WatchOp.newBuilder().setUnknownFields(number(99)))
+                .build());
+        assertThatThrownBy(() -> {
+                    while (watch.read() != null) {}
+                })
+                .hasMessageContainingAll("INVALID_ARGUMENT", "99");
+    }
+
+    private static Watch.Builder watchOf(Polygon.Builder polygon) {
+        return Watch.newBuilder()
+                .setName("q")
+                .setQuery(Query.newBuilder().setWithin(Area.newBuilder().addPolygons(polygon)));
+    }
+
+    private static UnknownFieldSet number(int field) {
+        return UnknownFieldSet.newBuilder()
+                .addField(field, UnknownFieldSet.Field.newBuilder().addVarint(7).build())
+                .build();
     }
 
     @Test

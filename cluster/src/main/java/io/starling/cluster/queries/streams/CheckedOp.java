@@ -31,8 +31,7 @@ record CheckedOp(
         Request request = null;
         String error = "";
         try {
-            QueryRules.checkName(watch.getName());
-            QueryRules.check(watch.getQuery());
+            QueryRules.check(watch);
             request = searches.of(watch.getQuery(), watch.getMoves());
         } catch (BadInput e) {
             error = e.getMessage();

@@ -37,6 +37,7 @@ final class AskCall extends RepliedCall<Questions> {
         for (Question question : questions.getQuestionsList()) {
             Asked asked = new Asked(question.getNumber(), expectReply(1));
             try {
+                QueryRules.checkKnown("the question", question);
                 check(question.getQuery());
                 queries.query(question.getQuery(), asked);
             } catch (BadInput bad) {

@@ -1,6 +1,7 @@
 package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.grpc.Attributes;
 import io.grpc.Context;
@@ -29,6 +30,7 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
+import io.starling.model.QueryRules;
 import io.starling.model.WriteRules;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
@@ -170,7 +172,7 @@ public final class GrpcService {
 
     private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> method(
             MethodDescriptor<T, ?> method, Role role, Function<Call.Start, Call<T>> maker) {
-        return method(method, new Guarded<>(method, method::parseRequest, true), role, maker);
+        return method(method, new Guarded<>(method, stream -> known(method.parseRequest(stream)), true), role, maker);
     }
 
     private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> method(
@@ -204,6 +206,11 @@ public final class GrpcService {
             started.requestNext();
             return started;
         });
+    }
+
+    private static <T> T known(T request) {
+        QueryRules.checkKnown("the request", (Message) request);
+        return request;
     }
 
     private Set<Role> rolesOf(ServerCall<?, ?> call, Metadata headers) {

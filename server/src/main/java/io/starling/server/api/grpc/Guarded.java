@@ -67,8 +67,8 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
             byte[] bytes = stream.readAllBytes();
             return new Incoming<>(
                     () -> countAndParse(bytes), mayDefer && bytes.length > SMALL_BYTES ? bytes.length : 0);
-        } catch (IOException | Cursor.Broken | StatusRuntimeException broken) {
-            RuntimeException failure = failure(broken);
+        } catch (IOException | Cursor.Broken | StatusRuntimeException | BadInput broken) {
+            RuntimeException failure = broken instanceof BadInput bad ? bad : failure(broken);
             return new Incoming<>(
                     () -> {
                         throw failure;

@@ -165,7 +165,11 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         }
         if (!closed && inputEnded && !hasWholeMessage()) {
             inputEnded = false;
-            context.run(listener::onHalfClose);
+            if (unread.isReadable()) {
+                close(Status.INVALID_ARGUMENT.withDescription("the last message is cut short"), new Metadata());
+            } else {
+                context.run(listener::onHalfClose);
+            }
         }
         delivering = false;
     }

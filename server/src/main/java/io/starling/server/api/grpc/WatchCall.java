@@ -2,8 +2,10 @@ package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
+import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
+import io.starling.model.QueryRules;
 import io.starling.server.api.standby.Standby;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,11 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
 
     @Override
     void take(WatchRequest request) {
+        // Only a watch has a receipt that could carry its error.
+        for (WatchOp op : request.getOpsList()) {
+            QueryRules.checkKnown("an operation", op);
+            QueryRules.checkWhole("ping", op.getPing());
+        }
         if (stream != null) {
             stream.submit(request);
         }
