@@ -9,7 +9,7 @@ Found by the review of loosened tests, run by a model.
 **Fix.** The length is in the node's record. Each voter's sequencer times a pulse to the others, from when it was due until the first answer, and a leader whose
 delay is far above theirs is slow. The sequencer's own lateness would not do: a slow disk makes it late on every voter alike.
 
-**What is left.** If every voter is slow while it leads, the lead still goes round, once in 256 s. The watchdog still misses a lane that spins.
+**What is left.** If every voter is slow while it leads, the lead still goes round, once in 256 s.
 
 **Cost.** Six small messages a second from each voter to each other, and their answers.
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -121,16 +122,27 @@ final class NodeCommand implements Callable<Integer> {
         if (logFile != null) {
             Logs.toFile(logFile);
         }
-        var node = new NodeProcess(config);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "shutdown"));
+        var node = new AtomicReference<@Nullable NodeProcess>();
+        var hook = new Thread(() -> stop(node.get()), "shutdown");
+        // A node may wait at its start for as long as its cluster is not upgraded, and be stopped meanwhile.
+        Runtime.getRuntime().addShutdownHook(hook);
+        try {
+            node.set(new NodeProcess(config));
+        } finally {
+            if (node.get() == null) {
+                Runtime.getRuntime().removeShutdownHook(hook);
+            }
+        }
         Thread.currentThread().join();
         return 0;
     }
 
     /** After a signal the JVM would exit with 128 plus its number, which a supervisor takes for a failure. */
-    private static void stop(NodeProcess node) {
+    private static void stop(@Nullable NodeProcess node) {
         try {
-            node.stop();
+            if (node != null) {
+                node.stop();
+            }
         } catch (IOException e) {
             LoggerFactory.getLogger(NodeCommand.class).warn("The data folder did not close.", e);
         }

@@ -88,6 +88,22 @@ class ProcessesIT extends EndToEnd {
     }
 
     @Test
+    void aNodeThatWaitsForItsClustersUpgradeStopsCleanly() throws Exception {
+        String name = "127.0.0.1:" + port;
+        Files.createFile(Files.createDirectories(folder.resolve("old/agent")).resolve("cluster-7"));
+        Files.writeString(folder.resolve("old/identity"), "format=3\ncluster=starling\nnode=" + name + "\n");
+        Process node = starling.start("node --dir old --name " + name);
+        while (!starling.output().contains("This node waits")) {
+            assertThat(node.isAlive()).as(starling.output()).isTrue();
+            Thread.sleep(100);
+        }
+
+        node.destroy();
+
+        assertThat(node.waitFor()).isZero();
+    }
+
+    @Test
     void securedNodesServeOnlyTheRightTokensAndStopCleanly() throws Exception {
         starling.run("certs 127.0.0.1");
         var trust = (JdkSslContext) SslContextBuilder.forClient()

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Replication {
     private static final long HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int BATCH_ENTRIES = 64;
-    private static final int CURRENT_WITHIN_ENTRIES = 8;
+    /** A voter lags by two round trips' worth of cuts. One batch still brings an heir up to date. */
+    private static final int CURRENT_WITHIN_ENTRIES = 48;
 
     private final Env env;
     private final RaftFile file;

@@ -71,7 +71,7 @@ final class Problems {
             found.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");
         }
         addSharedMachine();
-        addVoters(wantedVoters, status.getLostCount());
+        addVoters(wantedVoters);
         addSpread("machine", NodeRecord::getMachine);
         addSpread("zone", NodeRecord::getZone);
         found.addAll(ofData);
@@ -101,7 +101,7 @@ final class Problems {
         }
     }
 
-    private void addVoters(List<String> wanted, int lost) {
+    private void addVoters(List<String> wanted) {
         List<String> voters = news.getVotersList();
         for (String voter : voters) {
             NodeRecord member = configuration.member(voter);
@@ -119,7 +119,7 @@ final class Problems {
                     + ", and cannot outlive its disk. Give two more nodes the role voter.");
         }
         int size = configuration.members().size();
-        if (voters.size() < 5 && size < 5 && size + lost >= 5) {
+        if (voters.size() < 5 && size < 5 && configuration.losses().stream().anyMatch(loss -> loss.getMembers() >= 5)) {
             found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");
         }
     }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -72,6 +73,19 @@ class VoterChangeTest {
         network.heal();
 
         assertThat(group.settlesWithin(10_000)).as("%s", group).isTrue();
+    }
+
+    @Test
+    void aLearnerThatIsFarAwayGetsItsVote() {
+        Group group = Group.running(1, 3);
+        for (String voter : group.wanted) {
+            group.world.network().lengthen(voter, "d", millis(60));
+            group.world.network().lengthen("d", voter, millis(60));
+        }
+
+        group.wanted = List.of("a", "b", "d");
+
+        assertThat(group.settlesWithin(5_000)).as("%s", group).isTrue();
     }
 
     /** Runs until a leader sends such a roster. If that is odd, the leader is cut off before it leaves. */

@@ -182,6 +182,17 @@ class StatusTest {
                 .isNotEqualTo(name(0));
     }
 
+    @Test
+    void aClusterOfFourThatHasReplacedANodeMissesNoVoters() {
+        var cluster = new TestCluster(4);
+        cluster.world.node(name(3)).crash();
+        cluster.await(s -> s.getNodesCount() == 3);
+
+        cluster.start(4);
+
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+    }
+
     private static List<String> followers(TestCluster cluster) {
         ClusterStatus status = cluster.await(s -> true);
         return status.getNodesList().stream()
