@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
@@ -126,13 +127,23 @@ final class LedgerCluster {
             ClusterStatus status = this.<ClusterStatus>ask(admin::status)
                     .exceptionally(failure -> null)
                     .join();
-            if (status != null && status.getNodesCount() == 5 && status.getProblemsCount() == 0) {
+            if (status != null && status.getNodesCount() == 5 && isWhole(status)) {
                 return status;
             }
             assertThat(i)
                     .as("%s", status == null ? "no status" : status.getProblemsList())
                     .isLessThan(40);
         }
+    }
+
+    /** With two of the four drained, each shard has a copy on both others, and the status says that two are too few. */
+    private static boolean isWhole(ClusterStatus status) {
+        if (status.getNodesList().stream().filter(NodeStatus::getDraining).count() < 2) {
+            return status.getProblemsCount() == 0;
+        }
+        return status.getProblemsList().equals(List.of("64 shards have fewer than 3 up-to-date copies."))
+                && status.getNodesList().stream().filter(NodeStatus::getDrained).count() == 2
+                && status.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2);
     }
 
     void drain(String node, boolean undo) {

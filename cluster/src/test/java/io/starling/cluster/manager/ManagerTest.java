@@ -429,8 +429,9 @@ class ManagerTest {
     void nodesThatComeBackTooSmallForTwinsKeepOneRegionOfEachBox() {
         var cluster = new TestCluster(3);
         cluster.place(50_000, 10);
+        cluster.await(s -> isEven(s, 50_000));
         cluster.world.nodes().forEach(SimNode::crash);
-        cluster.world.nodes().forEach(node -> node.heapBytes(12 << 20));
+        cluster.world.nodes().forEach(node -> node.heapBytes(16 << 20));
 
         IntStream.range(0, 3).forEach(cluster::start);
 
