@@ -71,15 +71,28 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(first, retry)
         self.assertNotEqual(first, second)
 
+    async def client_of(self, write, **options):
+        app = web.Application()
+        app.add_routes([web.post("/v1/write", write)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        return await self.enterAsyncContext(Starling(str(server.make_url("")), **options))
+
+    async def test_a_request_that_is_too_large_for_the_link_goes_in_pieces(self):
+        async def narrow_write(request):
+            count = len((await request.text()).splitlines())
+            while count > 100 and request.transport:
+                await asyncio.sleep(0.05)
+            return web.Response(text=(json.dumps({"id": "car", "outcome": "applied"}) + "\n") * count)
+
+        starling = await self.client_of(narrow_write, patience=0.5, retry_for=5)
+        self.assertEqual({result["outcome"] for result in await starling.write([PLAIN] * 400)}, {"applied"})
+
     async def test_calls_that_wait_their_turn_do_not_time_out(self):
         async def slow_write(request):
             await asyncio.sleep(0.5)
             return web.Response(text=json.dumps({"id": "car", "outcome": "applied"}) + "\n")
 
-        app = web.Application()
-        app.add_routes([web.post("/v1/write", slow_write)])
-        server = await self.enterAsyncContext(test_utils.TestServer(app))
-        starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=4, retry_for=0))
+        starling = await self.client_of(slow_write, patience=4, retry_for=0)
         results = await asyncio.gather(*(starling.write([PLAIN]) for _ in range(1000)))
         self.assertEqual({result["outcome"] for [result] in results}, {"applied"})
 

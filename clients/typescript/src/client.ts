@@ -1,13 +1,15 @@
 // The client's calls.
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { faultOf, parse, stringify } from './json.js';
+import { faultOf, parse, parseBytes, stringify } from './json.js';
 import { StarlingError, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
-import { Nodes, Unanswered } from './nodes.js';
+import { Nodes, Unanswered, hasLasted } from './nodes.js';
 import { requests, withReleaseKey } from './order.js';
 import { Stream } from './stream.js';
 import type { Watch } from './watch.js';
+
+const FEWEST_IN_A_REQUEST = 50;
 
 export interface Options {
   token?: string;
@@ -106,7 +108,7 @@ export class Starling {
     for await (const silenceMs of this.#nodes.attempts()) {
       try {
         const reply = await this.#nodes.request(path, body && JSON.stringify(body), silenceMs);
-        return reply === undefined ? undefined : parse(reply);
+        return reply === undefined ? undefined : parseBytes(reply);
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
         cause = failure;
@@ -118,18 +120,25 @@ export class Starling {
   async #settle(path: string, writes: Write[]): Promise<WriteResult[]> {
     const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
     let places = [...writes.keys()];
-    for await (const silenceMs of this.#nodes.attempts()) {
-      const url = this.#nodes.current;
-      const sent = places.map((place) => writes[place]!);
-      for (const [index, result] of (await this.#attempt(path, sent, silenceMs)).entries()) {
-        const place = places[index]!;
-        if (result.outcome === 'refused' && results[place]!.outcome === 'unknown') result.outcome = 'unknown';
-        results[place] = result;
+    let most = places.length;
+    pieces: while (places.length > 0) {
+      for await (const silenceMs of this.#nodes.attempts()) {
+        const [url, sent, start] = [this.#nodes.current, places.slice(0, most), performance.now()];
+        const piece = sent.map((place) => writes[place]!);
+        for (const [index, result] of (await this.#attempt(path, piece, silenceMs)).entries()) {
+          const place = sent[index]!;
+          if (result.outcome === 'refused' && results[place]!.outcome === 'unknown') result.outcome = 'unknown';
+          results[place] = result;
+        }
+        const unsettled = sent.filter((place) => isUnsettled(results[place]!));
+        places = [...unsettled, ...places.slice(most)];
+        if (unsettled.length === 0) continue pieces;
+        // A node says nothing until it has the whole request, which may be too large for the link.
+        if (hasLasted(start, silenceMs)) most = Math.max(Math.floor(sent.length / 4), FEWEST_IN_A_REQUEST);
+        this.#nodes.leave(url);
+        await sleep(Math.max(...unsettled.map((place) => results[place]!.retryAfterMs ?? 0)));
       }
-      places = places.filter((place) => isUnsettled(results[place]!));
-      if (places.length === 0) break;
-      this.#nodes.leave(url);
-      await sleep(Math.max(...places.map((place) => results[place]!.retryAfterMs ?? 0)));
+      break;
     }
     return results;
   }
@@ -139,7 +148,7 @@ export class Starling {
     let error = 'the reply was cut short';
     try {
       const body = writes.map(stringify).join('\n');
-      lines = (await this.#nodes.request(path, body, silenceMs))!.split('\n').slice(0, -1);
+      lines = (await this.#nodes.request(path, body, silenceMs))!.toString().split('\n').slice(0, -1);
     } catch (failure) {
       if (!(failure instanceof Unanswered)) throw failure;
       error = failure.message;

@@ -1,7 +1,11 @@
-// JSON in which a sequence number keeps all its 63 bits. JavaScript's own would round it.
+// JSON beyond JavaScript's own, which rounds a long sequence number and reads no more than a string holds.
 import type { Write } from './messages.js';
 
 const COUNTERS = ['seq', 'epoch'];
+const PIECE_BYTES = 1 << 20;
+
+/** What stands between two objects of a result. No string can hold it, since its quotes would be escaped. */
+const SEAM = '},{"id":';
 
 /** A `seq` or an `epoch` is a bigint if no number can hold it. */
 export function parse<Value>(text: string): Value {
@@ -12,6 +16,21 @@ export function parse<Value>(text: string): Value {
   return JSON.parse(marked, (name, value) =>
     COUNTERS.includes(name) && Array.isArray(value) ? BigInt(value[0]) : value,
   );
+}
+
+/** As `parse`. A large result's objects are read a piece at a time. */
+export function parseBytes<Value>(bytes: Buffer): Value {
+  const commaFrom = (at: number): number => bytes.indexOf(SEAM, at) + 1;
+  const first = bytes.length > PIECE_BYTES ? commaFrom(0) : 0;
+  if (!bytes.subarray(0, first).includes('"objects":[')) return parse(bytes.toString());
+  const last = bytes.lastIndexOf(SEAM) + 1;
+  const ends = parse<{ objects: object[] }>(bytes.toString('utf8', 0, first) + bytes.toString('utf8', last));
+  const objects = ends.objects.slice(0, 1);
+  for (let from = first, to; from < last; from = to) {
+    to = commaFrom(from + PIECE_BYTES) || last;
+    for (const object of parse<object[]>(`[${bytes.toString('utf8', from + 1, to)}]`)) objects.push(object);
+  }
+  return { ...ends, objects: objects.concat(ends.objects.slice(1)) } as Value;
 }
 
 export function stringify(write: Write): string {

@@ -50,8 +50,7 @@ export class Nodes {
     for (let pauseMs = PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const start = performance.now();
       yield silenceMs;
-      // The request may just be a large one. A timer can fire a little early.
-      if (performance.now() - start >= 0.9 * silenceMs) silenceMs *= 2;
+      if (hasLasted(start, silenceMs)) silenceMs *= 2; // The request may just be a large one.
       if (performance.now() >= deadline) return;
       await sleep(Math.random() * pauseMs);
     }
@@ -61,16 +60,16 @@ export class Nodes {
    * Returns the reply's body, or undefined if a GET finds nothing.
    * It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
    */
-  async request(path: string, body: string | undefined, silenceMs: number): Promise<string | undefined> {
+  async request(path: string, body: string | undefined, silenceMs: number): Promise<Buffer | undefined> {
     const queuedAt = performance.now();
     if (this.#open++ >= MOST_OPEN_REQUESTS) await new Promise<void>((start) => this.#queued.add(start));
     try {
       if (performance.now() - Math.max(queuedAt, this.#answeredAt) > this.retryForMs + silenceMs) {
         throw new Unanswered(`${this.current}: it has not answered the requests before this one`);
       }
-      const text = await this.#send(path, body, silenceMs);
+      const bytes = await this.#send(path, body, silenceMs);
       this.#answeredAt = performance.now();
-      return text;
+      return bytes;
     } finally {
       this.#open--;
       const [next] = this.#queued;
@@ -78,21 +77,25 @@ export class Nodes {
     }
   }
 
-  async #send(path: string, body: string | undefined, silenceMs: number): Promise<string | undefined> {
+  async #send(path: string, body: string | undefined, silenceMs: number): Promise<Buffer | undefined> {
     const url = this.current;
-    const { status, text } = await this.#exchange(url + path, body, silenceMs).catch((failure: Error) => {
+    const { status, bytes } = await this.#exchange(url + path, body, silenceMs).catch((failure: Error) => {
       this.leave(url);
       throw new Unanswered(`${url}: ${failure.cause ?? failure.message}`, { cause: failure });
     });
-    if (status === 200) return text;
+    if (status === 200) return bytes;
     if (status === 404 && body === undefined) return undefined;
-    const message = `${url}: ${status} ${text.trim()}`;
+    const message = `${url}: ${status} ${bytes.toString().trim()}`;
     if (isFinal(status)) throw new StarlingError(message);
     this.leave(url);
     throw new Unanswered(message);
   }
 
-  async #exchange(url: string, body: string | undefined, silenceMs: number): Promise<{ status: number; text: string }> {
+  async #exchange(
+    url: string,
+    body: string | undefined,
+    silenceMs: number,
+  ): Promise<{ status: number; bytes: Buffer }> {
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(new Error('no answer')), silenceMs);
     try {
@@ -103,11 +106,16 @@ export class Nodes {
         parts.push(part);
         timer.refresh();
       }
-      return { status: reply.status, text: Buffer.concat(parts).toString() };
+      return { status: reply.status, bytes: Buffer.concat(parts) };
     } finally {
       clearTimeout(timer);
     }
   }
+}
+
+/** A timer can fire a little early. */
+export function hasLasted(start: number, ms: number): boolean {
+  return performance.now() - start >= 0.9 * ms;
 }
 
 /** Whether every node would answer the same. */

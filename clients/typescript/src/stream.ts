@@ -2,7 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
-import { parse } from './json.js';
+import { parseBytes } from './json.js';
 import type { Query, SentResult } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, isFinal, type Nodes } from './nodes.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
@@ -145,7 +145,7 @@ export class Stream {
 
   #parse(data: WebSocket.RawData, url: string): Line {
     try {
-      return parse(data.toString());
+      return parseBytes(data as Buffer);
     } catch (failure) {
       const error = `The stream from ${url} cannot be read: ${failure}`;
       this.#failAll(error);

@@ -87,6 +87,40 @@ test('a burst of calls takes few connections', async () => {
   assert.ok(connections <= 300, `${connections} connections`);
 });
 
+async function clientOf(context, options, onRequest) {
+  const node = createServer(onRequest).listen(0, '127.0.0.1');
+  await once(node, 'listening');
+  context.after(() => node.close().closeAllConnections());
+  return new Starling([`127.0.0.1:${node.address().port}`], options);
+}
+
+test('a request that is too large for the link goes in pieces', async (context) => {
+  const narrow = await clientOf(context, { patienceMs: 500, retryForMs: 5000 }, async (request, reply) => {
+    const lines = (await text(request)).split('\n');
+    if (lines.length <= 100) reply.end('{"id":"car","outcome":"applied"}\n'.repeat(lines.length));
+  });
+  const results = await narrow.write(Array(400).fill(PLAIN));
+  assert.deepEqual(new Set(results.map(({ outcome }) => outcome)), new Set(['applied']));
+});
+
+test('a result may be longer than a string', async (context) => {
+  const padding = Buffer.alloc(700_000, ' ');
+  const ids = Array.from({ length: 800 }, (_, n) => `},{"id":${n}`);
+  const large = await clientOf(context, { patienceMs: 60_000, retryForMs: 0 }, (_, reply) => {
+    reply.write('{"snapshot":1000,"stale":false,"objects":[');
+    for (const id of ids) {
+      reply.write(`${id === ids[0] ? '' : '},'}{"id":${JSON.stringify(id)},"ageMs":0`);
+      reply.write(padding);
+    }
+    reply.end('}]}\n');
+  });
+  const { objects } = await large.query({ ids: ['car'] });
+  assert.deepEqual(
+    objects.map(({ id }) => id),
+    ids,
+  );
+});
+
 test('results turn stale unprompted and never go back', { timeout: 60_000 }, async () => {
   const watch = starling.watch({ circle: { lon: 0, lat: 0, meters: 1 }, count: true });
   let progress;

@@ -2,6 +2,7 @@
 import asyncio
 import json
 import ssl
+import time
 import uuid
 from typing import Any, Iterable, Self
 from urllib.parse import quote
@@ -12,6 +13,7 @@ from .order import object_of, requests, with_release_key
 from .stream import Stream
 from .watch import Watch
 
+FEWEST_IN_A_REQUEST = 50
 UNSETTLED = ("refused", "unknown")
 
 
@@ -103,17 +105,25 @@ class Starling:
 
     async def _settle(self, path: str, writes: list[Write]) -> list[WriteResult]:
         results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
-        places = list(range(len(writes)))
-        async for silence in self._nodes.attempts():
-            url = self._nodes.current
-            for place, result in zip(places, await self._attempt(path, [writes[at] for at in places], silence)):
-                if result["outcome"] == "refused" and results[place]["outcome"] == "unknown":
-                    result["outcome"] = "unknown"
-                results[place] = result
-            if not (places := [place for place in places if results[place]["outcome"] in UNSETTLED]):
+        places, most = list(range(len(writes))), len(writes)
+        while places:
+            async for silence in self._nodes.attempts():
+                url, sent, start = self._nodes.current, places[:most], time.monotonic()
+                for place, result in zip(sent, await self._attempt(path, [writes[at] for at in sent], silence)):
+                    if result["outcome"] == "refused" and results[place]["outcome"] == "unknown":
+                        result["outcome"] = "unknown"
+                    results[place] = result
+                unsettled = [place for place in sent if results[place]["outcome"] in UNSETTLED]
+                places = unsettled + places[most:]
+                if not unsettled:
+                    break
+                if time.monotonic() - start >= silence:
+                    # A node says nothing until it has the whole request, which may be too large for the link.
+                    most = max(len(sent) // 4, FEWEST_IN_A_REQUEST)
+                self._nodes.leave(url)
+                await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
+            else:
                 break
-            self._nodes.leave(url)
-            await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in places) / 1000)
         return results
 
     async def _attempt(self, path: str, writes: list[Write], silence: float) -> list[WriteResult]:

@@ -100,7 +100,7 @@ final class Calls {
             export.started(gateway.call(
                     StarlingGrpc.getExportMethod(), CallOptions.DEFAULT, ExportRequest.getDefaultInstance(), listener));
         };
-        if (!loop.execute(start)) {
+        if (!loop.execute(() -> directory.whenSurveyed(start))) {
             throw StarlingException.closed();
         }
     }
@@ -111,7 +111,7 @@ final class Calls {
     }
 
     private <R> CompletableFuture<R> submit(Call<?, R> call) {
-        if (!loop.execute(call::start)) {
+        if (!loop.execute(() -> directory.whenSurveyed(call::start))) {
             call.result.completeExceptionally(StarlingException.closed());
         }
         return call.result;
@@ -134,6 +134,7 @@ final class Calls {
     static boolean isWorthRetrying(Status status) {
         return switch (status.getCode()) {
             case UNAVAILABLE, CANCELLED, INTERNAL, UNKNOWN, ABORTED -> true;
+            case RESOURCE_EXHAUSTED -> StarlingException.isLackOfRoom(status);
             default -> false;
         };
     }
@@ -158,8 +159,11 @@ final class Calls {
         }
 
         void start() {
+            String conflict = directory.conflict();
             if (closed) {
                 fail(StarlingException.closed());
+            } else if (conflict != null) {
+                fail(new StarlingException(Status.Code.FAILED_PRECONDITION, conflict));
             } else if (open.size() >= MAX_CALLS) {
                 fail(new StarlingException(
                         Status.Code.RESOURCE_EXHAUSTED, MAX_CALLS + " calls are open already. Wait for some to end"));
@@ -231,7 +235,8 @@ final class Calls {
                 return;
             }
             var failure = new StarlingException(gateway.address, status);
-            if (!isWorthRetrying(status)) {
+            boolean onlyHere = StarlingException.isDenial(status) && !directory.isDeniedByAll(status);
+            if (!isWorthRetrying(status) && !onlyHere) {
                 // The last gateway that gave a reason says more than the clock does.
                 boolean late = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
                 fail(late && lastFailure != null ? lastFailure : failure);

@@ -13,6 +13,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,9 @@ final class Directory {
 
     private static final long POLL_NANOS_PER_NODE = 2 * Loop.MILLI;
     private static final long PROBE_NANOS = 2_000 * Loop.MILLI;
+
+    /** After this, calls are tried though no address has answered, so that they fail in time and with a cause. */
+    private static final long SURVEY_NANOS = 1_000 * Loop.MILLI;
 
     /** Calls go to one gateway for this long, so that they share its messages and wake-ups. */
     private static final long TURN_NANOS = 50 * Loop.MILLI;
@@ -59,8 +63,8 @@ final class Directory {
         /** It has shown once that it belongs to this cluster. */
         private boolean reached;
 
-        /** The cluster that it named when it was last asked, or empty if it did not answer. */
-        private String clusterId = "";
+        /** What it said when it was last asked, if anything. */
+        private @Nullable ClusterStatus said;
 
         private boolean answering;
         private boolean asked;
@@ -123,8 +127,15 @@ final class Directory {
     private final Backoff backoff;
     private List<Gateway> inUse = List.of();
     private volatile List<String> addresses = List.of();
-    private String clusterId = "";
+    private volatile boolean tokenIsKnown;
+    private volatile @Nullable String conflict;
+    private final Identity identity;
+
+    /** The work that waits for the given addresses' first answers, or null once it need not. */
+    private @Nullable List<Runnable> held = new ArrayList<>();
+
     private Consumer<String> onCluster = id -> {};
+    private String meant = "";
     private long pollNanos = POLL_NANOS;
     private long polledNanos;
     private int polls;
@@ -135,6 +146,7 @@ final class Directory {
         this.backoff = new Backoff(loop);
         this.probation = new Probation(loop);
         this.pinned = options.pinned;
+        this.identity = new Identity(options.servers);
         options.servers.forEach(address -> known.put(address, new Gateway(address, true)));
         choose();
     }
@@ -142,6 +154,7 @@ final class Directory {
     /** Tells the id of the cluster that all calls are meant for, whenever it is learnt. */
     void start(Consumer<String> onCluster) {
         this.onCluster = onCluster;
+        onCluster.accept(identity.meant());
         loop.execute(this::tick);
         loop.startTicking(TICK_NANOS, this::tick);
     }
@@ -149,6 +162,26 @@ final class Directory {
     /** The gateways that should have work. Any thread may ask. */
     List<String> addresses() {
         return addresses;
+    }
+
+    /** Runs the work once the given addresses have had the time to say which cluster they are of. */
+    void whenSurveyed(Runnable work) {
+        if (held == null) {
+            work.run();
+        } else {
+            held.add(work);
+        }
+    }
+
+    /** Why no cluster can be chosen, or null. Any thread may ask. */
+    @Nullable
+    String conflict() {
+        return conflict;
+    }
+
+    /** Whether every gateway would deny the token too. While a new one is rolled out, only some know it. Any thread may ask. */
+    boolean isDeniedByAll(Status status) {
+        return StarlingException.isDenial(status) && !(status.getCode() == Status.Code.UNAUTHENTICATED && tokenIsKnown);
     }
 
     /** The gateway whose turn it is, other than those to avoid. One that answers is preferred. */
@@ -179,6 +212,7 @@ final class Directory {
 
     void close() {
         closed = true;
+        release();
         known.values().forEach(Gateway::disconnect);
     }
 
@@ -187,6 +221,10 @@ final class Directory {
             return;
         }
         long now = loop.now();
+        identity.tick(now);
+        if (held != null || !identity.meant().equals(meant)) {
+            choose();
+        }
         where(gateway -> gateway.askLink != null)
                 .forEach(gateway -> Objects.requireNonNull(gateway.askLink).tick());
         boolean anyAnswers = inUse.stream().anyMatch(gateway -> gateway.answering);
@@ -239,42 +277,41 @@ final class Directory {
         if (closed) {
             return;
         }
-        gateway.clusterId = cluster == null ? "" : cluster.getClusterId();
-        if (cluster != null && isOurs(gateway)) {
-            gateway.reached = true;
-            gateway.answering = true;
-            learn(cluster);
-        } else if (gateway.given && StarlingException.isDenial(status)) {
+        gateway.said = cluster;
+        if (gateway.given) {
+            identity.onReply(gateway.address, cluster == null ? null : cluster.getClusterId(), loop.now());
+        }
+        if (cluster != null) {
+            review(gateway);
+        } else if (gateway.given
+                && StarlingException.isDenial(status)
+                && where(each -> each.said != null).isEmpty()) {
             gateway.answering = true;
         } else {
-            gateway.answering = false;
-            gateway.reached &= cluster == null;
-            gateway.disconnect();
-            backoff.failed(gateway.address, loop.now(), gateway.reached || gateway.given ? 0 : PROBE_NANOS);
+            leave(gateway);
         }
         choose();
     }
 
-    /**
-     * Another cluster may run at a lost node's address, or at a loopback one that is seen through a tunnel. It is taken
-     * for this one's successor only once most of the given addresses lead to it.
-     */
-    private boolean isOurs(Gateway gateway) {
-        if (gateway.clusterId.equals(clusterId) || (gateway.given && clusterId.isEmpty())) {
-            return true;
+    /** An advertised address, such as a loopback one seen through a tunnel, may lead to another cluster too. */
+    private void review(Gateway gateway) {
+        ClusterStatus cluster = Objects.requireNonNull(gateway.said);
+        gateway.reached = identity.isOurs(cluster.getClusterId());
+        if (gateway.reached) {
+            gateway.answering = true;
+            learn(cluster);
+        } else if (identity.isSurveyed()) {
+            leave(gateway);
         }
-        List<Gateway> given = where(each -> each.given);
-        return 2
-                                * given.stream()
-                                        .filter(each -> each.clusterId.equals(gateway.clusterId))
-                                        .count()
-                        > given.size()
-                && gateway.given;
+    }
+
+    private void leave(Gateway gateway) {
+        gateway.answering = false;
+        gateway.disconnect();
+        backoff.failed(gateway.address, loop.now(), gateway.reached || gateway.given ? 0 : PROBE_NANOS);
     }
 
     private void learn(ClusterStatus cluster) {
-        clusterId = cluster.getClusterId();
-        onCluster.accept(clusterId);
         pollNanos = POLL_NANOS + POLL_NANOS_PER_NODE * cluster.getNodesCount();
         known.values().forEach(gateway -> gateway.advertised = false);
         for (NodeStatus node : cluster.getNodesList()) {
@@ -296,6 +333,13 @@ final class Directory {
     }
 
     private void choose() {
+        if (!identity.meant().equals(meant)) {
+            meant = identity.meant();
+            onCluster.accept(meant);
+            where(gateway -> gateway.said != null).forEach(this::review);
+        }
+        conflict = identity.conflict();
+        tokenIsKnown = known.values().stream().anyMatch(gateway -> gateway.said != null);
         List<Gateway> chosen = where(gateway -> gateway.advertised && gateway.reached && !gateway.draining);
         if (pinned || chosen.stream().noneMatch(gateway -> gateway.answering)) {
             List<Gateway> advertised = chosen;
@@ -305,7 +349,18 @@ final class Directory {
             chosen = where(gateway -> gateway.given || gateway.reached);
         }
         inUse = chosen;
-        addresses = chosen.stream().map(gateway -> gateway.address).toList();
+        if (identity.isSurveyed() || loop.now() >= SURVEY_NANOS) {
+            addresses = chosen.stream().map(gateway -> gateway.address).toList();
+            release();
+        }
+    }
+
+    private void release() {
+        List<Runnable> waiting = held;
+        held = null;
+        if (waiting != null) {
+            waiting.forEach(Runnable::run);
+        }
     }
 
     private List<Gateway> where(Predicate<Gateway> test) {

@@ -43,7 +43,7 @@ public final class StarlingException extends RuntimeException {
         return status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
     }
 
-    /** Whether a gateway has ended a stream to free its memory. */
+    /** Whether a gateway has ended a call to free its memory. */
     static boolean isLackOfRoom(Status status) {
         return NO_ROOM.matcher(String.valueOf(status.getDescription())).find();
     }

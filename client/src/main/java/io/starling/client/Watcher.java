@@ -205,7 +205,7 @@ final class Watcher {
         List<StandingQuery> lastFirst = new ArrayList<>(stream.queries);
         Collections.reverse(lastFirst);
         evacuate(stream, lastFirst);
-        if (StarlingException.isDenial(status) && streams.stream().noneMatch(Link::wasHeard)) {
+        if (directory.isDeniedByAll(status) && streams.stream().noneMatch(Link::wasHeard)) {
             var error = new StarlingException(stream.gateway, status);
             placement.homeless().forEach(query -> fail(query, error));
         }

@@ -130,7 +130,7 @@ final class WriteLinks {
 
     /** Why a write might not get sent. */
     String trouble() {
-        return trouble;
+        return Objects.requireNonNullElse(directory.conflict(), trouble);
     }
 
     /** Returns false if no gateway can take the batch now. */
@@ -297,7 +297,7 @@ final class WriteLinks {
                     listener.onLost(request.batch, reason);
                 }
             }
-            if (StarlingException.isDenial(status) && links.stream().noneMatch(Link::wasHeard)) {
+            if (directory.isDeniedByAll(status) && links.stream().noneMatch(Link::wasHeard)) {
                 listener.onDenied(reason);
             }
         }

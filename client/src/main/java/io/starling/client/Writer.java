@@ -301,9 +301,10 @@ final class Writer implements WriteLinks.Listener {
                 && !stopsAtFailure
                 && reply.getRetryAfterMs() >= LASTING_REFUSAL_MS
                 && memory.availablePermits() < maxBytes / 2
-                && reply.getOutcomesList().contains(Outcome.REFUSED)
                 && reply.getOutcomesList().contains(Outcome.APPLIED)
-                && !reply.getOutcomesList().contains(Outcome.UNKNOWN);
+                // Behind a proxy, a gateway says unknown in place of refused.
+                && reply.getOutcomesList().contains(Outcome.REFUSED)
+                        != reply.getOutcomesList().contains(Outcome.UNKNOWN);
     }
 
     private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {

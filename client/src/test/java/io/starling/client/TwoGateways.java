@@ -37,6 +37,7 @@ abstract class TwoGateways {
     }
 
     @AfterEach
+    @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void closeAll() {
         clients.forEach(StarlingClient::close);
         both.forEach(ScriptedGateway::close);

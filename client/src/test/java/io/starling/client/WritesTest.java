@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WritesTest extends TwoGateways {
     private static final Write CAR = Writes.update("car", 1, 13.4, 52.5).build();
@@ -150,10 +152,11 @@ class WritesTest extends TwoGateways {
         assertThat(held).hasSize(requests).hasSizeLessThan(40);
     }
 
-    @Test
-    void goesOnWithOtherWritesWhileTheClusterHasNoMemoryForSome() {
+    @ParameterizedTest
+    @EnumSource(names = {"REFUSED", "UNKNOWN"})
+    void goesOnWithOtherWritesWhileTheClusterHasNoMemoryForSome(Outcome said) {
         first.onWrite = (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED).toBuilder()
-                .setOutcomes(0, Outcome.REFUSED)
+                .setOutcomes(0, said)
                 .setRetryAfterMs(1000)
                 .build());
         var settled = new CompletableFuture<WriteResults>();
@@ -162,7 +165,7 @@ class WritesTest extends TwoGateways {
         time.advance(100);
 
         assertThat(settled).isDone();
-        assertThat(settled.join().outcome(0)).isEqualTo(Outcome.REFUSED);
+        assertThat(settled.join().outcome(0)).isEqualTo(said);
         assertThat(settled.join().outcome(1)).isEqualTo(Outcome.APPLIED);
     }
 

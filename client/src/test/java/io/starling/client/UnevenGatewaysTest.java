@@ -1,0 +1,80 @@
+package io.starling.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.grpc.Status;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The given addresses differ in their cluster, their tokens or their room. */
+class UnevenGatewaysTest extends TwoGateways {
+    private static final Write CAR = Writes.update("car", 1, 13.4, 52.5).build();
+    private static final Query AREA = Queries.circle(13.4, 52.5, 100).build();
+
+    @Test
+    void doesNothingWhileTheAddressesAreOfDifferentClusters() {
+        second.status = ScriptedGateway.cluster("stranger", second.node());
+        StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
+        var status = client.status();
+        var write = client.write(CAR);
+
+        assertThatThrownBy(() -> time.await(status)).hasMessageContaining("different clusters");
+        assertThat(time.await(write).outcome()).isEqualTo(Outcome.REFUSED);
+
+        second.status = first.status;
+        time.advance(2000);
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void startsWithoutAnAddressThatIsSilent() {
+        second.silent = true;
+
+        assertThat(time.await(connect(options(first, second)).write(CAR)).outcome())
+                .isEqualTo(Outcome.APPLIED);
+        assertThat(time.nanos()).isLessThan(700 * Loop.MILLI);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void goesRoundAGatewayThatDoesNotKnowItsTokenYet(int late) {
+        both.get(late).requiredToken = "old";
+
+        // Each client ranks the gateways by chance.
+        for (int clients = 0; clients < 20; clients++) {
+            StarlingClient client = connect(options(first, second).pinned(true).token("new"));
+            var calls = List.of(
+                    client.status(),
+                    client.write(CAR)
+                            .thenAccept(result -> assertThat(result.isApplied()).isTrue()));
+            calls.forEach(time::await);
+        }
+    }
+
+    @Test
+    void asksAnotherGatewayWhenOneHasNoRoomForTheAnswer() {
+        var attempts = new AtomicInteger();
+        both.forEach(gateway -> gateway.onQuery = answers -> {
+            if (attempts.getAndIncrement() == 0) {
+                answers.onError(Status.RESOURCE_EXHAUSTED
+                        .withDescription("this node is at its limit of 9 bytes of buffers for callers")
+                        .asException());
+            } else {
+                answers.onNext(Answer.newBuilder().setSnapshot(7).build());
+                answers.onCompleted();
+            }
+        });
+
+        assertThat(time.await(connect(options(first, second)).query(AREA)).getSnapshot())
+                .isEqualTo(7);
+    }
+}
