@@ -54,7 +54,7 @@ class RelaysTest {
         cluster.world.runFor(World.millis(3_000));
         Set<String> relays = new TreeSet<>();
         cluster.world.network().tap((from, to, message) -> {
-            if (to.slot() == Address.RELAY) {
+            if (to.slot() == Address.RELAY && message.hasBundle()) {
                 relays.add(to.node());
             }
             return message;
