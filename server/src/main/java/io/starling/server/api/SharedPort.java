@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
+import io.starling.server.api.http.Goodbye;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.LinkEnd;
@@ -145,6 +146,7 @@ final class SharedPort {
             }
             surplus = connections.size() > mostConnections;
             if (tls != null && !passedHere) {
+                context.pipeline().addBefore(context.name(), null, new Goodbye());
                 context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
             timeout =

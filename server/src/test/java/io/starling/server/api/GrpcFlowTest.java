@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.StreamHandler;
@@ -210,6 +211,27 @@ class GrpcFlowTest {
             gateway.ended("draining");
             assertThatThrownBy(call::read).hasMessage("UNAVAILABLE: draining");
             cluster.streamClosed.await();
+        }
+    }
+
+    @Test
+    void aSubscriberThatTakesNothingForTwoSecondsHasAnEndlessBacklog() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).watch();
+            QueryPort.Subscriber gateway = cluster.subscribers.take();
+            var frame = WatchFrame.newBuilder().addReceipts(Receipt.newBuilder().setName("x".repeat(50_000)));
+            // More than the client's window can grow to, so some of it stays.
+            while (gateway.backlogBytes() < 10 << 20) {
+                gateway.frame(frame.build().toByteString());
+            }
+
+            for (int i = 0; i < 100 && gateway.backlogBytes() < 1 << 30; i++) {
+                cluster.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
+                Thread.sleep(10);
+            }
+
+            assertThat(gateway.backlogBytes()).isGreaterThan(1 << 30);
+            call.cancel("done", null);
         }
     }
 

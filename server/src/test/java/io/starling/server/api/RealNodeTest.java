@@ -164,6 +164,26 @@ class RealNodeTest {
     }
 
     @Test
+    void aMalformedWriteFailsAloneInACompressedBatch() throws Exception {
+        ByteString good = Write.newBuilder()
+                .setId("zipped")
+                .setSeq(1)
+                .setLon(-71)
+                .setLat(-71)
+                .build()
+                .toByteString();
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc())
+                .withCompression("gzip")
+                .write();
+
+        call.write(requestOf(UnknownFieldSet.Field.newBuilder()
+                .addLengthDelimited(good.substring(0, good.size() - 1))
+                .addLengthDelimited(good)));
+
+        assertThat(call.read().getOutcomesList()).containsExactly(Outcome.INVALID, Outcome.APPLIED);
+    }
+
+    @Test
     void aTagOfTheWrongTypeIsInvalid() throws Exception {
         var tags = Tags.newBuilder().setUnknownFields(number(Tags.VALUES_FIELD_NUMBER));
         var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();

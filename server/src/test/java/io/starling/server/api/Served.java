@@ -27,6 +27,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import javax.net.ssl.SSLSocket;
 
 /** The public port on loopback, and ways to call it. */
 final class Served implements AutoCloseable {
@@ -80,6 +81,10 @@ final class Served implements AutoCloseable {
         var socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(PATIENCE_SECONDS * 1000);
         return socket;
+    }
+
+    SSLSocket connect(Tls tls) throws IOException {
+        return (SSLSocket) tls.toPublicPorts().getSocketFactory().createSocket(connect(), "127.0.0.1", port, true);
     }
 
     /** One that never blocks, and whose own buffers are small. */

@@ -72,7 +72,7 @@ class StandbyTrustTest {
     void aClientIsNotTakenForANode(String opening) throws Exception {
         Tls tls = issue("ours");
         try (var gateway = serve(far, Access.open(), tls);
-                Socket client = secure(tls, gateway)) {
+                Socket client = gateway.connect(tls)) {
             send(client, opening + " /readyz HTTP/1.1\r\n\r\n");
 
             assertThat(firstLine(client)).startsWith("HTTP/1.1 405");
@@ -91,7 +91,7 @@ class StandbyTrustTest {
         var own = new Tls((ours ? tls : Tls.load(other)).toNodes(), tls.fromNodes(), tls.fromClients(), tls.folder());
         try (var gateway = serve(far, Access.open(), tls);
                 var node = standBy(serve(near, Access.open(), own), gateway.port);
-                Socket client = secure(tls, node)) {
+                Socket client = node.connect(tls)) {
             send(client, "GET /readyz HTTP/1.1\r\n\r\n");
 
             assertThat(firstLine(client)).startsWith(ours ? "HTTP/1.1 200" : "HTTP/1.1 503");
@@ -139,10 +139,6 @@ class StandbyTrustTest {
 
     private static Served serve(ScriptedPorts ports, Access access, Tls tls) throws IOException {
         return new Served(ports.ports(), access, tls, 64 << 20, 100);
-    }
-
-    private static Socket secure(Tls tls, Served served) throws IOException {
-        return tls.toPublicPorts().getSocketFactory().createSocket(served.connect(), "127.0.0.1", served.port, true);
     }
 
     private static void send(Socket socket, String text) throws IOException {

@@ -145,11 +145,11 @@ public final class Response {
     }
 
     /** Since when no piece has left though one waits, or {@link Budget#NOT_WAITING}. Any thread may ask. */
-    long waitingSince() {
+    public long waitingSince() {
         return waitingSince;
     }
 
-    public boolean hasWaited(long nanos) {
+    boolean hasWaited(long nanos) {
         long since = waitingSince;
         return since != Budget.NOT_WAITING && memory.nanos() - since >= nanos;
     }

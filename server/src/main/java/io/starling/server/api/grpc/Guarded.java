@@ -1,5 +1,6 @@
 package io.starling.server.api.grpc;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -10,6 +11,7 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.starling.api.Cursor;
+import io.starling.api.v1.Write;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import java.io.ByteArrayInputStream;
@@ -98,6 +100,20 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
         return new BadInput("the message is no valid " + type.getName() + ": " + cause.getMessage());
     }
 
+    private static boolean isWrite(FieldDescriptor field) {
+        return field.getType() == FieldDescriptor.Type.MESSAGE
+                && field.getMessageType().equals(Write.getDescriptor());
+    }
+
+    /** One that is malformed fails alone. It counts as the most that its bytes could hold. */
+    private static int entriesOfWrite(ByteString write) {
+        try {
+            return entries(write.newCodedInput(), Write.getDescriptor());
+        } catch (IOException malformed) {
+            return write.size() / 2;
+        }
+    }
+
     /** No public message can contain itself, which bounds the depth. */
     private static int entries(CodedInputStream in, Descriptor type) throws IOException {
         int entries = 0;
@@ -109,7 +125,9 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
             FieldDescriptor field = type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
             boolean delimited = WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED;
             entries += delimited || field == null ? 1 : 0;
-            if (delimited && field != null && field.getType() == FieldDescriptor.Type.MESSAGE) {
+            if (delimited && field != null && isWrite(field)) {
+                entries += entriesOfWrite(in.readBytes());
+            } else if (delimited && field != null && field.getType() == FieldDescriptor.Type.MESSAGE) {
                 int outer = in.pushLimit(in.readRawVarint32());
                 entries += entries(in, field.getMessageType());
                 in.popLimit(outer);

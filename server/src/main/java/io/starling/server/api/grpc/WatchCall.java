@@ -6,6 +6,7 @@ import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.QueryRules;
+import io.starling.server.api.guard.Standstill;
 import io.starling.server.api.standby.Standby;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,7 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
 
     @Override
     public long backlogBytes() {
-        return waitingBytes();
+        return Standstill.backlogBytes(waitingSince(), memory.nanos(), waitingBytes());
     }
 
     @Override

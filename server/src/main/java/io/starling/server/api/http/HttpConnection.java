@@ -40,6 +40,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     /** What was read of later requests. Reading stops while it holds any. */
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
 
+    private final @Nullable Goodbye goodbye;
     private @Nullable Exchange exchange;
     private long aheadBytes;
     private long headBytes;
@@ -58,6 +59,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         this.routes = routes;
         this.budget = budget;
         this.workers = workers;
+        goodbye = channel.pipeline().get(Goodbye.class);
+        if (goodbye != null) {
+            goodbye.follow(() -> exchange != null && exchange.isReceived());
+        }
     }
 
     @Override
@@ -133,6 +138,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             }
         }
         channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
+        if (goodbye != null && goodbye.isHolding()) {
+            channel.post(goodbye::onChanged);
+        }
         if (!inputEnded) {
             return;
         }

@@ -2,9 +2,9 @@ package io.starling.server.api.watch;
 
 import com.google.protobuf.ByteString;
 import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.guard.Standstill;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class Rounds {
     /** A round begins only when no more than this of the last is unsent. The kernel holds enough to keep the line busy. */
     private static final int MOST_UNSENT_BYTES = 16 << 10;
-
-    /** The gateway would queue a megabyte before it took a reader for slow. One whose socket stands still is so now. */
-    private static final long STANDSTILL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long ENDLESS_BYTES = 1L << 50;
 
     /** For the reader to take the last word. */
     private static final int PARTING_SECONDS = 5;
@@ -63,7 +58,7 @@ final class Rounds {
 
     /** Of the frames that wait or are being written. */
     long backlogBytes() {
-        return exchange.response.hasWaited(STANDSTILL_NANOS) ? ENDLESS_BYTES : backlogBytes;
+        return Standstill.backlogBytes(exchange.response.waitingSince(), exchange.memory.nanos(), backlogBytes);
     }
 
     synchronized boolean isEnding() {
