@@ -2,19 +2,13 @@ package io.starling.cli;
 
 import io.starling.server.disk.OwnerOnly;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.FileHandler;
-import java.util.logging.Formatter;
 import java.util.logging.Handler;
 import java.util.logging.Level;
 import java.util.logging.LogManager;
-import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
 
@@ -49,7 +43,7 @@ public final class Logs {
         for (Handler old : root.getHandlers()) {
             root.removeHandler(old);
         }
-        handler.setFormatter(new OneLine());
+        LogLines.apply(handler);
         handler.setLevel(Level.ALL);
         root.addHandler(handler);
     }
@@ -64,23 +58,5 @@ public final class Logs {
     private static final class Held {
         static final Logger STARLING = Logger.getLogger("io.starling");
         static final Logger KAFKA = Logger.getLogger("org.apache.kafka");
-    }
-
-    private static final class OneLine extends Formatter {
-        private static final DateTimeFormatter TIME =
-                DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'").withZone(ZoneOffset.UTC);
-
-        @Override
-        public String format(LogRecord record) {
-            String logger = String.valueOf(record.getLoggerName());
-            var text = new StringWriter();
-            var out = new PrintWriter(text);
-            out.println(TIME.format(record.getInstant()) + " " + record.getLevel() + " "
-                    + logger.substring(logger.lastIndexOf('.') + 1) + ": " + formatMessage(record));
-            if (record.getThrown() != null) {
-                record.getThrown().printStackTrace(out);
-            }
-            return text.toString();
-        }
     }
 }
