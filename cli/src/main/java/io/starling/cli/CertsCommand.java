@@ -45,7 +45,7 @@ final class CertsCommand implements Callable<Integer> {
         for (List<String> hosts : hostsByNode) {
             Path own = folder.resolve(hosts.get(0).replace("*", "any"));
             authority.issue(own, hosts, Duration.ofDays(days));
-            Secrets.write(own.resolve("tokens"), tokens);
+            writeUnlessPresent(own.resolve("tokens"), tokens);
             System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, own.resolve("tokens"));
         }
         System.out.printf(
@@ -55,12 +55,23 @@ final class CertsCommand implements Callable<Integer> {
         return 0;
     }
 
+    /** An operator revokes and adds tokens in that file. */
+    private static void writeUnlessPresent(Path file, String tokens) throws IOException {
+        if (!Files.exists(file)) {
+            Secrets.write(file, tokens);
+        } else if (!Files.readString(file).equals(tokens)) {
+            System.out.printf("Kept %s, which differs from the .token files. Delete it to have it made anew.%n", file);
+        }
+    }
+
     private static List<String> hosts(String node) {
         List<String> hosts = List.of(node.split(",", -1));
         for (String host : hosts) {
-            if (!host.matches("(\\*\\.)?\\w[\\w.-]*|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:]*")) {
+            if (!host.matches(
+                    "(\\*\\.)?\\p{Alnum}[\\p{Alnum}-]*(\\.[\\p{Alnum}-]+)*|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:]*")) {
                 throw new IllegalArgumentException(
-                        "'" + host + "' is not a host's name or address. Leave out any port.");
+                        "'" + host
+                                + "' is not a host's name or address. A name has letters, digits, hyphens and inner dots. Leave out any port.");
             }
         }
         return hosts;

@@ -1,0 +1,40 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CertsCommandTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aRenewalKeepsANodesEditedTokens() throws Exception {
+        certs("a-1.example.com,*.example.com,::1,127.0.0.1");
+        Path tokens = Files.writeString(folder.resolve("a-1.example.com/tokens"), "read a-new-token-0123456789");
+
+        certs("a-1.example.com");
+
+        assertThat(tokens).hasContent("read a-new-token-0123456789");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node_1", "a.example.com.", "a..example.com", "a.example.com:7000"})
+    void aNameThatNoPeerWouldAcceptIsRefused(String host) {
+        assertThatThrownBy(() -> certs(host)).hasMessageContaining("not a host's name");
+    }
+
+    private void certs(String node) throws Exception {
+        var command = new CertsCommand();
+        command.folder = folder;
+        command.nodes = List.of(node);
+        command.call();
+    }
+}
