@@ -45,7 +45,6 @@ final class SharedPort {
     private static final int MOST_SURPLUS_SCRAPERS = 16;
 
     private static final int SCRAPE_SECONDS = 10;
-    private static final String STREAM_POST = "POST /v1/watch ";
 
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final @Nullable Tls tls;
@@ -221,7 +220,7 @@ final class SharedPort {
                 takeLink(context, in);
             } else if (surplus) {
                 takeSurplus(context, in);
-            } else if (way == null && connection.isCrowded() && opensStream(in)) {
+            } else if (way == null && connection.isCrowded() && StreamOpenings.startsWithOne(in)) {
                 // The crowd's other connections may bring writes, whose time counts until they are read.
                 setAside = true;
                 connection.setAside(() -> serve(false));
@@ -229,6 +228,7 @@ final class SharedPort {
                 serve(opening == PRI);
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
                 if (standby.passes(start(in)) && way.take(connection)) {
+                    context.pipeline().addAfter(context.name(), null, new StreamOpenings(way.gateway()));
                     way = null;
                     connection.endPacing();
                     context.pipeline().remove(this);
@@ -250,13 +250,6 @@ final class SharedPort {
                 refuse(context, in.getInt(in.readerIndex()) == PRI);
                 in.skipBytes(in.readableBytes());
             }
-        }
-
-        private static boolean opensStream(ByteBuf in) {
-            return in.readableBytes() >= STREAM_POST.length()
-                    && (start(in).equals("GET /v1/watc")
-                            || in.toString(in.readerIndex(), STREAM_POST.length(), StandardCharsets.ISO_8859_1)
-                                    .equals(STREAM_POST));
         }
 
         private static String start(ByteBuf in) {

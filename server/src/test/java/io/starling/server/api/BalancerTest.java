@@ -13,10 +13,15 @@ import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.MetadataUtils;
 import io.starling.api.WriteHeaders;
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.Result;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
@@ -99,6 +104,36 @@ class BalancerTest {
         standBy(near, false, gone.port);
         assertThat(get("/readyz")).contains("503", "stands by");
         assertThat(get("/metrics")).contains("up 1", "connection: close");
+    }
+
+    @Test
+    void littleWaitsAtANodeThatStandsByForAReaderWhoTakesNothing() throws Exception {
+        standBy(near, false, gateway.port);
+        var members = Change.newBuilder().setReset(true);
+        for (int key = 0; key < 500; key++) {
+            members.addEntered(Member.newBuilder().setKey(key).setId("x".repeat(50) + key));
+        }
+        var frame = WatchFrame.newBuilder().addResults(Result.newBuilder().setChange(members));
+        try (var socket = node.connectUnread()) {
+            socket.write(ISO_8859_1.encode(
+                    Served.rawPost("/v1/watch", "{\"op\":\"watch\",\"query\":\"q\",\"ids\":[\"a\"]}")));
+            var subscriber = far.subscribers.take();
+            far.watchRequests.take();
+            subscriber.frame(WatchFrame.newBuilder()
+                    .addReceipts(Receipt.getDefaultInstance())
+                    .build()
+                    .toByteString());
+
+            int linesOf64Kb = 0;
+            for (; subscriber.backlogBytes() == 0 || linesOf64Kb == 0; linesOf64Kb++) {
+                subscriber.frame(frame.build().toByteString());
+                for (int i = 0; i < 100 && subscriber.backlogBytes() > 0; i++) {
+                    Thread.sleep(5);
+                }
+            }
+
+            assertThat(linesOf64Kb).isLessThan(35);
+        }
     }
 
     @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whom a node that stands by lets in, and whom a gateway takes for such a node. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -95,6 +96,24 @@ class StandbyTrustTest {
             send(client, "GET /readyz HTTP/1.1\r\n\r\n");
 
             assertThat(firstLine(client)).startsWith(ours ? "HTTP/1.1 200" : "HTTP/1.1 503");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "other-13: no certificate can be revoked, so a key that has leaked passes for a node until it expires",
+            withExceptions = AssertionError.class)
+    void aKeyThatHasBeenReplacedIsNoLongerANodes() throws Exception {
+        Tls leaked = issue("ours");
+        Certificates.openAuthority(folder.resolve("ours"))
+                .issue(leaked.folder(), List.of("127.0.0.1"), Duration.ofDays(1));
+        try (var gateway = serve(far, Access.open(), Tls.load(leaked.folder()));
+                var impostor = standBy(serve(near, Access.open(), leaked), gateway.port);
+                Socket client = impostor.connect(leaked)) {
+            send(client, "GET /readyz HTTP/1.1\r\n\r\n");
+
+            assertThat(firstLine(client)).startsWith("HTTP/1.1 503");
         }
     }
 

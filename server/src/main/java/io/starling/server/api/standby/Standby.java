@@ -77,6 +77,10 @@ public final class Standby {
             caller.attr(FOUND_GATEWAY).set(!link.isLeaving());
         }
 
+        public Channel gateway() {
+            return gateway;
+        }
+
         public void close() {
             gateway.close();
         }

@@ -31,7 +31,7 @@ public final class WatchStream implements QueryPort.Subscriber {
     public static final String PATH = "/v1/watch";
 
     /** Left alone, the kernel would hold megabytes of old lines for a slow reader. */
-    private static final int SOCKET_BYTES = 128 << 10;
+    public static final int SOCKET_BYTES = 128 << 10;
 
     /** Whoever knows it can steer the stream, so it cannot be guessed. */
     public final String id;

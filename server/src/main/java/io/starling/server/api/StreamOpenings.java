@@ -1,0 +1,41 @@
+package io.starling.server.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.starling.server.api.watch.WatchStream;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Tells by its first bytes a request that opens an HTTP stream. On a connection that is passed on, it then keeps both sockets
+ * as small as a gateway keeps its own, so that a slow reader's old lines do not pile up in them.
+ */
+final class StreamOpenings extends ChannelInboundHandlerAdapter {
+    private static final String POST = "POST " + WatchStream.PATH + " ";
+    private static final String GET = "GET " + WatchStream.PATH;
+
+    private final Channel gateway;
+
+    StreamOpenings(Channel gateway) {
+        this.gateway = gateway;
+    }
+
+    static boolean startsWithOne(ByteBuf in) {
+        if (in.readableBytes() < POST.length()) {
+            return false;
+        }
+        String start = in.toString(in.readerIndex(), POST.length(), StandardCharsets.ISO_8859_1);
+        return start.equals(POST) || start.startsWith(GET);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (startsWithOne((ByteBuf) bytes) && gateway.isOpen()) {
+            context.channel().config().setOption(ChannelOption.SO_SNDBUF, WatchStream.SOCKET_BYTES);
+            gateway.config().setOption(ChannelOption.SO_RCVBUF, WatchStream.SOCKET_BYTES);
+        }
+        context.fireChannelRead(bytes);
+    }
+}
