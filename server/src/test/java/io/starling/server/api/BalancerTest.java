@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
@@ -109,11 +110,6 @@ class BalancerTest {
     @Test
     void littleWaitsAtANodeThatStandsByForAReaderWhoTakesNothing() throws Exception {
         standBy(near, false, gateway.port);
-        var members = Change.newBuilder().setReset(true);
-        for (int key = 0; key < 500; key++) {
-            members.addEntered(Member.newBuilder().setKey(key).setId("x".repeat(50) + key));
-        }
-        var frame = WatchFrame.newBuilder().addResults(Result.newBuilder().setChange(members));
         try (var socket = node.connectUnread()) {
             socket.write(ISO_8859_1.encode(
                     Served.rawPost("/v1/watch", "{\"op\":\"watch\",\"query\":\"q\",\"ids\":[\"a\"]}")));
@@ -124,16 +120,27 @@ class BalancerTest {
                     .build()
                     .toByteString());
 
-            int linesOf64Kb = 0;
-            for (; subscriber.backlogBytes() == 0 || linesOf64Kb == 0; linesOf64Kb++) {
-                subscriber.frame(frame.build().toByteString());
+            int lines = 0;
+            do {
+                subscriber.frame(resultOf64Kb(++lines));
                 for (int i = 0; i < 100 && subscriber.backlogBytes() > 0; i++) {
                     Thread.sleep(5);
                 }
-            }
+            } while (subscriber.backlogBytes() == 0 && lines < 200);
 
-            assertThat(linesOf64Kb).isLessThan(35);
+            assertThat(lines).isLessThan(35);
         }
+    }
+
+    private static ByteString resultOf64Kb(int round) {
+        var members = Change.newBuilder().setReset(true);
+        for (int key = 0; key < 500; key++) {
+            members.addEntered(Member.newBuilder().setKey(key).setId("x".repeat(50) + round + "-" + key));
+        }
+        return WatchFrame.newBuilder()
+                .addResults(Result.newBuilder().setChange(members))
+                .build()
+                .toByteString();
     }
 
     @Test
