@@ -44,7 +44,7 @@ public final class Lease {
         return confirmed && standby.isEmpty();
     }
 
-    /** Whether it hears the leader, but does not reach the ledger. May be called from any thread. */
+    /** Whether it hears the leader, but does not reach the ledger or is far behind. Any thread may call it. */
     public boolean isCutOff() {
         return !cutOff.isEmpty();
     }

@@ -214,7 +214,7 @@ final class Cutter {
                 .build();
         for (NodeRecord gateway : state.configuration().gateways()) {
             String node = Configuration.name(gateway);
-            CutNotice.Builder notice = common.toBuilder();
+            CutNotice.Builder notice = common.toBuilder().setTrailing(logs.keepsTrailing(node));
             Long askedNanos = own.asked.get(node);
             // The cut may have admitted another process of that name, whose clock the beat was not on.
             if (askedNanos != null && logs.hasHeardFrom(node)) {

@@ -13,6 +13,7 @@ final class Gateway {
     private static final long REFUSING_NANOS = MILLISECONDS.toNanos(300);
 
     final long incarnation;
+    final AnswerTimes answers = new AnswerTimes();
 
     /** The beats whose batches are not all committed yet: the newest one for each length of the log. */
     private final ArrayDeque<Heard> uncommitted = new ArrayDeque<>();
@@ -32,6 +33,9 @@ final class Gateway {
     /** The cuts in a row that have committed other gateways' batches, and none of those that it had sent. */
     private int passedOver;
 
+    /** How long it may take to answer a cut. */
+    private long toleratedNanos = Long.MAX_VALUE;
+
     private record Heard(Beat beat, long nanos) {}
 
     Gateway(long incarnation) {
@@ -45,6 +49,7 @@ final class Gateway {
     }
 
     void onBeat(Beat beat, long nowNanos) {
+        answers.onHeard(beat.getHeard(), nowNanos);
         if (newest == null || beat.getHeard() > newest.beat.getHeard()) {
             unanswered = 0;
         }
@@ -75,8 +80,22 @@ final class Gateway {
         }
     }
 
-    void onPublished(long nowNanos) {
+    void onPublished(long snapshot, long nowNanos) {
         unansweredNanos = unanswered++ == 0 ? nowNanos : unansweredNanos;
+        answers.onPublished(snapshot, nowNanos);
+    }
+
+    void tolerate(long answerNanos) {
+        toleratedNanos = answerNanos;
+    }
+
+    /** Whether it is too far behind the cuts now, even if it moves. */
+    boolean trails(long nowNanos) {
+        return answers.presentNanos(nowNanos) > toleratedNanos;
+    }
+
+    boolean keepsTrailing() {
+        return answers.lastingNanos() > toleratedNanos;
     }
 
     /** Whether it has left this many cuts unanswered, for this long. */
@@ -92,12 +111,17 @@ final class Gateway {
     }
 
     /** Only a gateway that follows the cuts gets one, or it would be sealed again at once. */
-    boolean wantsNewLog(@Nullable WriterRecord log) {
-        return newest != null && unanswered <= 1 && (log == null || log.getId() == newest.beat.getEnded());
+    boolean wantsNewLog(@Nullable WriterRecord log, long nowNanos) {
+        return newest != null
+                && unanswered <= 1
+                && !trails(nowNanos)
+                && (log == null || log.getId() == newest.beat.getEnded());
     }
 
+    /** One that keeps trailing is told to send its callers away, so its refusals need make nobody stale. */
     boolean keepsRefusing(long nowNanos) {
         return newest != null
+                && !keepsTrailing()
                 && newest.beat.getRefusing()
                 && newest.nanos - refusingNanos > REFUSING_NANOS / 3
                 && nowNanos - newest.nanos < REFUSING_NANOS;
@@ -128,13 +152,15 @@ final class Gateway {
         if (newest == null) {
             return grown ? OptionalLong.of(nowNanos) : OptionalLong.empty();
         } else if (firstBeyond(log, durable) == null) {
-            return grown || awaitsBarrier || wantsNewLog(log) ? OptionalLong.of(newest.nanos) : OptionalLong.empty();
+            return grown || awaitsBarrier || wantsNewLog(log, nowNanos)
+                    ? OptionalLong.of(newest.nanos)
+                    : OptionalLong.empty();
         }
         long arrivedNanos = uncommitted.getFirst().nanos;
         for (Heard heard : uncommitted) {
             arrivedNanos = heard.beat.getSent() <= durable ? heard.nanos : arrivedNanos;
         }
-        return grown || wantsNewLog(log) ? OptionalLong.of(arrivedNanos) : OptionalLong.empty();
+        return grown || wantsNewLog(log, nowNanos) ? OptionalLong.of(arrivedNanos) : OptionalLong.empty();
     }
 
     /**

@@ -21,9 +21,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens, advances and seals the gateways' logs, and proves from their beats up to when all writes are settled.
  *
- * <p>The proof waits for every open log. A gateway that stops following the cuts, or whose batches alone do not reach
- * the disks, has its log sealed. The next one that it opens takes no live write from before that moment. So nobody waits
- * long for it, and a false alarm costs only its own writes of that moment.
+ * <p>The proof waits for every open log. A gateway that stops following the cuts or trails the others, or whose batches
+ * alone do not reach the disks, has its log sealed. The next one that it opens takes no live write from before that
+ * moment. So nobody waits long for it, and a false alarm costs only its own writes of that moment.
  */
 final class GatewayLogs {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLogs.class);
@@ -34,6 +34,9 @@ final class GatewayLogs {
     private static final int LEAST_CUTS = 2;
 
     private static final long LEAST_NANOS = MILLISECONDS.toNanos(50);
+
+    /** A gateway that answers so much later than most would alone bring all results close to being stale. */
+    private static final long TRAILING_NANOS = MILLISECONDS.toNanos(300);
 
     private final ClusterState state;
     private final LedgerDisks disks;
@@ -69,7 +72,13 @@ final class GatewayLogs {
 
     /** A cut has been sent to every gateway. */
     void onPublished(long nowNanos) {
-        gateways.values().forEach(gateway -> gateway.onPublished(nowNanos));
+        gateways.values().forEach(gateway -> gateway.onPublished(state.snapshot(), nowNanos));
+    }
+
+    /** Whether it gets no log for as long as it stays so late. */
+    boolean keepsTrailing(String node) {
+        Gateway gateway = gateways.get(node);
+        return gateway != null && gateway.keepsTrailing();
     }
 
     /** If a cut now would commit a batch, open a log or pass a barrier: when the newest beat that it serves arrived. */
@@ -167,6 +176,7 @@ final class GatewayLogs {
 
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
     void plan(Commit.Builder commit, long snapshot, long roundMicros, long nowNanos) {
+        compareAnswers(nowNanos);
         long settled = state.snapshot();
         boolean anyGrows = false;
         for (WriterRecord log : state.commit().getWritersList()) {
@@ -179,7 +189,7 @@ final class GatewayLogs {
             if (gateway == null) {
                 continue;
             }
-            if (gateway.wantsNewLog(log)) {
+            if (gateway.wantsNewLog(log, nowNanos)) {
                 commit.addWritersBuilder()
                         .setId(random.nextLong() | 1)
                         .setNode(node)
@@ -187,7 +197,7 @@ final class GatewayLogs {
                         .setOpened(state.number() + 1);
             } else if (log != null && !log.getSealed()) {
                 long length = disks.durableLength(log.getId(), log.getLength());
-                boolean silent = isSilent(gateway, snapshot - 2 * roundMicros, nowNanos);
+                boolean silent = gateway.trails(nowNanos) || isSilent(gateway, snapshot - 2 * roundMicros, nowNanos);
                 if (silent || gateway.countPassedOver(log, length, anyGrows) * roundMicros > PATIENCE_MICROS) {
                     LOG.info(
                             "Sealing the log of {}, which does not {}",
@@ -217,6 +227,16 @@ final class GatewayLogs {
     /** Follows each cut. */
     void onCommitted() {
         gateways.forEach((node, gateway) -> gateway.onCommitted(logOf(node)));
+    }
+
+    /** Where half are late, the fault is the leader's or everybody's, and sealing would only refuse more writes. */
+    private void compareAnswers(long nowNanos) {
+        long[] answerNanos = gateways.values().stream()
+                .mapToLong(gateway -> gateway.answers.presentNanos(nowNanos))
+                .sorted()
+                .toArray();
+        gateways.values()
+                .forEach(gateway -> gateway.tolerate(TRAILING_NANOS + 2 * answerNanos[answerNanos.length / 2]));
     }
 
     /** A new leader has heard no beat, but the gateway was no further than the others were told. */

@@ -12,10 +12,12 @@ import java.util.Iterator;
  */
 final class SnapshotTimes {
     private static final int MOST_KEPT = 500;
+    private static final String TRAILING = "The node is far behind the others of its cluster. Try another node.";
 
     private final ArrayDeque<Moment> heard = new ArrayDeque<>();
     private final ArrayDeque<Moment> asked = new ArrayDeque<>();
     private final Cut.Builder cut = Cut.newBuilder();
+    private String cutOff = "";
 
     private record Moment(long snapshot, long nanos) {}
 
@@ -39,12 +41,13 @@ final class SnapshotTimes {
         }
         return cut.setSnapshot(notice.getSnapshot())
                 .setShedding(notice.getRefusing())
+                .setCutOff(notice.getTrailing() ? TRAILING : cutOff)
                 .build();
     }
 
     /** The cuts from now on carry it. */
     void onCutOff(String reason) {
-        cut.setCutOff(reason);
+        cutOff = reason;
     }
 
     /** The newest snapshot that has been heard of, or 0. */

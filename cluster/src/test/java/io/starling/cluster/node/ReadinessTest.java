@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway that keeps refusing live writes is either unready and hangs up, or makes results stale. */
 class ReadinessTest {
@@ -29,6 +31,9 @@ class ReadinessTest {
     /** Whether the bystander's newest cut makes all results stale. */
     private boolean shedding;
 
+    /** Before this time of the bystander's clock, its newest cut covers all writes. */
+    private long coveredNanos;
+
     ReadinessTest() {
         ALL.forEach(name -> nodes.start(name, ALL.subList(0, 3)));
         world.runFor(millis(20_000));
@@ -39,6 +44,7 @@ class ReadinessTest {
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals(bystander)) {
                 shedding = message.getCut().getShedding();
+                coveredNanos = message.getCut().getCoveredNanos();
             }
             return message;
         });
@@ -59,6 +65,46 @@ class ReadinessTest {
         world.network().heal();
         world.runFor(millis(1000));
         assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {250, 350, 1500})
+    void aGatewayThatFollowsTheCutsFarBehindIsUnreadyAndMakesNobodyStale(int eachWayMs) {
+        delay(eachWayMs);
+        write(Arrival.Kind.LIVE, 2000 + 4 * eachWayMs, this::writeAtTheBystander);
+        write(Arrival.Kind.LIVE, 3000, this::checkThatOnlyTheVictimSuffers);
+        delay(0);
+        world.runFor(millis(1000 + 4 * eachWayMs));
+        assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aPauseBesideABrokenLinkLeavesTheOtherGatewaysFreshWithinASecondAndAHalf() {
+        List<String> copies = nodes.status(leader).orElseThrow().getShardsList().stream()
+                .<List<String>>map(shard -> shard.getReplicasList())
+                .filter(each -> !each.contains(victim))
+                .map(each -> each.stream()
+                        .filter(node -> !node.equals(leader) && !node.equals(bystander))
+                        .toList())
+                .filter(each -> each.size() >= 2)
+                .findFirst()
+                .orElseThrow();
+        world.network().cut(victim, copies.get(0));
+        world.network().cut(copies.get(0), victim);
+        write(Arrival.Kind.LIVE, 2000, () -> {});
+        world.node(copies.get(1)).pause();
+        write(Arrival.Kind.LIVE, 1500, this::writeAtTheBystander);
+        write(Arrival.Kind.LIVE, 2500, this::checkThatOnlyTheVictimSuffers);
+    }
+
+    @Test
+    void onePauseOfAGatewayDoesNotMakeItUnready() {
+        write(Arrival.Kind.LIVE, 1000, () -> {});
+        world.node(victim).stall(Address.WRITES, millis(500));
+        for (int ms = 0; ms < 1500; ms++) {
+            world.runFor(millis(1));
+            assertThat(unready(victim)).isEmpty();
+        }
     }
 
     @Test
@@ -102,6 +148,25 @@ class ReadinessTest {
         world.network().isolate(List.of(victim));
         world.runFor(millis(3500));
         assertThat(ends).singleElement().asString().contains("has not reached a majority");
+    }
+
+    private void writeAtTheBystander() {
+        nodes.send(bystander, ++seq, Arrival.Kind.LIVE, outcome -> {});
+    }
+
+    private void checkThatOnlyTheVictimSuffers() {
+        writeAtTheBystander();
+        assertThat(nodes.ports(bystander).writes().nanos() - coveredNanos).isLessThan(millis(200));
+        assertThat(shedding).isFalse();
+        assertThat(unready(victim)).isPresent();
+        assertThat(unready(bystander)).isEmpty();
+    }
+
+    private void delay(int eachWayMs) {
+        ALL.stream().filter(other -> !other.equals(victim)).forEach(other -> {
+            world.network().lengthen(victim, other, millis(eachWayMs));
+            world.network().lengthen(other, victim, millis(eachWayMs));
+        });
     }
 
     private Optional<String> unready(String node) {
