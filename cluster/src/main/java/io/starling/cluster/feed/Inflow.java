@@ -31,6 +31,7 @@ final class Inflow {
     private final Long2ObjectMap<RegionFeed> regions;
     private final IntConsumer onForgotten;
     private final Sources sources = new Sources();
+    private final Openings openings = new Openings();
     private final Map<String, LedgerSession> sessions = new TreeMap<>();
 
     /** By shard, the snapshot up to which the queues have had the changes. */
@@ -66,6 +67,9 @@ final class Inflow {
 
     /** Returns whether the message counts. Its bytes are not needed afterwards. */
     boolean onData(String node, FeedMessage message) {
+        if (message.hasData() && message.getIncarnation() == env.incarnation()) {
+            openings.onData(node, message.getSession(), env.nanos());
+        }
         LedgerSession session = sessions.get(node);
         if (session == null) {
             return false;
@@ -163,7 +167,9 @@ final class Inflow {
 
     private void subscribe(String node, long shards) {
         sessions.put(node, new LedgerSession(env, node, ++lastSession, shards, wanted(shards)));
-        sources.onAsked(shards, env.nanos());
+        if (shards != 0) {
+            sources.onOpened(shards, openings.onOpened(node, lastSession, env.nanos()), env.nanos());
+        }
     }
 
     private FeedSubscribe.Builder wanted(long shards) {

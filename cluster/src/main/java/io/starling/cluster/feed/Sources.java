@@ -37,6 +37,9 @@ final class Sources {
     private final long[] awaitedNanos = new long[Shards.COUNT];
     private final long[] movedNanos = new long[Shards.COUNT];
 
+    /** By shard: how much longer it is waited for until its new session brings something. */
+    private final long[] openingNanos = new long[Shards.COUNT];
+
     /** By shard: where it is read while all its copies are shunned. That changes only when it fails there. */
     private final @Nullable String[] lastResorts = new String[Shards.COUNT];
 
@@ -118,7 +121,14 @@ final class Sources {
         }
     }
 
+    /** These shards have a new session, whose first answer may take this long. */
+    void onOpened(long opened, long answerNanos, long nowNanos) {
+        onAsked(opened, nowNanos);
+        Masks.forEach(opened, shard -> openingNanos[shard] = answerNanos);
+    }
+
     void onProgress(int shard, long nowNanos) {
+        openingNanos[shard] = 0;
         movedNanos[shard] = nowNanos;
         gone[shard] = 0;
     }
@@ -140,7 +150,7 @@ final class Sources {
      */
     private boolean isOverdue(int shard, boolean level, long nowNanos) {
         int doublings = level ? MOST_DOUBLINGS : Math.min(MOST_DOUBLINGS, Math.max(0, unsteady - 1));
-        long patienceNanos = Math.max(crowdNanos, PATIENCE_NANOS << doublings);
+        long patienceNanos = Math.max(crowdNanos, PATIENCE_NANOS << doublings) + openingNanos[shard];
         return nowNanos - awaitedNanos[shard] > patienceNanos
                 && (unsteady <= 1 || nowNanos - movedNanos[shard] > patienceNanos);
     }

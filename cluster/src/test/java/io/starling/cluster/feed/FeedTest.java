@@ -232,6 +232,27 @@ class FeedTest {
         assertThat(regions.get(lastId).lost).isFalse();
     }
 
+    @ParameterizedTest(name = "{0} ms each way")
+    @ValueSource(ints = {150, 400})
+    void aHostWaitsForTheFirstAnswerOfSourcesThatAreAllFar(int eachWayMs) {
+        startWithOneSource(640);
+        changesPerCut = 20;
+        world.node("a").pause();
+        for (String ledger : LEDGERS) {
+            world.network().lengthen(ledger, "host", World.millis(eachWayMs));
+            world.network().lengthen("host", ledger, World.millis(eachWayMs));
+        }
+        cutFor(50);
+        world.node("a").resume();
+        cutFor(250);
+
+        for (int cut = 0; cut < 1_500; cut++) {
+            cut();
+            assertThat(snapshot - announced).isLessThan(4_000L * eachWayMs);
+        }
+        assertThat(regions.get(lastId).lost).isFalse();
+    }
+
     @Test
     void objectsThatShareLongLabelsCostLittleMoreThanOthers() {
         startWithoutChanges(5_000);
