@@ -31,6 +31,7 @@ class CutterTest {
 
     private final World world = new World(1);
     private final Map<String, Node> nodes = new HashMap<>();
+    private final Map<Long, Long> longestAckByCut = new HashMap<>();
     private String leader;
     private long newestCut;
     private long seq;
@@ -58,7 +59,8 @@ class CutterTest {
         assertThat(longestAckNanos).isLessThan(millis(ROUND_MS));
     }
 
-    /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. */
+    /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. Such a disk
+     * also spreads a round's batches over two syncs now and then, and what is ready then waits one more round. */
     @ParameterizedTest(name = "syncs of {0} ms")
     @ValueSource(ints = {1, 5, 9, 20})
     void aBusyClusterCutsOnceARoundAndWaitsForNothingButItsDisks(int syncMs) {
@@ -66,10 +68,15 @@ class CutterTest {
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
         world.runFor(millis(1000));
         long before = newestCut;
-        longestAckNanos = 0;
+        longestAckByCut.clear();
         world.runFor(millis(250 * ROUND_MS));
         assertThat(newestCut - before).isLessThanOrEqualTo(251);
-        assertThat(longestAckNanos).isLessThan(millis(ROUND_MS + (syncMs < ROUND_MS ? 1L : 2L) * syncMs + 4));
+        long usualNanos = millis(ROUND_MS + (syncMs < ROUND_MS ? 1L : 2L) * syncMs + 4);
+        assertThat(longestAckByCut.values())
+                .hasSizeGreaterThan(50)
+                .filteredOn(nanos -> nanos >= usualNanos)
+                .hasSizeLessThanOrEqualTo(syncMs < ROUND_MS ? 0 : 2)
+                .allMatch(nanos -> nanos < usualNanos + millis(ROUND_MS));
     }
 
     @Test
@@ -220,6 +227,7 @@ class CutterTest {
         long sentNanos = world.nanos();
         nodes.get(gateway).ports().orElseThrow().writes().write(request.build(), reply -> {
             longestAckNanos = Math.max(longestAckNanos, world.nanos() - sentNanos);
+            longestAckByCut.merge(reply.getSnapshots(0), world.nanos() - sentNanos, Math::max);
             then.accept(reply.getOutcomes(0));
         });
     }
