@@ -10,10 +10,12 @@ is not covered here.
 each hole was compared with every layer of the outer ring.
 
 **Fix.** Ids start and stop in slices at both ends, the newest and the oldest in turn. A node is waited for 10 µs longer for each id
-that it serves. After 100 ms of counted work on holes, the rest are compared only with the outer ring's bounds.
+that it serves. Holes that lie together are cleared by one test of the box around them, and a polygon whose holes
+still take a second of counted work is refused. A first fix compared the later holes only with the ring's bounds, which let a
+misplaced one pass unreported.
 
 **Cost.** When a ledger node dies, a gateway that follows 100,000 ids there turns away a second later, and its queries by id are stale
-meanwhile. In a polygon of thousands of layers, a hole that lies outside the outer ring but within its bounds may not be reported as
-a mistake. An exact check in less time needs a sweep, which does not hold for rings that cross themselves.
+meanwhile. A polygon with thousands of holes scattered among thousands of layers is refused, where it used to take
+minutes. An exact check in less time needs a sweep, which does not hold for rings that cross themselves.
 
-**Test.** `ManyIdsTest.manyIdsStartASliceAtATimeAndOutwaitAShortPause`, and `HolesTest`, which took 41 s before and 0.7 s after.
+**Test.** `ManyIdsTest.manyIdsStartASliceAtATimeAndOutwaitAShortPause`, and `HolesTest`, whose first form took 41 s before the fix.

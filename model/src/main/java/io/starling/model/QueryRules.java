@@ -21,7 +21,7 @@ import java.util.List;
 
 /** What makes a query valid, whichever interface it came through. Each check throws {@link BadInput}. */
 public final class QueryRules {
-    private static final long MOST_NANOS_FOR_HOLES = 100_000_000;
+    private static final long MOST_NANOS_FOR_HOLES = 1_000_000_000;
 
     private QueryRules() {}
 
@@ -206,45 +206,51 @@ public final class QueryRules {
         }
     }
 
-    /**
-     * Islands that are written as holes would silently be left out. A hole that only pokes out is as tools leave it. Where
-     * edges lie in thousands of layers, the later holes are compared only with the outer ring's bounds.
-     */
+    /** Islands that are written as holes would silently be left out. A hole that only pokes out is as tools leave it. */
     private static void checkHoles(Polygon polygon, int number, Effort effort) {
-        if (polygon.getRingsCount() == 1) {
-            return;
-        }
-        Polygons outer = Polygons.of(Area.newBuilder()
-                .addPolygons(Polygon.newBuilder().addRings(polygon.getRings(0)))
-                .build());
-        Box bounds = Box.around(placesOf(polygon.getRings(0)));
-        for (int r = 1; r < polygon.getRingsCount(); r++) {
-            if (liesOutside(polygon.getRings(r), outer, bounds, effort)) {
-                throw BadInput.of(
-                        "within: ring %d of polygon %d is a hole, but lies outside ring 0. Put the outer ring first, and"
-                                + " write separate parts as a MultiPolygon",
-                        r, number);
-            }
+        if (polygon.getRingsCount() > 1) {
+            Polygons outer = Polygons.of(Area.newBuilder()
+                    .addPolygons(Polygon.newBuilder().addRings(polygon.getRings(0)))
+                    .build());
+            checkHoles(polygon.getRingsList().subList(1, polygon.getRingsCount()), 1, number, outer, effort);
         }
     }
 
-    private static long[] placesOf(Ring ring) {
-        long[] places = new long[ring.getLonLatCount() / 2];
-        for (int i = 0; i < places.length; i++) {
-            places[i] = Place.of(Degrees.toE7(ring.getLonLat(2 * i)), Degrees.toE7(ring.getLonLat(2 * i + 1)));
+    /** Holes that lie together are cleared by one test, since each test may have to read every edge. */
+    private static void checkHoles(List<Ring> holes, int firstRing, int number, Polygons outer, Effort effort) {
+        if (holes.size() == 1 && liesOutside(holes.get(0), outer, effort)) {
+            throw BadInput.of(
+                    "within: ring %d of polygon %d is a hole, but lies outside ring 0. Put the outer ring first, and"
+                            + " write separate parts as a MultiPolygon",
+                    firstRing, number);
         }
-        return places;
+        if (holes.size() > 1 && overlap(outer, aroundFirstCorners(holes), effort) != Polygons.Overlap.ALL) {
+            int half = holes.size() / 2;
+            checkHoles(holes.subList(0, half), firstRing, number, outer, effort);
+            checkHoles(holes.subList(half, holes.size()), firstRing + half, number, outer, effort);
+        }
     }
 
-    private static boolean liesOutside(Ring hole, Polygons outer, Box bounds, Effort effort) {
+    private static Box aroundFirstCorners(List<Ring> rings) {
+        return Box.around(rings.stream()
+                .mapToLong(ring -> Place.of(Degrees.toE7(ring.getLonLat(0)), Degrees.toE7(ring.getLonLat(1))))
+                .toArray());
+    }
+
+    private static Polygons.Overlap overlap(Polygons outer, Box box, Effort effort) {
+        if (effort.nanos() > MOST_NANOS_FOR_HOLES) {
+            throw new BadInput("within has so many holes among thousands of layers of an outer ring that checking them"
+                    + " would take too long; simplify it, or split it into several polygons");
+        }
+        return outer.overlap(box, effort);
+    }
+
+    private static boolean liesOutside(Ring hole, Polygons outer, Effort effort) {
         boolean anyOutside = false;
         for (int i = 0; i < hole.getLonLatCount(); i += 2) {
             int lon = Degrees.toE7(hole.getLonLat(i));
             int lat = Degrees.toE7(hole.getLonLat(i + 1));
-            if (effort.nanos() > MOST_NANOS_FOR_HOLES && bounds.contains(lon, lat)) {
-                return false;
-            }
-            Polygons.Overlap corner = outer.overlap(new Box(lon, lat, lon, lat), effort);
+            Polygons.Overlap corner = overlap(outer, new Box(lon, lat, lon, lat), effort);
             if (corner == Polygons.Overlap.ALL) {
                 return false;
             }
