@@ -14,7 +14,6 @@ and kept its own copy of each followed object's labels, and sent all first state
 - A ledger node shares the table's bytes for labels, and keeps 2 MiB ahead of the gateway at most. It charges each id, and refuses
   those without room. Their queries rest, and go to no other copy.
 
-**Cost.** Three new fields between nodes. Large first results come at 8 MiB a round trip for each host, and small queries of the same
-gateway queue behind them.
+**Cost.** Three new fields between nodes. Large first results come at 8 MiB a round trip for each host.
 
 **Test.** `HostMemoryTest.largeFirstResultsWaitForTheGatewayAndEndNoSession`, and `ManyIdsTest`.

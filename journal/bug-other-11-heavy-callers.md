@@ -7,9 +7,11 @@ stale, and never wrong.
 
 **Cause.** One of several: a region starts its queries in the order in which they came, whatever each costs. The rest is lack of time.
 
-**Fix, in part.** An area that lies over more than 400 leaves lets the others go first. What a nearest query will cost is not known
-before its search, so those still queue in order. Nothing was done for many large polygons at once, or for long tags.
+**Fix, in part.** In a region, wide areas and nearest queries with a large k or many alternatives let the others go first. At a host, so do
+large new watches. Large one-shot queries still queue in order with small ones. Nothing was done for what needs speed: on four shared
+cores, the bystander of `many-outlines`, `streams` and `fat-tags` waited up to 0.54 s and saw up to 10 stale lines. No node ended.
 
-**Cost.** A wide area starts later while others wait, and walks 400 leaves twice. Each settle still starts at least one.
+**Cost.** A dear query starts later while others wait, and a wide area walks 400 leaves twice. Each settle still starts at least one.
 
-**Test.** `BystanderTest.doesNotWaitForWideAreas`. `doesNotWaitForDearNearestQueries` shows what is left, and is expected to fail.
+**Test.** `BystanderTest`, and `HostMemoryTest.aSmallWatchDoesNotWaitBehindLargeOnes`. `aSmallOneShotQueryDoesNotWaitBehindLargeOnes`
+shows what is left, and is expected to fail.

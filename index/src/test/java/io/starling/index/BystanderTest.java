@@ -9,7 +9,6 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A small query that starts just after many dear ones has its result within 370 ms of the region's counted time. */
 class BystanderTest {
@@ -40,9 +39,6 @@ class BystanderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "other-11: a new query waits behind dear nearest queries that came before it",
-            withExceptions = AssertionError.class)
     void doesNotWaitForDearNearestQueries() {
         for (int i = 0; i < 3_000; i++) {
             Query.Builder query = Query.newBuilder();

@@ -44,6 +44,11 @@ final class GatewaySession {
     private final Int2ObjectOpenHashMap<HostedPart> parts = new Int2ObjectOpenHashMap<>();
     private final WaitingInstalls urgent = new WaitingInstalls();
     private final WaitingInstalls patient = new WaitingInstalls();
+    private final WaitingInstalls large = new WaitingInstalls();
+
+    /** In the order in which they are served. */
+    private final WaitingInstalls[] queues = {urgent, patient, large};
+
     private final Install install = new Install();
     private final LongArrayList finished = new LongArrayList();
     private final PartCensus census = new PartCensus();
@@ -102,16 +107,15 @@ final class GatewaySession {
     }
 
     boolean hasDueParts(long snapshot) {
-        return (urgent.isDue(snapshot) || patient.isDue(snapshot))
-                && session.unheardBytes() + awaitedBytes < windowBytes;
+        return dueQueue(snapshot) != null;
     }
 
     /** Starts about this many of the parts that wait for no later snapshot. */
     void startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
-        for (int left = most; left > 0 && hasDueParts(snapshot); ) {
-            boolean urgently = urgent.isDue(snapshot);
-            byte[] bytes = (urgently ? urgent : patient).take(install);
-            HostedPart part = install.urgent == urgently ? find(install.part) : null;
+        int left = most;
+        for (WaitingInstalls queue = dueQueue(snapshot); left > 0 && queue != null; queue = dueQueue(snapshot)) {
+            byte[] bytes = queue.take(install);
+            HostedPart part = queueOf(install).equals(queue) ? find(install.part) : null;
             if (part != null && part.waiting) {
                 start(part, bytes, regions.apply(install.region));
                 left -= 1 + part.bytes / BYTES_PER_START;
@@ -190,21 +194,25 @@ final class GatewaySession {
         parts.values().forEach(this::release);
     }
 
-    /** Each queue gets the whole block if it holds any of its own, and skips the other's. */
+    private @Nullable WaitingInstalls dueQueue(long snapshot) {
+        for (WaitingInstalls queue : queues) {
+            if (queue.isDue(snapshot)) {
+                return session.unheardBytes() + awaitedBytes < windowBytes ? queue : null;
+            }
+        }
+        return null;
+    }
+
+    private WaitingInstalls queueOf(Install order) {
+        return order.urgent ? urgent : order.chargedBytes > QueryRoom.LARGE_BYTES ? large : patient;
+    }
+
+    /** Each queue gets the whole block if it holds any of its own, and skips the others'. */
     private void accept(byte[] installs, long notBefore) {
-        boolean anyUrgent = false;
-        boolean anyPatient = false;
         for (int at = 0; at < installs.length; ) {
             at = install.read(installs, at);
             accept();
-            anyUrgent |= install.urgent;
-            anyPatient |= !install.urgent;
-        }
-        if (anyUrgent) {
-            urgent.add(installs, notBefore);
-        }
-        if (anyPatient) {
-            patient.add(installs, notBefore);
+            queueOf(install).addOnce(installs, notBefore);
         }
     }
 

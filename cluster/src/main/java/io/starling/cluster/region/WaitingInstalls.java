@@ -17,8 +17,11 @@ final class WaitingInstalls {
 
     private final ArrayDeque<Block> blocks = new ArrayDeque<>();
 
-    void add(byte[] installs, long notBefore) {
-        blocks.add(new Block(installs, notBefore));
+    /** Does nothing if this very array was added last. */
+    void addOnce(byte[] installs, long notBefore) {
+        if (blocks.isEmpty() || blocks.getLast().bytes != installs) {
+            blocks.add(new Block(installs, notBefore));
+        }
     }
 
     boolean isDue(long snapshot) {

@@ -46,6 +46,37 @@ final class HostMemoryTest {
     }
 
     @Test
+    void aSmallWatchDoesNotWaitBehindLargeOnes() {
+        Rig rig = withLongTags();
+        CheckingSubscriber heavy = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 500; i++) {
+            heavy.watch("q" + i, nearest(MIDDLE / 2 + i, 1000, 500), false, 0);
+        }
+        rig.world.runFor(millis(100));
+        CheckingSubscriber rider = new CheckingSubscriber(rig, true);
+        rider.watch("rider", nearest(MIDDLE / 2, 1, 500), false, 0);
+
+        assertThat(rig.world.runUntil(rider::allFresh, millis(100))).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-11: a one-shot query waits behind large ones that came before it",
+            withExceptions = AssertionError.class)
+    void aSmallOneShotQueryDoesNotWaitBehindLargeOnes() {
+        Rig rig = withLongTags();
+        Callers heavy = new Callers();
+        for (int i = 0; i < 800; i++) {
+            heavy.ask(rig, nearest(MIDDLE / 2 + i, 1000, 500));
+        }
+        rig.world.runFor(millis(30));
+        callers.ask(rig, nearest(MIDDLE / 2, 1, 500));
+
+        assertThat(rig.world.runUntil(() -> !callers.outcomes.isEmpty(), millis(370)))
+                .isTrue();
+    }
+
+    @Test
     void wideAreasRestWhileAHostHasNoRoomForTheirCovers() {
         Rig rig = new Rig(2, 12_000, 4L << 30, 1 << 20);
         rig.changesPerCut = 1;
@@ -153,5 +184,13 @@ final class HostMemoryTest {
         rig.world.runFor(millis(1000));
         assertThat(subscriber.resets).isGreaterThan(30);
         assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    private static Rig withLongTags() {
+        Rig rig = new Rig(1, OBJECTS, 4L << 30, 128 << 20);
+        rig.town.lengthenTags(OBJECTS);
+        rig.changesPerCut = 0;
+        rig.world.runFor(millis(100));
+        return rig;
     }
 }

@@ -21,6 +21,9 @@ public final class RegionQueries {
     /** The set never shrinks below this, so an ordinary round does not make it anew. */
     private static final int USUALLY_WAITING = 300;
 
+    private static final int USUAL_K = 100;
+    private static final int USUAL_ALTERNATIVES = 32;
+
     public final QueryTable table;
 
     private final RegionObjects fleet;
@@ -35,7 +38,7 @@ public final class RegionQueries {
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
     private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
 
-    /** Areas over many leaves, or that a crowd has put off. Each may take long to start, so they wait behind all others. */
+    /** Dear nearest queries, and areas over many leaves or that a crowd has put off. Each may take long to start, so they wait behind all others. */
     private final IntLinkedOpenHashSet wide = new IntLinkedOpenHashSet(0);
 
     /** Those that have had their piece in this settle. */
@@ -177,12 +180,20 @@ public final class RegionQueries {
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
     private void startNext(IntLinkedOpenHashSet queue, boolean mayYield, PartialSink sink) {
         RegionQuery query = table.get(queue.removeFirstInt());
+        if (mayYield && !waiting.isEmpty() && !query.live && query instanceof NearestQuery near && isDear(near)) {
+            wide.add(query.number);
+            return;
+        }
         long before = settlement.workedNanos();
         long left = settlement.budget.nanosLeft();
         if (!(query instanceof NearestQuery near ? start(near) : start((AreaQuery) query, mayYield))) {
             queue.add(query.number);
         }
         endStep(query, before, left, sink);
+    }
+
+    private static boolean isDear(NearestQuery query) {
+        return query.k > USUAL_K || query.filter.alternatives.length > USUAL_ALTERNATIVES;
     }
 
     /** Each gets at most one piece in a settle, and the first gets it whatever the budget. */
@@ -265,6 +276,9 @@ public final class RegionQueries {
     private void subscribe(RegionQuery query, int handle, long tag) {
         table.setFirstSubscriber(query, handle, tag);
         guests += isGuest(query) ? 1 : 0;
+        if (!wide.isEmpty()) {
+            wide.remove(query.number);
+        }
         waiting.add(query.number);
     }
 
