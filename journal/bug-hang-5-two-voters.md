@@ -11,7 +11,8 @@ served again after one folder was emptied.
 **Fix.** The seat now goes [before the node is drained](bug-wrong-3-drained-but-needed.md). One of two voters that hears from its
 partner's node that the seat is gone writes a roster of itself alone, in a new term: `Survivor`. Its log has every commit of the two. It first
 asks whoever else the partner may have committed with. It does not act if a leader has since admitted the partner's node, which
-shows that its own disk is old.
+shows that its own disk is old. The first version took any admission for that, and a tester stopped it with a partner's folder from before its seat. So each
+new member now remembers how far the log had come.
 
 **A second bug.** `SafetyTest` had never run with two voters. One seed of 1,200 replaced a committed entry, with no part of the new code in it.
 One of two voters promoted a learner, committed with that one alone, and was rolled back. It then compared logs only with the other voter,

@@ -8,9 +8,10 @@ A node that came 25 s late to an upgrade waited in its gate for good, although o
 **Cause.** After a restart a node knew only its seeds, and the leader stopped calling a removed node after 10 s. The gate wanted an answer from most seeds.
 
 **Fix.** Each member keeps the voters' names in the file `agent/voters`. The leader also calls each lost node every 5 s, for the ten minutes
-that it lists it, which finds an emptied one too. The gate opens for [any running member of its own cluster](bug-other-1-converts-alone.md).
+that it lists it. An empty node ignores that call: the first version let it join, and a tester showed that a cluster then swallowed a new one
+that was being set up at the lost address. The gate opens for [any running member of its own cluster](bug-other-1-converts-alone.md).
 
-**What is left.** A node that knows of no running member, and is away for over ten minutes, needs new `--seeds`. Nobody has its address, and it has nobody's.
+**What is left.** A node that knows of no running member, and is empty or away for over ten minutes, needs new `--seeds`. Nobody has its address, and it has nobody's.
 
 **Cost.** One small file, written when the voters change.
 

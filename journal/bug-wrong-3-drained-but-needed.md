@@ -14,6 +14,8 @@ beside three on one machine. They still had most votes. Once they were gone, the
   once the removal of its seat is committed, and each shard has two up-to-date copies elsewhere.
 - Three voters shrink to two only if both have answered since the change was wanted. The first version went by 400 ms of
   silence, and a test that killed a node just before the drain left the cluster with one live voter of two.
+- The rest must be a majority of the members, lost ones included. The first version left that out, which a tester found.
+- A cluster that keeps three copies must keep three voters. Sweeps aimed at copies found larger clusters drained to two voters, which one loss then stopped.
 - A drained node counts towards the majority only while it answers, so it may be switched off without SIGTERM.
 
 **Cost.** The only node of a third machine no longer keeps its vote and copies while it is drained, so `--undo` copies them back.

@@ -131,7 +131,7 @@ public final class Agent implements Actor {
         if (border.cluster() != 0 && next.getCluster() != border.cluster()) {
             warnOf(from, next.getCluster());
             return;
-        } else if (!leadership.onPoll(from, next)) {
+        } else if ((border.cluster() == 0 && next.getOnlyForMembers()) || !leadership.onPoll(from, next)) {
             return;
         }
         poll = next.toBuilder().clearView().build();

@@ -35,6 +35,9 @@ public interface Consensus {
     /** On the leader, passes the lead to this voter. Nothing happens unless that voter is up to date. */
     void handOver(String toNode);
 
+    /** On the leader, tells a new member how far the log has come. It remembers that, which dates its folder. */
+    void introduceTo(String node);
+
     /** How many of so many voters must answer one that has restarted, itself included. */
     static int neededForRestart(int voters) {
         // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.

@@ -30,6 +30,11 @@ final class Forks {
                 && Rosters.voterNames(own.getFounders()).equals(Rosters.voterNames(heard.getFounders()));
     }
 
+    /** A folder may come back after the seeds have founded another group, and that one is then the second. */
+    static boolean foundedEarlier(RaftIdentity own, Standing heard) {
+        return own.getFounders().getFoundedMicros() < heard.getFounders().getFoundedMicros();
+    }
+
     static boolean isFounder(RaftIdentity own) {
         return own.getFounder()
                 || own.getFounders().getVotersList().stream().anyMatch(seat -> seat.getId() == own.getSeat());

@@ -164,6 +164,13 @@ public final class RaftConsensus implements Consensus {
         });
     }
 
+    @Override
+    public void introduceTo(String node) {
+        if (member != null && member.leads() && !node.equals(self)) {
+            send(node, standing());
+        }
+    }
+
     private void onPacket(String from, RaftPacket packet) {
         if (member != null && packet.getGroup() == group() && packet.getToSeat() == seat().getId()) {
             noteGrowth(member); // Before any answer can commit an entry among more voters.
@@ -200,7 +207,8 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void onOtherGroup(String from, Standing heard) {
-        if (Forks.foundedTwice(self, claim(), heard) || Forks.foundedAgain(file.identity(), heard)) {
+        boolean again = leader() != null && Forks.foundedAgain(file.identity(), heard);
+        if ((again || Forks.foundedTwice(self, claim(), heard)) && !Forks.foundedEarlier(file.identity(), heard)) {
             stopAsSecondCluster(from);
         } else {
             warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");
@@ -286,7 +294,8 @@ public final class RaftConsensus implements Consensus {
             sitDown(heard, seat().getId(), false);
         } else if (freshId != 0 && granted.isPresent()) {
             sitDown(heard, granted.get().getId(), false);
-        } else if (group() == 0) {
+        } else if (group() == 0
+                || (seat().getId() == 0 && freshId == 0 && claim().getIndex() == 0 && heard.hasSettled())) {
             standBy(heard);
         } else if (seat().getId() != 0
                 && heard.hasSettled()
@@ -303,7 +312,7 @@ public final class RaftConsensus implements Consensus {
         }
         Standing group = Standing.newBuilder()
                 .setGroup(env.random().nextLong() | 1)
-                .setFounders(roster.get())
+                .setFounders(roster.get().toBuilder().setFoundedMicros(env.wallMicros()))
                 .build();
         sitDown(group, seat().getId(), true);
     }

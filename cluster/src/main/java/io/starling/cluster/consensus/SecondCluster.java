@@ -21,9 +21,9 @@ final class SecondCluster {
     static void checkUnmarked(Disk disk, String witness) {
         check(
                 !disk.list().contains(FILE),
-                "This node's seeds have founded a second cluster, and %s belongs to the first. To rejoin that one, empty"
-                        + " the data folder of every node of the second. To take a backup first, keep the two apart,"
-                        + " and delete the file sequencer/%s in each folder.",
+                "This node's seeds have founded a second cluster, and %s belongs to the first. If the first has your data,"
+                        + " empty the data folder of every node of the second. To run the second, or back it up, keep the two"
+                        + " apart, and delete the file sequencer/%s in each folder.",
                 witness,
                 FILE);
     }

@@ -76,8 +76,9 @@ final class Survivor {
                             || heard.getClaim().getIndex() > 0
                             || roster.getLearnersList().contains(seat)));
         } else {
-            // No leader could have admitted its node without this voter, unless this disk is an old one.
-            partnerLost = from.equals(partner.getNode()) && heard.getSeat() != partner.getId() && !heard.getAdmitted();
+            // A node that was admitted at an unknown time may have been so after this disk's, if that is an old one.
+            boolean undated = heard.getAdmitted() && heard.getClaim().getIndex() == 0;
+            partnerLost = from.equals(partner.getNode()) && heard.getSeat() != partner.getId() && !undated;
         }
     }
 

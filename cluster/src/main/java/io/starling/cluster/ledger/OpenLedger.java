@@ -80,6 +80,7 @@ final class OpenLedger {
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
         tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
         copies.forEach(this::onOpened);
+        keepTicking();
         report();
     }
 
@@ -223,7 +224,8 @@ final class OpenLedger {
     private void tick() {
         ticking = false;
         dropLeftovers();
-        if (copies.count() > 0 || hasLeftovers) {
+        // Before its first view it goes on reporting, since the agent may not have been running yet.
+        if (copies.count() > 0 || hasLeftovers || cluster == 0) {
             keepTicking();
         }
         copies.forEach(this::reviewProgress);

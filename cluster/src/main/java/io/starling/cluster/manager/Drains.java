@@ -31,12 +31,17 @@ final class Drains {
 
     /** Why a drain of the member must not begin. A node that is silent now may be gone for good. */
     Optional<String> refusal(NodeRecord member, CutNews news) {
-        return obstacle(member, news, node -> node.getHealth() != NodeRecord.Health.SILENT);
+        List<NodeRecord> rest = answering(rest(member));
+        // A cluster whose copies would outlive the loss of a node must not be left with votes that would not.
+        boolean hardy = rest.stream().filter(NodeRecord::getMayKeepCopies).count() >= Replicas.COPIES;
+        int votes = hardy && member.getMayVote() ? Replicas.COPIES : 0;
+        return obstacle(member, news, rest)
+                .or(() -> lack(rest, NodeRecord::getMayVote, votes, "three other nodes that may vote"));
     }
 
     /** Why a drain that has begun cannot end. A node that is silent is given the time to return. */
     Optional<String> obstacle(NodeRecord member, CutNews news) {
-        return obstacle(member, news, node -> true);
+        return obstacle(member, news, rest(member));
     }
 
     boolean isDrained(NodeRecord member, CutNews news, String leader) {
@@ -52,14 +57,35 @@ final class Drains {
                 || (configuration.hasLeft(member)
                         && !news.getVotersList().contains(name)
                         && !news.getLaggingVotersList().contains(name)
+                        && lackOfMajority(member, news, answering(rest(member))).isEmpty()
                         && (!member.getMayVote() || otherVotersCanRestart(news))
                         && (!member.getMayKeepCopies() || otherCopiesCanCommit()));
     }
 
-    private Optional<String> obstacle(NodeRecord member, CutNews news, Predicate<NodeRecord> counts) {
-        List<NodeRecord> rest = configuration.members().stream()
-                .filter(node -> !node.equals(member) && stays(node) && counts.test(node))
+    private List<NodeRecord> rest(NodeRecord member) {
+        return configuration.members().stream()
+                .filter(node -> !node.equals(member) && stays(node))
                 .toList();
+    }
+
+    private static List<NodeRecord> answering(List<NodeRecord> nodes) {
+        return nodes.stream()
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+                .toList();
+    }
+
+    private Optional<String> lackOfMajority(NodeRecord member, CutNews news, List<NodeRecord> rest) {
+        int staying = rest(member).size();
+        int drained = configuration.members().size() - staying;
+        int size = Math.max(staying, planner.membership.sizeBeforeLosses(news.getSnapshot()) - drained);
+        return 2 * rest.size() > size
+                ? Optional.empty()
+                : Optional.of(
+                        "the %d nodes that would be left are no majority of the %d that the cluster has had in the last ten minutes. Add a node first, or wait"
+                                .formatted(rest.size(), size));
+    }
+
+    private Optional<String> obstacle(NodeRecord member, CutNews news, List<NodeRecord> rest) {
         String name = Configuration.name(member);
         int votes = member.getMayVote() || news.getVotersList().contains(name) ? Spread.LEAST_HOLDERS : 0;
         int copies = member.getMayKeepCopies() || configuration.keepers().contains(name) ? Spread.LEAST_HOLDERS : 0;
@@ -69,6 +95,7 @@ final class Drains {
                 .or(() -> lack(rest, NodeRecord::getMayKeepCopies, copies, "two other nodes that may keep copies"))
                 .or(() -> lack(rest, node -> node.getHosts() > 0, hosts, "another node that may own regions"))
                 .or(() -> lack(rest, node -> !node.getApi().isEmpty(), ports, "another node with a public port"))
+                .or(() -> lackOfMajority(member, news, rest))
                 .or(() -> lackOfRoom(member, rest));
     }
 
@@ -76,7 +103,7 @@ final class Drains {
         long left = rest.stream().filter(role).count();
         return left < least
                 ? Optional.of("it takes %s, and the cluster has %s in service. Add a node first"
-                        .formatted(needed, left == 0 ? "none" : "one"))
+                        .formatted(needed, left == 0 ? "none" : left == 1 ? "one" : "two"))
                 : Optional.empty();
     }
 

@@ -25,6 +25,7 @@ import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -249,7 +250,8 @@ final class Term {
         // An emptied node knows only the seeds, so a sole seed has nobody to ask.
         Set<String> others = new HashSet<>(settings.seeds());
         others.addAll(news.getVotersList());
-        Set<String> due = new LinkedHashSet<>(roll.takeDue(others, env.nanos()));
+        List<String> known = roll.takeDue(others, env.nanos());
+        Set<String> due = new LinkedHashSet<>(known);
         if (env.nanos() - lostDueNanos >= 0) {
             // All the seeds and voters that a lost node knows of may have gone since.
             lostDueNanos = env.nanos() + LOST_POLL_NANOS;
@@ -258,6 +260,7 @@ final class Term {
         for (String node : due) {
             var poll = Poll.newBuilder()
                     .setCluster(configuration.cluster())
+                    .setOnlyForMembers(due.size() > known.size() && !known.contains(node))
                     .setTerm(id)
                     .setSentNanos(env.nanos())
                     .setStep(news.getStep())

@@ -11,6 +11,7 @@ import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Elected;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
+import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.StateEntry;
 import java.util.Optional;
@@ -85,6 +86,11 @@ final class ManagerLink {
     void onApplied(StateEntry entry) {
         firstSnapshot = firstSnapshot == 0 ? entry.getSnapshot() : firstSnapshot;
         if (entry.hasReconfiguration()) {
+            for (NodeRecord node : entry.getReconfiguration().getJoinedList()) {
+                if (node.getAdmission() == state.configuration().version()) {
+                    consensus.introduceTo(node.getPeer().getNode());
+                }
+            }
             send(LeaderMessage.newBuilder().setNews(news().setChange(entry.getReconfiguration())));
         }
     }

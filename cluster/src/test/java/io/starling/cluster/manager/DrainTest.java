@@ -8,7 +8,9 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.sim.SimNode;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,6 +149,67 @@ class DrainTest {
         cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2)
                 && s.getNodesList().stream().filter(NodeStatus::getVoter).count() == 2);
         restartAndCheck(cluster, 0, 1);
+    }
+
+    @Test
+    void oneOfTwoComesBackEmptyThoughItsLedgerWasReadyBeforeItsAgent() {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+        drainAndDiscard(cluster, 2);
+        cluster.world.node(name(1)).wipe();
+        cluster.world.runFor(millis(3_000));
+        long startNanos = cluster.world.nanos();
+        cluster.world
+                .network()
+                .tap((from, to, message) ->
+                        message.getReport().hasLedger() && cluster.world.nanos() - startNanos < millis(50)
+                                ? null
+                                : message);
+
+        cluster.start(1);
+
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
+    }
+
+    @Test
+    void oneOfTwoMayComeBackWithAFolderFromBeforeItsSeat() {
+        var cluster = new TestCluster(4);
+        cluster.place(500, 10);
+        assertThat(cluster.await(s -> true).getNodes(3).getVoter()).isFalse();
+        Runnable rollBack = cluster.world.node(name(3)).backUp();
+        drainAndDiscard(cluster, 1, 2);
+
+        rollBack.run();
+        cluster.world.runFor(millis(3_000));
+        cluster.start(3);
+
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
+        assertThat(cluster.place(500, 11)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void aNodeThatTheMajorityNeedsAfterLossesIsRefused() {
+        var cluster = new TestCluster(5);
+        for (int lost = 4; lost > 2; lost--) {
+            int left = lost;
+            cluster.world.node(name(lost)).crash();
+            cluster.await(s -> s.getNodesCount() == left);
+        }
+        cluster.world.runFor(millis(3_000));
+
+        assertThat(cluster.drain(2).orElseThrow().getNodes(2).getDrainObstacle())
+                .contains("majority");
+    }
+
+    @Test
+    void aClusterThatKeepsThreeCopiesKeepsThreeVoters() {
+        var cluster = new TestCluster(3);
+        cluster.roles.put(3, Set.of(Role.LEDGER));
+        cluster.start(3);
+        cluster.await(s -> s.getNodesCount() == 4);
+
+        assertThat(cluster.drain(2).orElseThrow().getNodes(2).getDrainObstacle())
+                .contains("three other nodes that may vote");
     }
 
     private static void drainAndDiscard(TestCluster cluster, int... nodes) {

@@ -9,10 +9,14 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.node.Node;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -402,22 +406,41 @@ class ManagerTest {
                 .isBetween(4_500_000L, 5_600_000L);
     }
 
-    @ParameterizedTest(name = "emptied: {0}")
+    @Test
+    void anEmptyNodeAtALostAddressIsLeftToItsOwnSeeds() {
+        var cluster = new TestCluster(4);
+        cluster.world.node(name(3)).wipe();
+        cluster.world.runFor(World.millis(30_000));
+        var settings = new NodeSettings(
+                name(3),
+                List.of(name(3), name(4), name(5)),
+                "",
+                name(3),
+                "",
+                1,
+                EnumSet.allOf(NodeSettings.Role.class));
+
+        Node.start(settings, cluster.world.node(name(3)).boot());
+
+        cluster.world.runFor(World.millis(12_000));
+        assertThat(cluster.await(s -> true).getNodesCount()).isEqualTo(3);
+    }
+
+    @ParameterizedTest(name = "without its file of voters: {0}")
     @ValueSource(booleans = {false, true})
-    void aNodeRejoinsOnceTheSeedsAreGone(boolean emptied) {
+    void aNodeRejoinsOnceTheSeedsAreGone(boolean forgotten) {
         var cluster = new TestCluster(7, TestCluster::name, node -> "", 7);
         IntStream.range(0, 3).forEach(cluster::drain);
         cluster.await(
                 s -> IntStream.range(0, 3).allMatch(node -> s.getNodes(node).getDrained()));
         IntStream.range(0, 3).forEach(node -> cluster.world.node(name(node)).wipe());
         SimNode node = cluster.world.node(name(6));
-        if (emptied) {
-            node.wipe();
-        } else {
-            node.powerLoss();
+        node.powerLoss();
+        if (forgotten) {
+            node.disk(Address.AGENT).delete("voters");
         }
         // The leader calls a lost node for ten minutes. After that only the node's own folder can help.
-        cluster.world.runFor(World.millis(emptied ? 30_000 : 630_000));
+        cluster.world.runFor(World.millis(forgotten ? 30_000 : 630_000));
 
         cluster.start(6);
 

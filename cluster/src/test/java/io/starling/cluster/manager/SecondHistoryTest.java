@@ -91,6 +91,26 @@ class SecondHistoryTest {
         assertThat(cluster.place(100, 10)).containsOnly(Outcome.REFUSED);
     }
 
+    @Test
+    void seedsThatCameUpEmptyOnceMayGetTheirFoldersBackInTurn() {
+        var cluster = new TestCluster(3);
+        cluster.place(100, 10);
+        cluster.world.nodes().forEach(SimNode::crash);
+        List<Runnable> folders =
+                SEEDS.stream().map(seed -> cluster.world.node(seed).backUp()).toList();
+        cluster.world.nodes().forEach(SimNode::wipe);
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.await(s -> s.getProblemsCount() == 0);
+
+        for (int node = 0; node < 3; node++) {
+            folders.get(node).run();
+            cluster.start(node);
+            cluster.world.runFor(millis(5_000));
+        }
+
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
     /** The cluster has moved off its seeds, which were emptied and have founded another out of its reach. */
     private static TestCluster foundedTwice() {
         var cluster = new TestCluster(SEEDS);

@@ -85,16 +85,21 @@ public final class Membership {
 
     /** The most members that the cluster has had lately, less those that were drained. */
     public int recentSize(long timeMicros) {
-        int most = recentLosses(timeMicros).stream()
-                .mapToInt(Loss::getMembers)
-                .max()
-                .orElse(0);
+        int most = sizeBeforeLosses(timeMicros);
         return most == 0
                 ? 0
                 : most
                         - (int) configuration.members().stream()
                                 .filter(member -> member.getLeaving() || configuration.hasLeft(member))
                                 .count();
+    }
+
+    /** The most members that the cluster had before a recent loss, or 0. */
+    public int sizeBeforeLosses(long timeMicros) {
+        return recentLosses(timeMicros).stream()
+                .mapToInt(Loss::getMembers)
+                .max()
+                .orElse(0);
     }
 
     /** Takes what gives the node that relays for a member, or else that member. */
