@@ -299,7 +299,8 @@ final class Cluster {
                         .allMatch(problem -> problem.contains("up-to-date copies")
                                 || problem.contains("gets no work")
                                 || (problem.contains("another zone") && zonesInUse() < 3)
-                                || (problem.contains("another machine") && machinesOf(inService()) < 3))
+                                || (problem.contains("another machine") && machinesOf(inService()) < 3)
+                                || (problem.contains("share a machine") && machinesOf(inService()) == 1))
                 && status.getNodesCount() == settings.size()
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
     }
