@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest} while its topic, its group or the cluster are not as they were. */
@@ -76,6 +78,23 @@ class IngestFaultsIT extends EndToEnd {
         until(running, () -> committed() == 300);
 
         assertThat(count()).isEqualTo(400);
+    }
+
+    @Test
+    @Timeout(120) // Kafka's consumer would look for it after five minutes.
+    void readsAnAddedPartitionSoon() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        Process running = starling.start(ingest);
+        until(running, () -> committed() == 100);
+
+        admin.createPartitions(Map.of("fixes", NewPartitions.increaseTo(2)))
+                .all()
+                .get();
+        sendCars(1, 100);
+        until(running, () -> committed() == 200);
+
+        assertThat(count()).isEqualTo(200);
     }
 
     @Test

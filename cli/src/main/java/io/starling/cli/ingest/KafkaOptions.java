@@ -63,6 +63,8 @@ public final class KafkaOptions {
         settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);
         settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+        // An added partition waits for this long, and results are stale meanwhile.
+        settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
         // A killed process keeps its partitions for this long. Under the newer protocol only the broker may set it.
         if (!"consumer".equalsIgnoreCase(String.valueOf(settings.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG)))) {
             settings.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
