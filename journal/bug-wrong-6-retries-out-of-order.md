@@ -17,8 +17,8 @@ refuses by row. Besides, once the Java client had given a write up it sent the n
 
 Rejected: letting a plain report carry the tags of the one before it. If that one is superseded or invalid, its tags must not apply.
 
-**Cost.** A round trip for each mark, removal, or plain report after a tagged one, of one object within one burst. Hundreds
-of those for one object in one Java call can run past `retryFor` and be refused; with `stopAtFailure` that wait does not count.
+**Cost.** A round trip for each mark, removal, or plain report after a tagged one, of one object within one burst; but see
+[writes-3](bug-new-writes-3-one-burst-stops-ingest.md). Hundreds of marks or removals for one object in one Java call can run past `retryFor` and be refused; with `stopAtFailure` that wait does not count.
 The client's hash of an id has 39 bits in place of 41.
 
 **Tests.** `OrderTest`, and `test_failures.py` and `failures.test.js` of the other two clients.

@@ -58,6 +58,13 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.outcomes([MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK]), ["applied"] * 6)
         self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED], [PLAIN], [MARK]])
 
+    async def test_reports_that_take_turns_to_have_tags_need_few_requests(self):
+        self.replies = [["applied"] * 1000] * 600
+        await self.outcomes([TAGGED, PLAIN] * 500 + [MARK, TAGGED])
+        self.assertLess(len(self.sent), 20)
+        self.assertEqual([request[-1] for request in self.sent[-4:]], [TAGGED, PLAIN, MARK, TAGGED])
+        self.assertEqual(sum(map(len, self.sent)), 1002)
+
     async def test_no_write_is_sent_behind_one_that_failed(self):
         self.replies = [None]
         self.assertEqual(await self.outcomes([TAGGED, PLAIN]), ["unknown", "refused"])

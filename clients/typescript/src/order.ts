@@ -7,6 +7,9 @@ const PLAIN = 0;
 const TAGGED = 1;
 const ALONE = 2;
 
+/** From this round on, a report with tags goes ahead of the plain ones before it, which it makes needless. */
+const LONG_CHAIN = 8;
+
 /**
  * Yields the places of each request's writes. A request must be settled before the next is sent.
  *
@@ -16,10 +19,17 @@ const ALONE = 2;
 export function* requests(writes: readonly Write[]): Generator<number[]> {
   const rounds: number[][] = [];
   const last = new Map<string, [round: number, precedence: number]>();
+  const tagged = new Map<string, number>(); // The round of an object's last tags, if only plain reports have followed.
   for (const [place, write] of writes.entries()) {
     const [before, earlier] = last.get(write.id) ?? [-1, ALONE];
     const later = precedence(write);
+    const ahead = tagged.get(write.id) ?? 0;
+    if (later === TAGGED && ahead >= LONG_CHAIN) {
+      rounds[ahead]!.push(place);
+      continue;
+    }
     const round = later === ALONE || later < earlier ? before + 1 : before;
+    if (later !== PLAIN) tagged.set(write.id, later === TAGGED ? round : 0);
     last.set(write.id, [round, later]);
     (rounds[round] ??= []).push(place);
   }

@@ -57,6 +57,17 @@ test('a write waits for those that it does not make needless', async () => {
   );
 });
 
+test('reports that take turns to have tags need few requests', async () => {
+  [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
+  await outcomes(...Array(500).fill([TAGGED, PLAIN]).flat(), MARK, TAGGED);
+  assert.ok(requests.length < 20);
+  assert.deepEqual(
+    requests.slice(-4).map(({ writes }) => writes.at(-1)),
+    [TAGGED, PLAIN, MARK, TAGGED],
+  );
+  assert.equal(requests.flatMap(({ writes }) => writes).length, 1002);
+});
+
 test('no write is sent behind one that failed', async () => {
   [replies, requests] = [[null], []];
   assert.deepEqual(await outcomes(TAGGED, PLAIN), ['unknown', 'refused']);

@@ -6,6 +6,8 @@ from .messages import Write
 
 WRITES_IN_A_REQUEST = 5000
 PLAIN, TAGGED, ALONE = range(3)
+# From this round on, a report with tags goes ahead of the plain ones before it, which it makes needless.
+LONG_CHAIN = 8
 
 
 def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
@@ -16,11 +18,17 @@ def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
     """
     rounds: list[list[int]] = []
     last: dict[str, tuple[int, int]] = {}
+    tagged: dict[str, int] = {}  # The round of an object's last tags, if only plain reports have followed.
     for place, write in enumerate(writes):
         number, earlier = last.get(object_of(write), (-1, ALONE))
         later = precedence(write)
+        if later == TAGGED and tagged.get(object_of(write), 0) >= LONG_CHAIN:
+            rounds[tagged[object_of(write)]].append(place)
+            continue
         if later == ALONE or later < earlier:
             number += 1
+        if later != PLAIN:
+            tagged[object_of(write)] = number if later == TAGGED else 0
         last[object_of(write)] = number, later
         if number == len(rounds):
             rounds.append([])

@@ -81,6 +81,38 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     @Test
+    void commitsNoLeadersEpochWhereItWouldHideANewTopicsLeaders() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        starling.run(ingest + " --until-caught-up");
+
+        OffsetAndMetadata commit = admin.listConsumerGroupOffsets("starling")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(FIXES);
+        assertThat(commit.leaderEpoch()).isEmpty();
+        assertThat(commit.metadata()).endsWith(" leader-epoch:0");
+    }
+
+    @Test
+    void forgetsThePartitionsThatItGivesUpUnderTheNewerProtocol() throws Exception {
+        upWithTopic(2);
+        Files.writeString(folder.resolve("client.properties"), "group.protocol=consumer");
+        Process first = starling.start(ingest);
+        sendCars(0, 100);
+        until(first, () -> committed() == 100);
+        Process second = starling.start(ingest);
+        until(second, () -> starling.output().matches("(?s).*Reading \\[fixes-\\d].*"));
+
+        sendCars(0, 100);
+        sendCars(1, 100);
+        until(first, () -> count() == 300);
+        Thread.sleep(2000); // A partition that it took for its own is behind by now.
+
+        until(first, () -> !isStale() && committed() == 300);
+    }
+
+    @Test
     @Timeout(120) // Kafka's consumer would look for it after five minutes.
     void readsAnAddedPartitionSoon() throws Exception {
         upWithTopic(1);
@@ -209,12 +241,16 @@ class IngestFaultsIT extends EndToEnd {
                 new StringSerializer());
     }
 
-    private void sendCars(int partition, int count) {
+    private void sendCars(int partition, int count) throws Exception {
         try (var producer = producer()) {
             for (int sent = 0; sent < count; sent++) {
                 String id = "car-" + cars++;
                 String update = "{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":1,\"lon\":10,\"lat\":50}";
-                var unused = producer.send(new ProducerRecord<>("fixes", partition, id, update));
+                var receipt = producer.send(new ProducerRecord<>("fixes", partition, id, update));
+                if (sent == 0) {
+                    receipt.get(); // A new partition can refuse the first batch and take the second, which strands the
+                    // first.
+                }
             }
         }
     }

@@ -57,7 +57,14 @@ class IngestRate extends EndToEnd {
                         + ",\"speed\":" + random.nextInt(30) + ".5,\"heading\":" + random.nextInt(360)
                         + ",\"tags\":[\"free\",\"car\"],\"ttlSeconds\":600}";
                 var unused = producer.send(new ProducerRecord<>("fixes", id, fix));
+                if (record < 100) {
+                    producer.flush(); // A new partition can refuse the first batch and take the second.
+                }
             }
+            producer.flush();
+            assertThat(producer.metrics().entrySet())
+                    .filteredOn(metric -> metric.getKey().name().equals("record-error-total"))
+                    .allMatch(metric -> metric.getValue().metricValue().equals(0.0), "the producer lost no record");
         }
     }
 }

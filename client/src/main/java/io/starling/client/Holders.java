@@ -16,6 +16,12 @@ final class Holders {
     /** The most writes that are claimed at once. */
     static final int TOGETHER = 128;
 
+    /**
+     * Past this, a plain report that waits lets later ones with tags go first, which make it needless. Or reports that
+     * take turns to have tags would each cost a round trip.
+     */
+    private static final int LONG_CHAIN_WAITS = 50;
+
     private static final int HASH_SHIFT = NUMBER_BITS + Precedence.BITS;
     private static final int LEAST_SLOTS = 8 * TOGETHER;
 
@@ -46,7 +52,9 @@ final class Holders {
             Batch holder = batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
             int earlier = (int) (slots[at] >>> NUMBER_BITS) & Precedence.MASK;
             if (holder != null && (holder != batch || !Precedence.mayFollow(precedence, earlier))) {
-                slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
+                if (precedence != Precedence.PLAIN || submission.waits < LONG_CHAIN_WAITS) {
+                    slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
+                }
                 return holder;
             }
         }

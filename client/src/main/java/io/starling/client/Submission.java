@@ -26,6 +26,9 @@ final class Submission {
     private final long[] idHashes;
     int unsettled;
 
+    /** How often its writes have had to wait again, after the wait for an earlier request. */
+    int waits;
+
     /** It reads the first so many writes of the page, until {@link #release}. */
     Submission(WritePage page, int size, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
         page.readers.incrementAndGet();

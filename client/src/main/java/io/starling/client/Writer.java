@@ -168,15 +168,16 @@ final class Writer implements WriteLinks.Listener {
         }
     }
 
-    private void admit(Submission submission, int index) {
+    /** Returns false if the write has to wait for an earlier one. */
+    private boolean admit(Submission submission, int index) {
         if (submission.length(index) > Batch.MAX_BYTES) {
             String cause = "The write has " + submission.length(index) + " bytes, and the limit is " + Batch.MAX_BYTES;
             settle(submission, index, Outcome.INVALID, 0, error(cause));
-            return;
+            return true;
         }
         if (submission.garbled.get(index)) {
             settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
-            return;
+            return true;
         }
         Batch holder = holders.claim(submission, index, filling);
         if (holder == null) {
@@ -190,6 +191,7 @@ final class Writer implements WriteLinks.Listener {
             }
             holder.waiting.add(submission, index);
         }
+        return holder == null;
     }
 
     private void seal() {
@@ -351,7 +353,7 @@ final class Writer implements WriteLinks.Listener {
             resting.add(retry);
         }
         if (batch.waiting != null) {
-            batch.waiting.forEach(this::admit);
+            batch.waiting.forEach((submission, index) -> submission.waits += admit(submission, index) ? 0 : 1);
         }
         seal();
     }

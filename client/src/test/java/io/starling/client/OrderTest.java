@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
@@ -25,9 +25,9 @@ class OrderTest extends TwoGateways {
 
     private final List<List<Write>> requests = new ArrayList<>();
 
-    @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3, 4})
-    void writesTakeEffectInOrderThroughPartialRefusalsAndLostReplies(long seed) {
+    @ParameterizedTest(name = "seed {0}, {1} cars at a time")
+    @CsvSource({"1, 40", "2, 40", "3, 40", "4, 40", "5, 1", "6, 2"})
+    void writesTakeEffectInOrderThroughPartialRefusalsAndLostReplies(long seed, int cars) {
         var random = new Random(seed);
         Map<String, Car> actual = new HashMap<>();
         first.onWrite = (request, replies) -> {
@@ -47,7 +47,7 @@ class OrderTest extends TwoGateways {
         List<CompletableFuture<WriteResult>> results = new ArrayList<>();
 
         for (int seq = 1; seq <= 3000; seq++) {
-            String id = "car-" + random.nextInt(seq / 100 * 20, seq / 100 * 20 + 40);
+            String id = "car-" + random.nextInt(seq / 100 * 20, seq / 100 * 20 + cars);
             Write write = switch (random.nextInt(8)) {
                 case 0 -> Writes.hold(id, "claimed", Filter.newBuilder(), "ride-" + seq, Duration.ofHours(1));
                 case 1 -> Writes.remove(id, seq).build();
@@ -73,6 +73,21 @@ class OrderTest extends TwoGateways {
         write(options(first), writes);
 
         assertThat(requests).hasSize(1);
+    }
+
+    @Test
+    void reportsThatTakeTurnsToHaveTagsNeedFewRequests() {
+        answer(Outcome.APPLIED);
+        List<Write> writes = new ArrayList<>();
+        IntStream.rangeClosed(1, 3000)
+                .forEach(seq -> writes.add(seq % 2 == 0 ? plain("van", seq) : tagged("van", seq)));
+
+        write(options(first), writes);
+
+        assertThat(requests).hasSizeLessThan(10);
+        assertThat(requests.get(requests.size() - 1))
+                .endsWith(plain("van", 3000))
+                .noneMatch(Write::hasTags);
     }
 
     @Test

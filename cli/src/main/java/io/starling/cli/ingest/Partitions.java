@@ -2,12 +2,14 @@ package io.starling.cli.ingest;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.primitives.Ints;
 import io.starling.cli.ingest.Topics.Layout;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Partitions {
     private static final Logger LOG = Logger.getLogger(Partitions.class.getName());
+
+    private static final String EPOCH = " leader-epoch:";
 
     private final Topics topics;
     private final String group;
@@ -43,6 +47,26 @@ final class Partitions {
 
     Map<TopicPartition, OffsetAndMetadata> done() {
         return Map.copyOf(done);
+    }
+
+    /**
+     * The leader's epoch goes into the metadata. A consumer that reads one of a deleted topic in its proper field takes
+     * the new topic's leaders for outdated, and never fetches from them.
+     */
+    Map<TopicPartition, OffsetAndMetadata> commits() {
+        return Maps.transformValues(
+                done,
+                each -> new OffsetAndMetadata(
+                        each.offset(),
+                        each.metadata()
+                                + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse("")));
+    }
+
+    private static Optional<Integer> epochOf(OffsetAndMetadata offset) {
+        int at = offset.metadata().indexOf(EPOCH);
+        return at < 0
+                ? offset.leaderEpoch()
+                : Optional.ofNullable(Ints.tryParse(offset.metadata().substring(at + EPOCH.length())));
     }
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> next) {
@@ -81,7 +105,7 @@ final class Partitions {
             } else if (known == null) {
                 fresh.add(partition);
             } else {
-                done.put(partition, new OffsetAndMetadata(known.offset(), known.leaderEpoch(), id));
+                done.put(partition, new OffsetAndMetadata(known.offset(), epochOf(known), id));
             }
         }
         if (!fresh.isEmpty()) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.starling.cli.ingest.Topics.Layout;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -38,6 +39,10 @@ final class Reader implements ConsumerRebalanceListener {
     private final Topics topics;
     private final Survey survey;
     private final Partitions partitions;
+
+    /** By the listener's calls. Under the newer group protocol, the consumer's own set shrinks some polls later. */
+    private final Set<TopicPartition> own = new HashSet<>();
+
     private Runnable finishAll = () -> {};
     private Layout layout = new Layout(Map.of(), Set.of());
     private long layoutNanos = System.nanoTime() - LAYOUT_HOLDS.toNanos();
@@ -79,12 +84,10 @@ final class Reader implements ConsumerRebalanceListener {
             invalid = failure;
         }
         try {
-            if (invalid != null || System.nanoTime() - layoutNanos >= LAYOUT_HOLDS.toNanos()) {
-                layout = topics.layout();
-                layoutNanos = System.nanoTime();
-                survey.onLayout(layout);
+            if (System.nanoTime() - layoutNanos >= LAYOUT_HOLDS.toNanos()) {
+                askLayout();
             }
-            if (!ahead && invalid == null && partitions.arePlaced(consumer.assignment(), layout)) {
+            if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
                 return records;
             }
             goBack(invalid);
@@ -101,8 +104,8 @@ final class Reader implements ConsumerRebalanceListener {
 
     boolean isAtEnd() {
         return !ahead
-                && !consumer.assignment().isEmpty()
-                && consumer.assignment().stream().map(consumer::currentLag).allMatch(OptionalLong.of(0)::equals);
+                && !own.isEmpty()
+                && own.stream().map(consumer::currentLag).allMatch(OptionalLong.of(0)::equals);
     }
 
     void finishAndCommit() {
@@ -124,7 +127,7 @@ final class Reader implements ConsumerRebalanceListener {
             } catch (TimeoutException deletedOrAway) {
                 LOG.info("The brokers took no commit, so the next reader will repeat some records.");
             }
-            partitions.forget(revoked);
+            forget(revoked);
         }
     }
 
@@ -132,19 +135,32 @@ final class Reader implements ConsumerRebalanceListener {
     public void onPartitionsLost(Collection<TopicPartition> lost) {
         if (!ended) {
             finishAll.run();
-            partitions.forget(lost);
+            forget(lost);
         }
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
-        LOG.info("Reading " + consumer.assignment());
+        own.addAll(assigned);
+        LOG.info("Reading " + own);
+    }
+
+    private void forget(Collection<TopicPartition> gone) {
+        own.removeAll(gone);
+        partitions.forget(gone);
+    }
+
+    private void askLayout() {
+        layout = topics.layout();
+        layoutNanos = System.nanoTime();
+        survey.onLayout(layout);
     }
 
     /** Sets the consumer to the first record that is not done, in each partition. */
     private void goBack(@Nullable InvalidOffsetException invalid) {
         finishAll.run();
-        partitions.place(consumer.assignment(), layout);
+        askLayout();
+        partitions.place(own, layout);
         if (invalid instanceof OffsetOutOfRangeException outOfRange) {
             commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
             partitions.onOutOfRange(outOfRange);
@@ -175,6 +191,6 @@ final class Reader implements ConsumerRebalanceListener {
 
     /** Brokers refuse the offsets of a deleted topic, and with them the others. */
     private Map<TopicPartition, OffsetAndMetadata> committable() {
-        return Map.copyOf(Maps.filterKeys(partitions.done(), layout.partitions()::contains));
+        return Map.copyOf(Maps.filterKeys(partitions.commits(), layout.partitions()::contains));
     }
 }

@@ -33,7 +33,8 @@ final class Topics implements AutoCloseable {
     record Layout(Map<String, String> ids, Set<TopicPartition> partitions) {
         /** An offset that was committed by another program names no id. */
         boolean isOfAnotherTopic(TopicPartition partition, OffsetAndMetadata offset) {
-            return offset.metadata().startsWith(ID_PREFIX) && !offset.metadata().equals(ids.get(partition.topic()));
+            return offset.metadata().startsWith(ID_PREFIX)
+                    && !offset.metadata().startsWith(ids.getOrDefault(partition.topic(), ID_PREFIX + " "));
         }
     }
 
