@@ -70,6 +70,11 @@ final class Growth {
         return fits(table, row, keyWeight, true);
     }
 
+    /** For the key of a release that frees nothing. There may be any number, so they leave half the overdraft alone. */
+    static boolean allowsIdleRelease(Table table, Row row, int keyWeight) {
+        return fits(table, row, keyWeight + GrowthLimit.ceilingBytes(row.limit) / OVERDRAFT_PARTS / 2, true);
+    }
+
     private static boolean fits(Table table, Row row, long added, boolean mayOverdraw) {
         long ceiling = GrowthLimit.ceilingBytes(row.limit);
         long weight = table.weight() - (weighsCopies(row) ? 0 : table.labelSets.copiesWeight());

@@ -111,7 +111,8 @@ final class MarkEffects {
         // A release that frees a mark always has room for its key: there are no more of those than there were marks.
         boolean allowed = isKeyedRelease(row, mark)
                 ? labels.markCount() < marksBefore
-                        || (Growth.allows(table, found, row, after, 0) && Growth.allowsRelease(table, row, keyWeight))
+                        || (Growth.allows(table, found, row, after, 0)
+                                && Growth.allowsIdleRelease(table, row, keyWeight))
                 : Growth.allows(table, found, row, after, keyWeight)
                         || (addsNothing && Growth.allowsRelease(table, row, keyWeight));
         if (!allowed) {

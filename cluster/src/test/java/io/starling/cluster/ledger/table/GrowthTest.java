@@ -104,6 +104,24 @@ class GrowthTest {
         assertThat(table.object("0").getMarksList()).containsExactly("claimed");
     }
 
+    @Test
+    void releasesThatFreeNothingLeaveRoomForWhatKeepsTheFleetWorking() {
+        table.write(trips(0, 100));
+        table.write(
+                CAR + "seq:1 tags{values:'own'}",
+                "id:'0' op:MARK mark{add:'banned' key:'1'}",
+                "id:'1' op:MARK mark{add:'banned' key:'1'}",
+                "id:'2' op:MARK mark{drop:'claimed' key:'1'}");
+        table.limit = GrowthLimit.of(table.table.weight(), true);
+        table.write(IntStream.range(0, 1000)
+                .mapToObj("id:'car' op:MARK mark{drop:'claimed' holder:'a' key:'%d'}"::formatted)
+                .toArray(String[]::new));
+
+        assertThat(table.write(
+                        "id:'0' op:MARK mark{drop:'banned' key:'2'}", CAR + "seq:2 tags{values:['own','occupied']}"))
+                .containsOnly(APPLIED);
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
     void copiesRefuseAlikeAndStayNearTheCeilingWhateverArrives(long seed) {

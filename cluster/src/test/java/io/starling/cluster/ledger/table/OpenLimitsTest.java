@@ -109,6 +109,20 @@ class OpenLimitsTest {
         assertThat(table.write(MARK + "mark{add:'claimed' key:'ride'}")).containsExactly(APPLIED);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "writes-4: when memory is full, a release that frees nothing may be refused for its key",
+            withExceptions = AssertionError.class)
+    void aFullTableTakesAnyNumberOfReleasesThatFreeNothing() {
+        table.write(REPORT + 1);
+        table.limit = GrowthLimit.of(10_000, true);
+
+        assertThat(table.write(IntStream.range(0, 1000)
+                        .mapToObj((MARK + "mark{drop:'claimed' holder:'a' key:'%d'}")::formatted)
+                        .toArray(String[]::new)))
+                .containsOnly(APPLIED);
+    }
+
     private void markInFormatOne(String fields) {
         ByteString mark = TestTable.parse("mark{" + fields + "}").getMark().toByteString();
         byte[] head = {(byte) (Write.Op.MARK_VALUE | 64), 3, 'c', 'a', 'r', (byte) mark.size()};
