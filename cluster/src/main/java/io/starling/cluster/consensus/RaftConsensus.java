@@ -377,7 +377,13 @@ public final class RaftConsensus implements Consensus {
     }
 
     private boolean mayLeadAlone(Recovery comparison) {
-        return hasListened() && comparison.heardFromAll(seeds) && !growth.outdates(group(), file.roster());
+        // The seeds hold back a founder's old disk. One that is alone since its partner was lost may outlive some of
+        // them.
+        boolean asFounded = file.roster().getTerm() == 0
+                && Forks.isAlone(self, file.identity().getFounders());
+        return hasListened()
+                && (!asFounded || comparison.heardFromAll(seeds))
+                && !growth.outdates(group(), file.roster());
     }
 
     private void start(Floor floor, boolean founder) {

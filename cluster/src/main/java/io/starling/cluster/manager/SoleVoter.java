@@ -79,13 +79,16 @@ final class SoleVoter {
 
     /** Every commit took two copies of every shard. So one shard will do, if any two of its copies include one that has spoken. */
     private boolean hasHeardEnough() {
-        return configuration.shards().stream().anyMatch(shard -> unheard(shard) <= 1);
+        return configuration.shards().stream().anyMatch(this::hasSpokenFor);
     }
 
-    private long unheard(Shard shard) {
-        return Configuration.wholeCopies(shard).stream()
-                .filter(node -> node.equals(self) || (!heard.contains(node) && configuration.member(node) != null))
+    private boolean hasSpokenFor(Shard shard) {
+        List<String> whole = Configuration.wholeCopies(shard);
+        long unheard = whole.stream()
+                .filter(node -> !node.equals(self) && !heard.contains(node) && configuration.member(node) != null)
                 .count();
+        // This node's own copy proves nothing, and a shard's only copy commits alone.
+        return unheard == 0 || (unheard == 1 && whole.size() > 1 && !whole.contains(self));
     }
 
     private void onRolledBack(String evidence) {

@@ -212,6 +212,20 @@ class DrainTest {
                 .contains("three other nodes that may vote");
     }
 
+    @Test
+    void aVoterThatWentOnAloneRestartsWithoutADrainedSeed() {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+        drainAndDiscard(cluster, 2);
+        cluster.world.node(name(1)).wipe();
+        cluster.world.runFor(millis(3_000));
+        cluster.roles.put(1, Set.of(Role.LEDGER, Role.REGIONS));
+        cluster.start(1);
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
+
+        restartAndCheck(cluster, 0, 1);
+    }
+
     private static void drainAndDiscard(TestCluster cluster, int... nodes) {
         IntStream.of(nodes).forEach(cluster::drain);
         cluster.await(s -> IntStream.of(nodes).allMatch(node -> s.getNodes(node).getDrained()));

@@ -111,6 +111,23 @@ class SecondHistoryTest {
         assertThat(cluster.seqsNear(10)).hasSize(100);
     }
 
+    @Test
+    void aSoleVoterWithoutCopiesWaitsForItsOnlyLedgerNode() {
+        var cluster = new TestCluster(List.of(name(0)));
+        cluster.roles.put(0, Set.of(Role.VOTER, Role.REGIONS));
+        cluster.roles.put(1, Set.of(Role.LEDGER));
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        assertThat(cluster.place(100, 10)).containsOnly(Outcome.APPLIED);
+        cluster.world.nodes().forEach(SimNode::crash);
+
+        cluster.start(0);
+
+        cluster.world.runFor(millis(2_000));
+        assertThat(cluster.status(0)).isEmpty();
+        assertThat(cluster.lastRefusal).contains("compares its log", "n1");
+    }
+
     /** The cluster has moved off its seeds, which were emptied and have founded another out of its reach. */
     private static TestCluster foundedTwice() {
         var cluster = new TestCluster(SEEDS);
