@@ -18,11 +18,15 @@ takes a worker. A whole request stops holding the time as soon as the socket has
 it are refused. A response that has ended drops its body. Connections that have brought no writes get 5 ms of a turn; those
 that send much then go on one read at a time, as chores (`Pace`).
 
+Callers of `/settledz` share one request to the leader. Each made its own, and a thousand would have filled the node's queue of
+admin requests (`StrangersTest.thoseWhoAskWhetherTheNodeHasSettledShareOneRequestToTheLeader`).
+
 **Cost.** Such connections read 16 KiB at a time, and pipelined requests on them give way to other work. Not measured.
 
 **What is left.** A connection may hold the time for 50 ms before it has shown a token, since its first request may be a
 write. A flood of new connections or TLS handshakes that fills the gateway's cores cannot be told from writers who
-reconnect, so it may still make results stale. That was not run.
+reconnect, so it may still make results stale. With three nodes and the flood on four cores, 1,500 callers who kept reconnecting
+made 18 of a bystander's 313 progress lines stale. Six floods of other kinds, with no token or a read token, made 0 to 7 stale.
 
 **Tests.** In `IntakeTest`: `pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused`, `aCallerWhoMayNotWriteIsNoWriter`
 and `aFloodOfOtherCallsGivesWayToWrites`. On real processes the four scripts of the find show no stale line, and an overload of

@@ -48,6 +48,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     /** Gets each request's first sequence number. */
     volatile BiConsumer<Long, Arrival> onWrite = (seq, arrival) -> {};
 
+    volatile Executor leader = Runnable::run;
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
     volatile long answerHeldBytes;
@@ -189,9 +190,9 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public void status(Reply<ClusterStatus> reply) {
-        reply.done(ClusterStatus.newBuilder()
+        leader.execute(() -> reply.done(ClusterStatus.newBuilder()
                 .addNodes(self.toBuilder().setName(nodeName).setApi(nodeApi))
-                .build());
+                .build()));
     }
 
     @Override

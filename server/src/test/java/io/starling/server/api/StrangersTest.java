@@ -13,6 +13,8 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -28,12 +30,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StrangersTest {
     private static final String READER = "Authorization: Bearer reader-0123456789\r\n";
 
+    private final ScriptedPorts cluster = new ScriptedPorts();
     private Served served;
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
         var access = Access.fromFile(Files.writeString(folder.resolve("tokens"), "read reader-0123456789"));
-        served = new Served(new ScriptedPorts().ports(), access, null, 512 << 10, 100);
+        served = new Served(cluster.ports(), access, null, 512 << 10, 100);
     }
 
     @AfterEach
@@ -117,6 +120,27 @@ class StrangersTest {
                 })
                 .extracting(failure -> Status.fromThrowable(failure).getCode())
                 .isEqualTo(Status.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void thoseWhoAskWhetherTheNodeHasSettledShareOneRequestToTheLeader() throws Exception {
+        var asked = new LinkedBlockingQueue<Runnable>();
+        cluster.leader = asked::add;
+        try (Socket first = served.connect();
+                Socket second = served.connect()) {
+            first.getOutputStream().write("GET /settledz HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+            Runnable answer = asked.take();
+            second.getOutputStream().write("GET /settledz HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+
+            assertThat(asked.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+            cluster.leader = Runnable::run;
+            answer.run();
+            for (Socket socket : List.of(first, second)) {
+                assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+                        .contains("not caught up");
+            }
+        }
     }
 
     private static void assertHungUpOn(Socket socket) throws IOException {

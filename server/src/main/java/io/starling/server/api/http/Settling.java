@@ -3,10 +3,13 @@ package io.starling.server.api.http;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Reply;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.standby.Standby;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Answers {@code /settledz}, by which a rolling restart learns that it may go on to the next node. Once this process has
@@ -15,6 +18,9 @@ import java.nio.charset.StandardCharsets;
 final class Settling {
     private final Ports ports;
     private volatile boolean caughtUp;
+
+    /** They need no token, so they share one request to the leader. Its lock guards it. */
+    private final List<Reply<ClusterStatus>> waiting = new ArrayList<>();
 
     Settling(Ports ports) {
         this.ports = ports;
@@ -25,11 +31,39 @@ final class Settling {
             answerCaughtUp(exchange);
             return;
         }
-        ports.admin().status(exchange.reply(status -> {
+        askStatus(exchange.reply(status -> {
             check(status);
             caughtUp = true;
             answerCaughtUp(exchange);
         }));
+    }
+
+    private void askStatus(Reply<ClusterStatus> reply) {
+        synchronized (waiting) {
+            waiting.add(reply);
+            if (waiting.size() > 1) {
+                return;
+            }
+        }
+        ports.admin().status(new Reply<>() {
+            @Override
+            public void done(ClusterStatus status) {
+                takeWaiting().forEach(each -> each.done(status));
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                takeWaiting().forEach(each -> each.unavailable(reason));
+            }
+        });
+    }
+
+    private List<Reply<ClusterStatus>> takeWaiting() {
+        synchronized (waiting) {
+            var taken = List.copyOf(waiting);
+            waiting.clear();
+            return taken;
+        }
     }
 
     private void check(ClusterStatus status) {
