@@ -228,7 +228,7 @@ public final class QueryGateway implements Actor, QueryPort {
         streams.endHopeless();
         oneShots.tick();
         follows.keepSessions();
-        plans.tick(Strain.spareAt(strain.load()));
+        plans.tick(strain.load());
         GatewayStatus.Builder status = GatewayStatus.newBuilder().setBusy(env.busy());
         hosts.describe(status);
         plans.describe(status);

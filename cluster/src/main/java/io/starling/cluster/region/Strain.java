@@ -21,6 +21,9 @@ public final class Strain {
     private static final double SHED_DOWN_TO = 0.7;
     private static final double TAKEN_UP_TO = 0.65;
 
+    /** A thread may have been this busy before its trouble, and must in the end get that work back. */
+    private static final double TAKEN_AT_LAST_UP_TO = 0.9;
+
     /** Queries that cost less than this share of the dearest are not shed along with it. */
     private static final double CHEAP_BESIDE_DEAREST = 0.1;
 
@@ -100,9 +103,13 @@ public final class Strain {
         return (float) recentLoad;
     }
 
-    /** The share of a thread with this load that more queries could have. */
-    public static double spareAt(double load) {
-        return Math.max(0, TAKEN_UP_TO - load);
+    /**
+     * The share of a thread with this load that more queries could have.
+     *
+     * @param overdue whether they have long waited in vain for an ample share
+     */
+    public static double spareAt(double load, boolean overdue) {
+        return Math.max(0, (overdue ? TAKEN_AT_LAST_UP_TO : TAKEN_UP_TO) - load);
     }
 
     public static boolean isSaturatedAt(double load) {

@@ -144,13 +144,17 @@ public final class HostLink {
         return hasRoom() && delay.lateNanos(nowNanos) == 0;
     }
 
-    /** Whether the host has time for a part that takes this share of a thread. If so, it is counted as taken. */
-    public boolean takeTime(double load, long nowNanos) {
+    /**
+     * Whether the host has time for a part that takes this share of a thread. If so, it is counted as taken.
+     *
+     * @param overdue as for {@link Strain#spareAt}
+     */
+    public boolean takeTime(double load, boolean overdue, long nowNanos) {
         if (nowNanos - promisedNanos > INTEREST_NANOS) {
             promisedNanos = nowNanos;
             promised = 0;
         }
-        double spare = Strain.spareAt(hostLoad);
+        double spare = Strain.spareAt(hostLoad, overdue);
         boolean room = isAtEase(nowNanos) && load < spare && promised < spare / PROMISED_PARTS_OF_SPARE;
         promised += room ? load : 0;
         return room;

@@ -150,7 +150,7 @@ final class Migration {
             double load = plan.trouble == null ? 0 : plan.trouble.load();
             return home.link.isTrusted(nowNanos)
                     && canTakeOver(plan, route, home, nowNanos)
-                    && home.link.takeTime(load, nowNanos);
+                    && home.link.takeTime(load, false, nowNanos);
         }
         List<Twins> boxes = hosts.map().tile(plan.boxesNeeded());
         boolean ready = !boxes.isEmpty();

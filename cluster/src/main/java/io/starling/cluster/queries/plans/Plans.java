@@ -225,9 +225,9 @@ public final class Plans implements Hosts.Listener {
         }
     }
 
-    /** Called several times a second, with the share of the gateway's thread that more queries could have. */
-    public void tick(double spare) {
-        resting.review(spare, env.nanos());
+    /** Called several times a second, with the share of the gateway's thread that is taken. */
+    public void tick(double load) {
+        resting.review(load, env.nanos());
         idQueries.review(env.nanos(), this::resume);
         dear.tick(env.nanos());
         placer.tidy();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Twins;
+import io.starling.cluster.region.Strain;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ final class Resting {
 
     /** Trouble this soon after a return doubles the rest. */
     private static final long RELAPSE_NANOS = MILLISECONDS.toNanos(3000);
+
+    /** So long after its rest could have ended, a plan makes do with less spare time. */
+    private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(2000);
 
     /** Even the dearest query gets its tries. */
     private static final double MOST_AWAITED_LOAD = 0.3;
@@ -63,6 +67,10 @@ final class Resting {
             return cause == Cause.HOST_TIME ? load : 0;
         }
 
+        private boolean isOverdue(long nowNanos) {
+            return nowNanos - endNanos >= OVERDUE_NANOS;
+        }
+
         String describe() {
             return cause.words.replace("%s", "Region " + route.link);
         }
@@ -99,7 +107,8 @@ final class Resting {
         plan.trouble = trouble;
         Twins twins = hosts.map().twinsOf(route.box);
         if (twins != null && restNanos == 0 && (cause == Cause.HOST_TIME || cause == Cause.HOST_MEMORY)) {
-            Route twin = twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, nowNanos));
+            Route twin =
+                    twins.find(other -> !other.equals(route) && other.link.takeTime(trouble.load, false, nowNanos));
             if (twin != null) {
                 publisher.relocate(plan, twin, Upset.RESTED);
                 return;
@@ -108,9 +117,9 @@ final class Resting {
         rest(plan, trouble);
     }
 
-    /** @param spare the share of the gateway's thread that plans may have back */
-    void review(double spare, long nowNanos) {
-        double left = spare;
+    /** @param load the share of the gateway's thread that is taken */
+    void review(double load, long nowNanos) {
+        double given = 0;
         int failures = 0;
         for (int turns = Math.min(plans.size(), REVIEWS_PER_TURN); turns > 0 && failures < FAILURES_PER_TURN; turns--) {
             Plan plan = plans.removeFirst();
@@ -119,10 +128,11 @@ final class Resting {
                 continue;
             }
             boolean own = trouble.cause == Cause.GATEWAY_TIME;
-            boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.load < spare && left > 0.75 * spare));
+            double spare = Strain.spareAt(load, trouble.isOverdue(nowNanos));
+            boolean due = nowNanos - trouble.endNanos >= 0 && (!own || (trouble.load < spare && given < spare / 4));
             Route route = due ? wayBack(plan, trouble, nowNanos) : null;
             if (route != null) {
-                left -= own ? trouble.load : 0;
+                given += own ? trouble.load : 0;
                 trouble.endNanos = nowNanos;
                 publisher.relocate(plan, route, Upset.RESTED);
             } else {
@@ -147,11 +157,12 @@ final class Resting {
     private @Nullable Route wayBack(Plan plan, Trouble trouble, long nowNanos) {
         Route way = null;
         boolean open = true;
+        boolean overdue = trouble.isOverdue(nowNanos);
         for (Twins twins : hosts.map().tile(plan.boxesNeeded())) {
             Route route = twins.choose(plan.salt, nowNanos);
             boolean troubled = trouble.cause == Cause.HOST_TIME && twins.box().overlaps(trouble.route.box);
-            if (troubled && !route.link.takeTime(trouble.load, nowNanos)) {
-                route = twins.find(twin -> twin.link.takeTime(trouble.load, nowNanos));
+            if (troubled && !route.link.takeTime(trouble.load, overdue, nowNanos)) {
+                route = twins.find(twin -> twin.link.takeTime(trouble.load, overdue, nowNanos));
             }
             open &= route != null && route.link.isAtEase(nowNanos);
             way = way == null || troubled ? route : way;
