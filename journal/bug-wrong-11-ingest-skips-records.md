@@ -10,10 +10,10 @@ covers an offset that is out of range.
 
 **Fix.** The consumer resets nothing. `Partitions` decides where each one goes on: from 0 if the topic's id has changed, back
 where Kafka has cut the log, and nowhere at a gap, where the command exits and names the way on. Commits carry the topic's id.
-`Reader` gives out no record unless it has seen the ids within 200 ms: a new topic that has grown past the old offset gives
+`Reader` gives out no record unless it has seen the ids within about 200 ms: a new topic that has grown past the old offset gives
 no error, and its later reports must not go first.
 
-**Cost.** A request to the brokers five times a second, on the reading thread. A gap now needs an operator. A group whose
+**Cost.** A question to the brokers ten times a second. A gap now needs an operator. A group whose
 offsets Kafka has expired looks like a new one, and only gets a warning.
 
 **Tests.** `IngestFaultsIT.readsATopicThatWasMadeAgainWhole` and `stopsAtAGapAndGoesBackInALogThatWasCutShort`.

@@ -113,6 +113,20 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     @Test
+    @Timeout(120)
+    void resultsCanBeFreshWithDistantBrokers() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        try (var unused = broker.openFarLink(100)) {
+            Process running = starling.start(ingest.replace(broker.address, "127.0.0.1:" + broker.farPort));
+            until(running, () -> committed() == 100);
+            Thread.sleep(1000);
+
+            until(running, () -> !isStale());
+        }
+    }
+
+    @Test
     @Timeout(120) // Kafka's consumer would look for it after five minutes.
     void readsAnAddedPartitionSoon() throws Exception {
         upWithTopic(1);

@@ -14,26 +14,33 @@ import org.apache.kafka.common.Uuid;
 /** A real broker in a process of its own. */
 final class KafkaBroker implements AutoCloseable {
     final String address;
+
+    /** A second address that it advertises. Nothing listens there without {@link #openFarLink}. */
+    final int farPort;
+
     private final Path log;
     private final Process process;
 
     KafkaBroker(Path folder) throws Exception {
-        int port = FreePorts.find(2);
+        int port = FreePorts.find(4);
+        farPort = port + 3;
         address = "127.0.0.1:" + port;
         log = folder.resolve("kafka.log");
-        String config = Files.writeString(
-                        folder.resolve("kafka.properties"), """
+        String config = Files.writeString(folder.resolve("kafka.properties"), """
                 process.roles=broker,controller
                 node.id=1
-                listeners=PLAINTEXT://%s,CONTROLLER://127.0.0.1:%d
+                listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d,FAR://127.0.0.1:%4$d
+                advertised.listeners=PLAINTEXT://%1$s,FAR://127.0.0.1:%5$d
+                listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,FAR:PLAINTEXT
                 controller.listener.names=CONTROLLER
-                controller.quorum.voters=1@127.0.0.1:%<d
-                log.dirs=%s
+                controller.quorum.voters=1@127.0.0.1:%2$d
+                log.dirs=%3$s
                 log.cleaner.dedupe.buffer.size=2000000
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
                 group.initial.rebalance.delay.ms=0
-                """.formatted(address, port + 1, folder.resolve("kafka")))
+                """.formatted(
+                                address, port + 1, folder.resolve("kafka"), farPort - 1, farPort))
                 .toString();
         Process format = java("kafka.tools.StorageTool", "format", "-c", config, "--cluster-id=" + Uuid.randomUuid());
         assertThat(format.waitFor()).as(Files.readString(log)).isZero();
@@ -42,6 +49,10 @@ final class KafkaBroker implements AutoCloseable {
 
     Map<String, Object> settings() {
         return Map.of("bootstrap.servers", address);
+    }
+
+    FarLink openFarLink(long delayMs) throws IOException {
+        return new FarLink(farPort, farPort - 1, delayMs);
     }
 
     @Override

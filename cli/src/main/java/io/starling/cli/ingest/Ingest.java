@@ -67,7 +67,7 @@ public final class Ingest {
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(keys, values);
                 Producer<byte[], byte[]> producer = kafka.producer();
                 Topics topics = kafka.topics();
-                Survey survey = new Survey(topics, lag)) {
+                Survey survey = new Survey(kafka, lag)) {
             for (String topic : kafka.topics) {
                 if (consumer.partitionsFor(topic, BROKERS_PATIENCE).isEmpty()) {
                     throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));
@@ -75,8 +75,9 @@ public final class Ingest {
             }
             producer.partitionsFor(kafka.badTopic); // A missing topic must not wait for the first bad record to show.
             var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
-            var reader = new Reader(consumer, List.of(keys, values), topics, survey, partitions);
+            var reader = new Reader(consumer, List.of(keys, values), survey, partitions);
             var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client);
+            survey.start();
             reader.subscribe(kafka.topics, ingest::finishAll);
             ingest.runUntil(
                     () -> stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()));

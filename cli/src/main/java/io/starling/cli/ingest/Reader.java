@@ -27,16 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class Reader implements ConsumerRebalanceListener {
     private static final Logger LOG = Logger.getLogger(Reader.class.getName());
 
-    /** No topic is deleted, made again, filled and fetched from within this time. */
-    private static final Duration LAYOUT_HOLDS = Duration.ofMillis(200);
-
     private static final Duration COMMIT_EVERY = Duration.ofMillis(100);
     private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
     private static final Duration LAST_PATIENCE = Duration.ofMinutes(1);
 
     private final Consumer<byte[], byte[]> consumer;
     private final List<PollBudget> budgets;
-    private final Topics topics;
     private final Survey survey;
     private final Partitions partitions;
 
@@ -45,7 +41,6 @@ final class Reader implements ConsumerRebalanceListener {
 
     private Runnable finishAll = () -> {};
     private Layout layout = new Layout(Map.of(), Set.of());
-    private long layoutNanos = System.nanoTime() - LAYOUT_HOLDS.toNanos();
     private Map<TopicPartition, OffsetAndMetadata> committed = Map.of();
     private long committedNanos = System.nanoTime();
 
@@ -54,15 +49,9 @@ final class Reader implements ConsumerRebalanceListener {
 
     private boolean ended;
 
-    Reader(
-            Consumer<byte[], byte[]> consumer,
-            List<PollBudget> budgets,
-            Topics topics,
-            Survey survey,
-            Partitions partitions) {
+    Reader(Consumer<byte[], byte[]> consumer, List<PollBudget> budgets, Survey survey, Partitions partitions) {
         this.consumer = consumer;
         this.budgets = budgets;
-        this.topics = topics;
         this.survey = survey;
         this.partitions = partitions;
     }
@@ -84,9 +73,7 @@ final class Reader implements ConsumerRebalanceListener {
             invalid = failure;
         }
         try {
-            if (System.nanoTime() - layoutNanos >= LAYOUT_HOLDS.toNanos()) {
-                askLayout();
-            }
+            layout = survey.layout();
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
                 return records;
             }
@@ -150,16 +137,10 @@ final class Reader implements ConsumerRebalanceListener {
         partitions.forget(gone);
     }
 
-    private void askLayout() {
-        layout = topics.layout();
-        layoutNanos = System.nanoTime();
-        survey.onLayout(layout);
-    }
-
     /** Sets the consumer to the first record that is not done, in each partition. */
     private void goBack(@Nullable InvalidOffsetException invalid) {
         finishAll.run();
-        askLayout();
+        layout = survey.askLayout();
         partitions.place(own, layout);
         if (invalid instanceof OffsetOutOfRangeException outOfRange) {
             commit(HANDOVER_PATIENCE); // At a gap, the next run stops too.
