@@ -437,6 +437,9 @@ class BalancerTest {
         assertThat(near.writes).hasValue(2);
         assertThat(callOverHttp1("starling.v1.Starling/Write", "", message.substring(0, 7)))
                 .contains("grpc-status: 3", "cut short");
+        assertThat(callOverHttp1(
+                        "starling.v1.Starling/Write", "Starling-Cluster: 1234\r\nodd!: 1\r\na-bin: 1\r\n", message))
+                .contains("grpc-status: 14");
         assertThat(callOverHttp1("starling.v1.Starling/Write", "starling-live: 100%\r\n", ""))
                 .contains("grpc-status: 3", "not '100%25'");
         assertThat(callOverHttp1("grpc.reflection.v1.ServerReflection/ServerReflectionInfo", "", "\0\0\0\0\2:\0"))

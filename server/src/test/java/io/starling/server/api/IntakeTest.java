@@ -225,8 +225,7 @@ class IntakeTest {
             var stopper = call(served, "false", null);
             CountDownLatch resume = stopLoop(stopper);
             var longestLag = new AtomicLong();
-            cluster.onGet = () -> longestLag.accumulateAndGet(
-                    cluster.nowNanos.addAndGet(SECOND / 1000) - cluster.intake.handedNanos(), Math::max);
+            cluster.onGet = () -> spend(SECOND / 1000, longestLag);
             var answers = Stream.generate(() -> flooder.get(lookup)).limit(5000).toList();
             Thread.sleep(500);
 
@@ -235,6 +234,35 @@ class IntakeTest {
             Futures.allAsList(answers).get();
             assertThat(longestLag).hasValueLessThan(SECOND);
         }
+    }
+
+    /** Each lookup takes the loop 100 ms, as a compressed message may. Every connection has its credit. */
+    @Test
+    void manyConnectionsThatEachAskLittleGiveWayToo() throws Exception {
+        try (var served = new Served(cluster.ports())) {
+            var lookup = GetRequest.newBuilder().setId("x").build();
+            var callers = Stream.generate(() -> StarlingGrpc.newFutureStub(served.grpc()))
+                    .limit(25)
+                    .toList();
+            Futures.allAsList(callers.stream().map(caller -> caller.get(lookup)).toList())
+                    .get();
+            CountDownLatch resume = stopLoop(call(served, "false", null));
+            var longestLag = new AtomicLong();
+            cluster.onGet = () -> spend(SECOND / 10, longestLag);
+            var answers = callers.stream().map(caller -> caller.get(lookup)).toList();
+            Thread.sleep(500);
+
+            resume.countDown();
+
+            Futures.allAsList(answers).get();
+            assertThat(longestLag).hasValueLessThan(SECOND);
+        }
+    }
+
+    /** Chores go by the real clock, so a fiftieth of it passes there too. */
+    private void spend(long nanos, AtomicLong longestLag) {
+        Uninterruptibles.sleepUninterruptibly(nanos / 50, TimeUnit.NANOSECONDS);
+        longestLag.accumulateAndGet(cluster.nowNanos.addAndGet(nanos) - cluster.intake.handedNanos(), Math::max);
     }
 
     private static String pipelined(String path, String header) {

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -129,6 +130,25 @@ class ShortBuffersTest {
                     call.read(5, TimeUnit.SECONDS);
                 })
                 .hasMessageStartingWith("UNAVAILABLE");
+    }
+
+    @Test
+    void aConnectionOfManyIdleCallsIsEnded() throws Exception {
+        try (var bystander = served.watch("")) {
+            var subscriber = cluster.subscribers.take();
+            var stub = StarlingGrpc.newBlockingV2Stub(served.grpc());
+            var idle = Stream.generate(stub::ask).limit(100).toList();
+
+            subscriber.hold(600 << 10);
+            for (int i = 0; i < 500 && evictions() == 0; i++) {
+                cluster.nowNanos.addAndGet(Budget.GRACE_NANOS);
+                subscriber.hold(1);
+                Thread.sleep(10);
+            }
+
+            assertThatThrownBy(() -> idle.get(0).read(5, TimeUnit.SECONDS)).hasMessageStartingWith("UNAVAILABLE");
+            assertThat(bystander.send("").statusCode()).isEqualTo(200);
+        }
     }
 
     private double evictions() {

@@ -1,5 +1,6 @@
 package io.starling.server.api.grpc;
 
+import com.google.common.base.Ascii;
 import com.google.common.net.PercentEscaper;
 import io.grpc.Attributes;
 import io.grpc.Context;
@@ -29,16 +30,15 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
-import io.starling.api.WriteHeaders;
 import io.starling.model.Limits;
 import io.starling.server.api.intake.Connection;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 
 /**
  * One gRPC call as an HTTP/1.1 request with a chunked response, after which the connection closes. That is what a proxy
@@ -53,6 +53,9 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
 
     /** A close with unread input could lose the status. */
     private static final int LINGER_SECONDS = 10;
+
+    /** The names that gRPC allows for metadata that is text. */
+    private static final Pattern TEXT_KEY = Pattern.compile("(?!connection$)[a-z0-9_.-]+(?<!-bin)");
 
     private static final PercentEscaper ESCAPER = new PercentEscaper(" !#$&'()*,-./:;=?@_", false);
 
@@ -120,10 +123,12 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         HttpUtil.setTransferEncodingChunked(head, true);
         connection.writeAndFlush(head);
         var headers = new Metadata();
-        for (var key : List.of(
-                GrpcService.AUTHORIZATION, WriteHeaders.LIVE, WriteHeaders.PATIENCE_MS, WriteHeaders.MAY_REPEAT)) {
-            request.headers().getAll(key.name()).forEach(value -> headers.put(key, value));
-        }
+        request.headers().forEach(header -> {
+            String name = Ascii.toLowerCase(header.getKey());
+            if (TEXT_KEY.matcher(name).matches()) {
+                headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), header.getValue());
+            }
+        });
         context.run(() -> listener = method.getServerCallHandler().startCall(this, headers));
         delivering = false;
         listener.onReady();

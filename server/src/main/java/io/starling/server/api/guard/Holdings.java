@@ -140,7 +140,9 @@ public final class Holdings extends ChannelInboundHandlerAdapter implements Budg
             bytes += gauge.heldBytes();
             waits |= gauge.awaitsCaller();
         }
-        charge(Math.max(0, bytes + addedBytes.get() - FREE_BYTES), waits);
+        bytes += addedBytes.get();
+        // Open calls hold their bytes until the caller ends them.
+        charge(Math.max(0, bytes - FREE_BYTES), waits || bytes > MODEST_BYTES);
     }
 
     private void charge(long bytes, boolean waits) {

@@ -47,7 +47,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean paced = true;
     private boolean stranger = true;
     private boolean givingWay;
-    private boolean hasTurn;
+
+    /** Its first read, which is short, never waits: a plain request shows its role in it. */
+    private boolean hasTurn = true;
+
     private boolean blocked;
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
@@ -231,7 +234,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         if (!stranger) {
             pace.earn(nowNanos);
         }
-        if (!givingWay && !hasTurn && pace.isAhead() && loop().isOverrun()) {
+        if (!givingWay && !hasTurn && loop().isOverrun(!pace.isAhead())) {
             givingWay = true;
             clearReadPending();
             track(this);

@@ -35,6 +35,9 @@ final class Loop extends SingleThreadIoEventLoop {
     /** In one turn, for reading connections that have brought no writes. Those that send much then go on as chores. */
     private static final long MOST_PACED_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** After this much, so do those that send little, since there may be thousands. */
+    private static final long MOST_CREDITED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     /** An answer that is younger than this is not worth a wake-up. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
@@ -159,9 +162,9 @@ final class Loop extends SingleThreadIoEventLoop {
         lastReadPaced = paced;
     }
 
-    /** Whether connections without writes have had their share of this turn. */
-    boolean isOverrun() {
-        return pacedNanos > MOST_PACED_NANOS;
+    /** Whether connections without writes have had their share of this turn, as one with or without credit sees it. */
+    boolean isOverrun(boolean credited) {
+        return pacedNanos > (credited ? MOST_CREDITED_NANOS : MOST_PACED_NANOS);
     }
 
     /** More waits than one turn has moved, so a rest would slow the flow. None begins in this round. */

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How much a connection that has brought no writes may read ahead of its turn. That is enough for a handshake and a first
- * request, and as much again each second once its caller has shown a role. So those who ask little never queue behind a flood.
+ * request, and as much again each second once its caller has shown a role. So those who ask little seldom queue behind a flood.
  */
 final class Pace {
     /** The most that such a connection reads at once. It may hold a thousand requests. */
