@@ -13,4 +13,5 @@ stopped, and the bystander was stale for 7.5 s, with all five nodes on four core
 **What is left.** All rows of one snapshot still go in one turn, since no answer is exact between them. So results are
 stale for that long, and a thread with several times as many such objects could still meet the watchdog.
 
-**Test.** `RegionIndexTest.aChangeOfLabelsTakesTimeInProportionToTheirNumber`.
+**Tests.** `RegionIndexTest.aChangeOfLabelsTakesTimeInProportionToTheirNumber`, and
+`FeedTest.labelsThatChangeTogetherReachARegionInSlices`, expected to fail.

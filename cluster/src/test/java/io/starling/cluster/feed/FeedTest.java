@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private static final List<String> LEDGERS = List.of("a", "b", "c");
@@ -369,6 +370,28 @@ class FeedTest {
         assertThat(subscribed).containsExactlyInAnyOrderElementsOf(LEDGERS);
     }
 
+    @Test
+    @ExpectedToFail(
+            value =
+                    "crash-10: a host takes all the marks that expire at one snapshot in one turn, however many they are",
+            withExceptions = AssertionError.class)
+    void labelsThatChangeTogetherReachARegionInSlices() {
+        int objects = 100_000;
+        startWithOneSource(objects);
+        Held region = regions.get(lastId);
+
+        for (String labels : List.of("marked", "expired")) {
+            region.mostPutsAtOnce = 0;
+            ByteString text = ByteString.copyFromUtf8(labels);
+            for (int key = 0; key < objects; key++) {
+                shards.put(new Row(key, "id-" + key, 0, 0, snapshot, snapshot, ObjectState.NEVER, text, true));
+            }
+            cutFor(3);
+        }
+
+        assertThat(region.mostPutsAtOnce).isBetween(1, objects / 2);
+    }
+
     private void startWithoutChanges(int keys) {
         start(1);
         changesPerCut = 0;
@@ -485,7 +508,9 @@ class FeedTest {
         for (long next = reader.next(); next != 0; next = reader.next()) {
             for (Held region : regions.values()) {
                 if (region.feed.isFilledBy(next)) {
+                    int before = region.puts;
                     region.feed.reach(next, region);
+                    region.mostPutsAtOnce = Math.max(region.mostPutsAtOnce, region.puts - before);
                     region.ready = true;
                 }
             }
@@ -518,6 +543,8 @@ class FeedTest {
 
     private static final class Held implements RegionSink {
         final Box box;
+        int puts;
+        int mostPutsAtOnce;
         final Map<Integer, Row> rows = new TreeMap<>();
         RegionFeed feed;
         boolean ready;
@@ -529,6 +556,7 @@ class FeedTest {
 
         @Override
         public void put(ObjectState object) {
+            puts++;
             assertThat(object.idLength > 0 || rows.containsKey(object.key)).isTrue();
             String id = object.idLength == 0
                     ? rows.get(object.key).id()

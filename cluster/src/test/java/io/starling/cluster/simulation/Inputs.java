@@ -124,7 +124,8 @@ final class Inputs {
         if (!claim && random.nextInt(3) == 0) {
             return renewal(id, recent);
         } else if (mark.getAddCount() == 0 && random.nextBoolean()) {
-            mark.setHolder(recent).clearKey();
+            // Most releases have a key, and so are retried.
+            mark.setHolder(recent).setKey(keys % 4 == 0 ? "" : mark.getKey());
         } else if (mark.getAddCount() > 0 && random.nextBoolean()) {
             earlier.add(mark.setHolder("ride-" + keys).getHolder());
             if (claim && random.nextBoolean()) {

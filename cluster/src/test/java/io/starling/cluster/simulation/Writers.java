@@ -9,6 +9,7 @@ import io.starling.client.WriteResults;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.model.WriteRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -156,10 +157,10 @@ final class Writers {
         begin(inputs.mark(id, claim));
     }
 
-    /** Sends another mark with the key of this write, if that is a recent mark. */
+    /** Sends another mark with the key of this write, if that is a recent mark. A release's key binds no other mark. */
     private void reuseKey(Errand used) {
         if (used.write.hasMark()
-                && !used.lacksKey()
+                && WriteRules.needsKey(used.write.getMark())
                 && used.snapshot > Math.max(0, history.newestSnapshot() - KEY_MICROS)) {
             var other = used.write.toBuilder();
             other.getMarkBuilder().addAdd("rare");
