@@ -59,11 +59,12 @@ final class Checkpoints {
             }
         }
         if (oldest != null) {
-            dueBytes = log.loggedBytes()
-                    + Math.max(
+            long gapBytes = Math.max(
                             LEAST_GAP_BYTES,
                             (long) LEAST_GAP_BLOCKS * env.disk().blockBytes())
                     + LOG_BYTES_PER_TABLE_BYTE * oldest.table.bytes();
+            // What a burst has logged beyond the due point stays owed, up to one round of all copies.
+            dueBytes = Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes) + gapBytes;
             dueNanos = env.nanos() + LEAST_GAP_NANOS;
             new Saving(oldest).writeSlice();
         }

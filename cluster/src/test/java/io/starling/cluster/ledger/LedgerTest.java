@@ -491,6 +491,20 @@ class LedgerTest {
     }
 
     @Test
+    void checkpointsCatchUpAfterABurst() {
+        var cluster = new LedgerCluster(5);
+        SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
+        cluster.writesPerRequest = 300;
+        cluster.run(2_500);
+        cluster.loaded = false;
+        long peak = disk.bytes();
+
+        cluster.run(7_000);
+
+        assertThat(disk.bytes()).isLessThan(peak * 3 / 4);
+    }
+
+    @Test
     void restartsDoNotMakeTheLogGrow() {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
