@@ -15,6 +15,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway that keeps refusing live writes is either unready and hangs up, or makes results stale. */
 class ReadinessTest {
@@ -80,21 +81,28 @@ class ReadinessTest {
 
     @Test
     void aPauseBesideABrokenLinkLeavesTheOtherGatewaysFreshWithinASecondAndAHalf() {
-        List<String> copies = nodes.status(leader).orElseThrow().getShardsList().stream()
-                .<List<String>>map(shard -> shard.getReplicasList())
-                .filter(each -> !each.contains(victim))
-                .map(each -> each.stream()
-                        .filter(node -> !node.equals(leader) && !node.equals(bystander))
-                        .toList())
-                .filter(each -> each.size() >= 2)
-                .findFirst()
-                .orElseThrow();
-        world.network().cut(victim, copies.get(0));
-        world.network().cut(copies.get(0), victim);
-        write(Arrival.Kind.LIVE, 2000, () -> {});
-        world.node(copies.get(1)).pause();
+        pauseBesideABrokenLink();
         write(Arrival.Kind.LIVE, 1500, this::writeAtTheBystander);
         write(Arrival.Kind.LIVE, 2500, this::checkThatOnlyTheVictimSuffers);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "other-11: a pause beside a broken link makes all results stale for a moment",
+            withExceptions = AssertionError.class)
+    void aPauseBesideABrokenLinkNeverMakesTheOtherGatewaysStale() {
+        List<Boolean> stale = new ArrayList<>();
+        for (int pauses = 0; pauses < 3; pauses++) {
+            String paused = pauseBesideABrokenLink();
+            write(Arrival.Kind.LIVE, 1500, () -> {
+                writeAtTheBystander();
+                stale.add(shedding || nodes.ports(bystander).writes().nanos() - coveredNanos > millis(430));
+            });
+            world.node(paused).resume();
+            world.network().heal();
+            world.runFor(millis(2050));
+        }
+        assertThat(stale).containsOnly(false);
     }
 
     @Test
@@ -148,6 +156,24 @@ class ReadinessTest {
         world.network().isolate(List.of(victim));
         world.runFor(millis(3500));
         assertThat(ends).singleElement().asString().contains("has not reached a majority");
+    }
+
+    /** Of some shard, the victim then reaches only one copy that runs. Returns the paused node. */
+    private String pauseBesideABrokenLink() {
+        List<String> copies = nodes.status(leader).orElseThrow().getShardsList().stream()
+                .<List<String>>map(shard -> shard.getReplicasList())
+                .filter(each -> !each.contains(victim))
+                .map(each -> each.stream()
+                        .filter(node -> !node.equals(leader) && !node.equals(bystander))
+                        .toList())
+                .filter(each -> each.size() >= 2)
+                .findFirst()
+                .orElseThrow();
+        world.network().cut(victim, copies.get(0));
+        world.network().cut(copies.get(0), victim);
+        write(Arrival.Kind.LIVE, 2000, () -> {});
+        world.node(copies.get(1)).pause();
+        return copies.get(1);
     }
 
     private void writeAtTheBystander() {

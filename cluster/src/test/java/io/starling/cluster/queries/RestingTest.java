@@ -6,6 +6,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that gave way in a burst must not stay stale once its host can carry it again. */
 class RestingTest {
@@ -26,6 +27,21 @@ class RestingTest {
 
         assertThat(subscriber.isStale("dear")).isTrue();
         assertThat(subscriber.isStale("cheap")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hang-10: a host that has fallen over 3 s behind builds its regions and queries anew",
+            withExceptions = AssertionError.class)
+    void aHostGoesOnWithItsRegionsAfterALongBurst() {
+        subscriber.watch("cheap", square(0, 0, 1), false, 0);
+        rig.world.runFor(millis(1000));
+        rig.world.network().cut(Rig.LEDGER, "h0");
+        rig.world.runFor(millis(4000));
+        rig.world.network().heal();
+        rig.world.runFor(millis(2000));
+
+        assertThat(rig.lostRegions).isZero();
     }
 
     private void burstOnAHostThatStaysBusy(double busy) {

@@ -100,6 +100,15 @@ final class Drill {
         return spans;
     }
 
+    /** Kills every node, starts them after two seconds, and returns whether any query is stale so long after that. */
+    boolean isStaleAfterARestartOfAll(int seconds) {
+        world.nodes().forEach(SimNode::crash);
+        world.runFor(2 * SECOND);
+        faults.mend();
+        world.runFor(seconds * SECOND);
+        return waits.anyStale();
+    }
+
     /** Runs until the status shows no problem and no query is stale. */
     private boolean settle() {
         for (int second = 0; second < MOST_SETTLING_SECONDS; second++) {
