@@ -38,6 +38,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final LedgerReads reads;
 
     private boolean ticking;
+    private long tickDueNanos;
 
     public WriteRouter(Env env) {
         this.env = env;
@@ -143,13 +144,17 @@ public final class WriteRouter implements Actor, WritePort {
     private void keepTicking() {
         if (!ticking) {
             ticking = true;
+            tickDueNanos = env.nanos() + TICK_NANOS;
             env.schedule(TICK_NANOS, this::tick);
         }
     }
 
     private void tick() {
         ticking = false;
-        lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
+        // After a pause of its own, the cuts that tell what became of its writes may be waiting to be read.
+        if (env.nanos() - tickDueNanos < TICK_NANOS) {
+            lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
+        }
         log.expire();
         long perSecond = rate.report(requests.takeOffered());
         if (!log.isIdle() || requests.bytes() > 0) {
