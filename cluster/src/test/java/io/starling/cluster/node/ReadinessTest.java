@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.QueryPort;
@@ -113,6 +115,24 @@ class ReadinessTest {
             world.runFor(millis(1));
             assertThat(unready(victim)).isEmpty();
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "port-5: a gateway whose links drop only large packets stays ready, and makes everybody stale",
+            withExceptions = AssertionError.class)
+    void aGatewayWhoseLinksDropLargeMessagesIsUnready() {
+        followers.stream().skip(1).forEach(other -> world.network().dropLarge(victim, other, 1400));
+        var request = WriteRequest.newBuilder();
+        for (int car = 0; car < 500; car++) {
+            request.addWrites(
+                    Write.newBuilder().setId("car" + car).setSeq(1).setLon(13).setLat(52));
+        }
+        for (int ms = 0; ms < 8000; ms += 100) {
+            nodes.ports(victim).writes().write(request.build(), reply -> {});
+            world.runFor(millis(100));
+        }
+        assertThat(unready(victim)).isPresent();
     }
 
     @Test
