@@ -8,7 +8,7 @@
 
 **Fix, in part.** Since the fix of [hang-2](bug-hang-2-reaches-only-the-leader.md) that gateway turns unready, and the others are fresh again within 1.5 s in the simulation.
 Until then they can be stale. In a drill of ten nodes, 2% of the queries also stayed stale for a whole pause, probably those whose gateway
-reached neither twin of their box. The other missed times need speed, and nothing was done for them.
+reached neither twin of their box. A run on ten real nodes could not be judged, since the busy machine made them stale before the fault. The other missed times need speed, and nothing was done for them.
 
 **Test.** `ReadinessTest.aPauseBesideABrokenLinkLeavesTheOtherGatewaysFreshWithinASecondAndAHalf`.
 `aPauseBesideABrokenLinkNeverMakesTheOtherGatewaysStale` shows what is left, and is expected to fail.
