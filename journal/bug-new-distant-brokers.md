@@ -7,8 +7,12 @@
 **Cause.** An admin client has one question in flight on a connection, so that for the ends waited behind those for the topics'
 ids. The reading thread waited for those too.
 
-**Fix.** Each kind of question has a client and a thread of its own. The same run then had 0 stale lines of 329.
+**Fix, in part.** Each kind of question has a client and a thread of its own. At 100 ms, one process then had 0 stale lines of 329 in
+one run and 171 of 326 in another, and two processes had 129 of 355 and 316 of 324. At 30 ms there were none, before or after.
 
-**Cost.** Three more connections to the brokers. From a round trip of about 130 ms, by arithmetic, results are still always stale.
+What is left is probably the round trips themselves: a record waits for a fetch, and its lag is measured only once a round trip.
+Together they use up the 300 ms. A higher limit would call late results fresh, so they stay marked stale.
+
+**Cost.** Three more connections to the brokers.
 
 **Test.** `IngestFaultsIT.resultsCanBeFreshWithDistantBrokers`.

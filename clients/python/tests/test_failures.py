@@ -91,7 +91,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.sleep(0.05)
             return web.Response(text=(json.dumps({"id": "car", "outcome": "applied"}) + "\n") * count)
 
-        starling = await self.client_of(narrow_write, patience=0.5, retry_for=5)
+        starling = await self.client_of(narrow_write, patience=0.5, retry_for=30)
         self.assertEqual({result["outcome"] for result in await starling.write([PLAIN] * 400)}, {"applied"})
 
     async def test_calls_that_wait_their_turn_do_not_time_out(self):

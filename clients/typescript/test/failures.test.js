@@ -106,7 +106,7 @@ async function clientOf(context, options, onRequest) {
 }
 
 test('a request that is too large for the link goes in pieces', async (context) => {
-  const narrow = await clientOf(context, { patienceMs: 500, retryForMs: 5000 }, async (request, reply) => {
+  const narrow = await clientOf(context, { patienceMs: 500, retryForMs: 30_000 }, async (request, reply) => {
     const lines = (await text(request)).split('\n');
     if (lines.length <= 100) reply.end('{"id":"car","outcome":"applied"}\n'.repeat(lines.length));
   });

@@ -104,6 +104,17 @@ class OrderTest extends TwoGateways {
     }
 
     @Test
+    void aReportWaitsBehindAReleaseWhoseOutcomeIsUnknown() {
+        answer(Outcome.UNKNOWN, Outcome.APPLIED);
+
+        write(options(first), List.of(RELEASE, plain("car", 1)));
+
+        assertThat(requests).hasSize(3);
+        assertThat(requests.get(0)).hasSize(1).allMatch(Write::hasMark).isEqualTo(requests.get(1));
+        assertThat(requests.get(2)).containsExactly(plain("car", 1));
+    }
+
+    @Test
     void aJobSendsNothingAfterAWriteThatItGaveUp() {
         answer(Outcome.REFUSED, Outcome.APPLIED);
 
