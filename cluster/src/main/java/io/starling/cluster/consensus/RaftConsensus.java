@@ -207,8 +207,10 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void onOtherGroup(String from, Standing heard) {
-        boolean again = leader() != null && Forks.foundedAgain(file.identity(), heard);
-        if ((again || Forks.foundedTwice(self, claim(), heard)) && !Forks.foundedEarlier(file.identity(), heard)) {
+        boolean again = leader() != null
+                && Forks.foundedAgain(file.identity(), heard)
+                && !Forks.foundedEarlier(file.identity(), heard);
+        if (again || Forks.foundedTwice(self, claim(), heard)) {
             stopAsSecondCluster(from);
         } else {
             warnings.once("Node " + from + " belongs to another cluster and is ignored. Check both nodes' seeds.");

@@ -358,6 +358,7 @@ class ManagerTest {
                 .findFirst()
                 .orElseThrow()
                 .getName();
+        assertThat(cluster.place(before.getLeader(), 10, 10)).containsOnly(Outcome.APPLIED);
         Network network = cluster.world.network();
         network.hold(late, before.getLeader());
         cluster.world.runFor(World.millis(90));

@@ -128,6 +128,23 @@ class SecondHistoryTest {
         assertThat(cluster.lastRefusal).contains("compares its log", "n1");
     }
 
+    @Test
+    void aSoleFounderOnTheFolderOfAnEarlierTrialStops() {
+        var cluster = new TestCluster(1);
+        SimNode founder = cluster.world.node(name(0));
+        Runnable trial = founder.backUp();
+        founder.wipe();
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 3 && s.getProblemsCount() == 0);
+        cluster.world.expectStops(stop -> stop.node().equals(name(0)));
+
+        trial.run();
+        cluster.start(0);
+        cluster.world.runFor(millis(2_000));
+
+        assertThat(founder.up()).isFalse();
+    }
+
     /** The cluster has moved off its seeds, which were emptied and have founded another out of its reach. */
     private static TestCluster foundedTwice() {
         var cluster = new TestCluster(SEEDS);

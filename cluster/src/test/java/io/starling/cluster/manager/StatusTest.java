@@ -177,9 +177,15 @@ class StatusTest {
         String leader = cluster.await(s -> s.getNodes(0).getDrained()).getLeader();
         cluster.world.runFor(World.millis(3_000));
 
-        assertThat(cluster.status(0).orElseThrow().getLeader())
-                .isEqualTo(leader)
-                .isNotEqualTo(name(0));
+        ClusterStatus status = cluster.status(0).orElseThrow();
+        assertThat(status.getLeader()).isEqualTo(leader);
+        assertThat(status.getNodesList())
+                .filteredOn(NodeStatus::getVoter)
+                .extracting(NodeStatus::getName)
+                .hasSize(3)
+                .contains(leader)
+                .doesNotContain(name(0));
+        assertThat(TestCluster.ledgerNodes(status)).doesNotContain(name(0));
     }
 
     @Test

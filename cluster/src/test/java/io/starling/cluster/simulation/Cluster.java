@@ -299,10 +299,16 @@ final class Cluster {
                         .allMatch(problem -> problem.contains("up-to-date copies")
                                 || problem.contains("gets no work")
                                 || (problem.contains("another zone") && zonesInUse() < 3)
-                                || (problem.contains("another machine") && machinesOf(inService()) < 3)
-                                || (problem.contains("share a machine") && machinesOf(inService()) == 1))
+                                || (problem.contains("another machine") && hasDrainedMachinesTo(2))
+                                || (problem.contains("share a machine") && hasDrainedMachinesTo(1)))
                 && status.getNodesCount() == settings.size()
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
+    }
+
+    /** Whether drains have taken whole machines out, and left so many or fewer. */
+    private boolean hasDrainedMachinesTo(int most) {
+        long left = machinesOf(inService());
+        return left <= most && left < machinesOf(names());
     }
 
     private long zonesInUse() {
@@ -323,7 +329,13 @@ final class Cluster {
                 .filter(NodeStatus::getVoter)
                 .map(NodeStatus::getName)
                 .toList();
-        return machinesOf(voters) >= machines
+        boolean drainedAreEmpty = status.getNodesList().stream()
+                .filter(node -> node.getDrained() && !node.getStopping())
+                .noneMatch(node -> node.getVoter()
+                        || status.getShardsList().stream()
+                                .anyMatch(shard -> shard.getReplicasList().contains(node.getName())));
+        return drainedAreEmpty
+                && machinesOf(voters) >= machines
                 && status.getShardsList().stream().allMatch(shard -> machinesOf(shard.getReplicasList()) >= machines);
     }
 
