@@ -9,6 +9,7 @@ from starling_client import Starling
 MARK = {"op": "mark", "id": "car", "add": ["a"], "key": "1"}
 PLAIN = {"op": "update", "id": "car", "seq": 2, "lon": 0, "lat": 0}
 TAGGED = {**PLAIN, "seq": 1, "tags": []}
+TURNS = [{**(TAGGED if seq % 2 else PLAIN), "seq": seq} for seq in range(1, 1001)]
 
 
 class FailuresTest(unittest.IsolatedAsyncioTestCase):
@@ -60,10 +61,15 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_reports_that_take_turns_to_have_tags_need_few_requests(self):
         self.replies = [["applied"] * 1000] * 600
-        await self.outcomes([TAGGED, PLAIN] * 500 + [MARK, TAGGED])
+        await self.outcomes(TURNS + [MARK, TAGGED])
         self.assertLess(len(self.sent), 20)
-        self.assertEqual([request[-1] for request in self.sent[-4:]], [TAGGED, PLAIN, MARK, TAGGED])
+        self.assertEqual([request[-1] for request in self.sent[-4:]], [*TURNS[-2:], MARK, TAGGED])
         self.assertEqual(sum(map(len, self.sent)), 1002)
+
+    async def test_late_tags_overtake_no_newer_report_even_in_a_long_row(self):
+        self.replies = [["applied"] * 1000] * 600
+        await self.outcomes(TURNS + [TAGGED])
+        self.assertEqual(self.sent[-1][-2:], [TURNS[-1], TAGGED])
 
     async def test_no_write_is_sent_behind_one_that_failed(self):
         self.replies = [None]

@@ -1,13 +1,13 @@
 // What keeps one object's writes in order through retries.
 import { randomUUID } from 'node:crypto';
-import type { Write } from './messages.js';
+import type { Remove, Update, Write } from './messages.js';
 
 const WRITES_IN_A_REQUEST = 5000;
 const PLAIN = 0;
 const TAGGED = 1;
 const ALONE = 2;
 
-/** From this round on, a report with tags goes ahead of the plain ones before it, which it makes needless. */
+/** From this round on, a report with tags goes ahead of the older plain ones before it, which it makes needless. */
 const LONG_CHAIN = 8;
 
 /**
@@ -20,11 +20,14 @@ export function* requests(writes: readonly Write[]): Generator<number[]> {
   const rounds: number[][] = [];
   const last = new Map<string, [round: number, precedence: number]>();
   const tagged = new Map<string, number>(); // The round of an object's last tags, if only plain reports have followed.
+  const newest = new Map<string, Update | Remove>();
   for (const [place, write] of writes.entries()) {
     const [before, earlier] = last.get(write.id) ?? [-1, ALONE];
     const later = precedence(write);
     const ahead = tagged.get(write.id) ?? 0;
-    if (later === TAGGED && ahead >= LONG_CHAIN) {
+    const isNewest = write.op !== 'mark' && isNewer(write, newest.get(write.id));
+    if (isNewest) newest.set(write.id, write);
+    if (later === TAGGED && ahead >= LONG_CHAIN && isNewest) {
       rounds[ahead]!.push(place);
       continue;
     }
@@ -38,6 +41,12 @@ export function* requests(writes: readonly Write[]): Generator<number[]> {
       yield places.slice(first, first + WRITES_IN_A_REQUEST);
     }
   }
+}
+
+function isNewer(write: Update | Remove, other: Update | Remove | undefined): boolean {
+  if (!other) return true;
+  const [epoch, before] = [write.epoch ?? 0, other.epoch ?? 0];
+  return epoch > before || (epoch >= before && write.seq > other.seq);
 }
 
 function precedence(write: Write): number {

@@ -11,6 +11,7 @@ import { WebSocketServer } from 'ws';
 const MARK = { op: 'mark', id: 'car', add: ['a'], key: '1' };
 const PLAIN = { op: 'update', id: 'car', seq: 2, lon: 0, lat: 0 };
 const TAGGED = { ...PLAIN, seq: 1, tags: [] };
+const TURNS = Array.from({ length: 1000 }, (_, n) => ({ ...(n % 2 ? PLAIN : TAGGED), seq: n + 1 }));
 let replies = [];
 let requests = [];
 
@@ -59,13 +60,19 @@ test('a write waits for those that it does not make needless', async () => {
 
 test('reports that take turns to have tags need few requests', async () => {
   [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
-  await outcomes(...Array(500).fill([TAGGED, PLAIN]).flat(), MARK, TAGGED);
+  await outcomes(...TURNS, MARK, TAGGED);
   assert.ok(requests.length < 20);
   assert.deepEqual(
     requests.slice(-4).map(({ writes }) => writes.at(-1)),
-    [TAGGED, PLAIN, MARK, TAGGED],
+    [...TURNS.slice(-2), MARK, TAGGED],
   );
   assert.equal(requests.flatMap(({ writes }) => writes).length, 1002);
+});
+
+test('late tags overtake no newer report, even in a long row', async () => {
+  [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
+  await outcomes(...TURNS, TAGGED);
+  assert.deepEqual(requests.at(-1).writes.slice(-2), [TURNS.at(-1), TAGGED]);
 });
 
 test('no write is sent behind one that failed', async () => {

@@ -6,7 +6,7 @@ from .messages import Write
 
 WRITES_IN_A_REQUEST = 5000
 PLAIN, TAGGED, ALONE = range(3)
-# From this round on, a report with tags goes ahead of the plain ones before it, which it makes needless.
+# From this round on, a report with tags goes ahead of the older plain ones before it, which it makes needless.
 LONG_CHAIN = 8
 
 
@@ -19,10 +19,13 @@ def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
     rounds: list[list[int]] = []
     last: dict[str, tuple[int, int]] = {}
     tagged: dict[str, int] = {}  # The round of an object's last tags, if only plain reports have followed.
+    versions: dict[str, tuple[float, float]] = {}
     for place, write in enumerate(writes):
         number, earlier = last.get(object_of(write), (-1, ALONE))
         later = precedence(write)
-        if later == TAGGED and tagged.get(object_of(write), 0) >= LONG_CHAIN:
+        version, highest = version_of(write), versions.get(object_of(write), (0, 0))
+        versions[object_of(write)] = max(version, highest)
+        if later == TAGGED and tagged.get(object_of(write), 0) >= LONG_CHAIN and version > highest:
             rounds[tagged[object_of(write)]].append(place)
             continue
         if later == ALONE or later < earlier:
@@ -40,6 +43,11 @@ def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
 
 def object_of(write: Write) -> str:
     return str(write.get("id"))
+
+
+def version_of(write: Write) -> tuple[float, float]:
+    epoch, seq = write.get("epoch") or 0, write.get("seq")
+    return (epoch, seq) if isinstance(epoch, (int, float)) and isinstance(seq, (int, float)) else (0, 0)
 
 
 def precedence(write: Write) -> int:

@@ -2,7 +2,11 @@ package io.starling.client;
 
 import io.starling.api.v1.WriteRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +51,9 @@ final class Batch {
 
     final List<Run> runs = new ArrayList<>(4);
 
+    /** By the hash of an id, the highest version of the reports that wait for it and may be overtaken. */
+    private @Nullable Map<Long, long[]> overtaken;
+
     private int size;
     private int bytes;
     private long oldestNanos = Long.MAX_VALUE;
@@ -69,6 +76,17 @@ final class Batch {
         size += to - from;
         bytes += submission.start(to) - submission.start(from);
         oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
+    }
+
+    /** Lets newer reports of this one's object join, although this one waits. */
+    void allowOvertaking(Submission submission, int index) {
+        overtaken = overtaken == null ? new HashMap<>() : overtaken;
+        overtaken.merge(submission.idHash(index), submission.version(index), BinaryOperator.maxBy(Arrays::compare));
+    }
+
+    boolean wouldOvertakeNewer(Submission submission, int index) {
+        long[] highest = overtaken == null ? null : overtaken.get(submission.idHash(index));
+        return highest != null && Arrays.compare(submission.version(index), highest) <= 0;
     }
 
     int size() {

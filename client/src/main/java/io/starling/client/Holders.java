@@ -17,7 +17,7 @@ final class Holders {
     static final int TOGETHER = 128;
 
     /**
-     * Past this, a plain report that waits lets later ones with tags go first, which make it needless. Or reports that
+     * Past this, a plain report that waits lets newer ones with tags go first, which make it needless. Or reports that
      * take turns to have tags would each cost a round trip.
      */
     private static final int LONG_CHAIN_WAITS = 50;
@@ -51,9 +51,14 @@ final class Holders {
         } else {
             Batch holder = batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
             int earlier = (int) (slots[at] >>> NUMBER_BITS) & Precedence.MASK;
-            if (holder != null && (holder != batch || !Precedence.mayFollow(precedence, earlier))) {
+            if (holder != null
+                    && (holder != batch
+                            || !Precedence.mayFollow(precedence, earlier)
+                            || batch.wouldOvertakeNewer(submission, index))) {
                 if (precedence != Precedence.PLAIN || submission.waits < LONG_CHAIN_WAITS) {
                     slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
+                } else if (holder == batch) {
+                    batch.allowOvertaking(submission, index);
                 }
                 return holder;
             }

@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import io.starling.api.Fields;
+import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -68,6 +70,21 @@ final class Submission {
 
     int precedence(int index) {
         return (int) idHashes[index] & Precedence.MASK;
+    }
+
+    /** Decodes a write's epoch and sequence number, which compare as arrays do. */
+    long[] version(int index) {
+        long[] version = new long[2];
+        var fields = new Fields(encoded, starts[index], starts[index + 1]);
+        fields.next();
+        for (fields.open(encoded, fields.start(), fields.end()); fields.next(); ) {
+            if (fields.number() == Write.EPOCH_FIELD_NUMBER) {
+                version[0] = fields.value();
+            } else if (fields.number() == Write.SEQ_FIELD_NUMBER) {
+                version[1] = fields.value();
+            }
+        }
+        return version;
     }
 
     int start(int index) {

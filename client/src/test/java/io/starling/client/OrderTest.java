@@ -91,6 +91,18 @@ class OrderTest extends TwoGateways {
     }
 
     @Test
+    void lateTagsOvertakeNoNewerReportEvenInALongRow() {
+        answer(Outcome.APPLIED);
+        List<Write> writes = new ArrayList<>();
+        IntStream.rangeClosed(1, 200).forEach(seq -> writes.add(seq % 2 == 0 ? plain("van", seq) : tagged("van", seq)));
+        writes.addAll(List.of(plain("van", 300), tagged("van", 250)));
+
+        write(options(first), writes);
+
+        assertThat(requests.get(requests.size() - 1)).endsWith(plain("van", 300), tagged("van", 250));
+    }
+
+    @Test
     void aReleaseKeepsOneKeyThroughItsRetriesAndTheNextGetsAnother() {
         answer(Outcome.UNKNOWN, Outcome.APPLIED);
 
