@@ -100,6 +100,17 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         starling = await self.client_of(narrow_write, patience=0.5, retry_for=30)
         self.assertEqual({result["outcome"] for result in await starling.write([PLAIN] * 400)}, {"applied"})
 
+    async def test_the_first_attempt_and_its_wait_do_not_use_up_the_retries(self):
+        async def write(_):
+            self.sent.append([])
+            if len(self.sent) > 1:
+                return web.Response(text=json.dumps({"id": "car", "outcome": "applied"}) + "\n")
+            await asyncio.sleep(1.2)
+            return web.Response(status=502)
+
+        starling = await self.client_of(write, patience=60, retry_for=1)
+        self.assertEqual((await starling.write([PLAIN]))[0]["outcome"], "applied")
+
     async def test_calls_that_wait_their_turn_do_not_time_out(self):
         async def slow_write(request):
             await asyncio.sleep(0.5)

@@ -45,12 +45,13 @@ export class Nodes {
 
   /** Paces the attempts at a request for `retryForMs`, and yields for each the silence after which it is given up. */
   async *attempts(): AsyncGenerator<number> {
-    const deadline = performance.now() + this.retryForMs;
+    let deadline: number | undefined;
     let silenceMs = this.patienceMs;
     for (let pauseMs = PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
       const start = performance.now();
       yield silenceMs;
       if (hasLasted(start, silenceMs)) silenceMs *= 2; // The request may just be a large one.
+      deadline ??= performance.now() + this.retryForMs; // The first may have waited long for its turn.
       if (performance.now() >= deadline) return;
       await sleep(Math.random() * pauseMs);
     }

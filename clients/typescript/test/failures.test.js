@@ -121,6 +121,16 @@ test('a request that is too large for the link goes in pieces', async (context) 
   assert.deepEqual(new Set(results.map(({ outcome }) => outcome)), new Set(['applied']));
 });
 
+test('the first attempt and its wait do not use up the retries', async (context) => {
+  let attempts = 0;
+  const slow = await clientOf(context, { patienceMs: 60_000, retryForMs: 1000 }, async (_, reply) => {
+    if (attempts++ > 0) return reply.end('{"id":"car","outcome":"applied"}\n');
+    await sleep(1200);
+    reply.writeHead(502).end();
+  });
+  assert.equal((await slow.write([PLAIN]))[0].outcome, 'applied');
+});
+
 test('a result may be longer than a string', async (context) => {
   const padding = Buffer.alloc(700_000, ' ');
   const ids = Array.from({ length: 800 }, (_, n) => `},{"id":${n}`);

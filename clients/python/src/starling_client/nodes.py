@@ -54,13 +54,14 @@ class Nodes:
 
     async def attempts(self) -> AsyncIterator[float]:
         """Paces a request's attempts for `retry_for`, and yields for each the silence after which it is given up."""
-        deadline = time.monotonic() + self.retry_for
+        deadline = math.inf
         silence, pause = self.patience, PAUSE_SECONDS
         while True:
             start = time.monotonic()
             yield silence
             if time.monotonic() - start >= silence:
                 silence *= 2  # The request may just be a large one.
+            deadline = min(deadline, time.monotonic() + self.retry_for)  # The first may have waited long for its turn.
             if time.monotonic() >= deadline:
                 return
             await asyncio.sleep(random.uniform(0, pause))
