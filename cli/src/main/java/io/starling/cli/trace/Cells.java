@@ -13,7 +13,7 @@ final class Cells {
     private static final Set<String> NO_VALUE = Set.of("", "na", "n/a", "#n/a", "nan", "null", "none", "-", "\\n");
 
     /** Only as tools write them, since a courier may be called Nan. */
-    private static final Pattern NO_ID = Pattern.compile("NULL|null|NA|#?N/A|NaN|nan|None|\\\\N|-");
+    private static final Pattern NO_ID = Pattern.compile("NULL|Null|null|undefined|<NA>|NA|#?N/A|NaN|nan|None|\\\\N|-");
 
     /** A spreadsheet writes a long number so, and drops its last digits. */
     private static final Pattern ROUNDED_ID = Pattern.compile("\\d([.,]\\d++)?E\\+\\d\\d");

@@ -1,5 +1,6 @@
 package io.starling.cli.trace;
 
+import com.google.common.collect.Comparators;
 import io.starling.api.v1.Tags;
 import io.starling.model.BadInput;
 import io.starling.model.WriteRules;
@@ -30,7 +31,7 @@ final class CsvTrace {
     private final Consumer<String> notes;
     private final Room room;
 
-    /** Of the file's last column, if that is a coordinate: the fewest decimals so far. */
+    /** Of the file's last column, if that is a coordinate: the fewest decimals of those so far that have any. */
     private int leastDecimals = Integer.MAX_VALUE;
 
     private long lastLine;
@@ -100,7 +101,7 @@ final class CsvTrace {
                     "the file ends at %s, which seems cut off. If it is whole, end it with a line break",
                     BadInput.quote(text));
         }
-        leastDecimals = Math.min(leastDecimals, decimals);
+        leastDecimals = decimals == 0 ? leastDecimals : Math.min(leastDecimals, decimals);
     }
 
     private Step.Fix fix(
@@ -191,7 +192,7 @@ final class CsvTrace {
         return Collections.unmodifiableList(fixes);
     }
 
-    /** By each object's own fixes, since a file may be sorted by id first, and else by the file's ends. */
+    /** By each object's own fixes, since a file may be sorted by id first, and else only if all the file does. */
     private static boolean runsBackwards(List<Step.Fix> fixes) {
         Map<String, Step.Fix> before = new HashMap<>();
         long trend = 0;
@@ -199,9 +200,11 @@ final class CsvTrace {
             Step.Fix previous = before.put(fix.id(), fix);
             trend += previous == null ? 0 : Long.signum(fix.seq() - previous.seq());
         }
-        return (trend != 0 || fixes.isEmpty())
+        return trend != 0
                 ? trend < 0
-                : fixes.get(fixes.size() - 1).seq() < fixes.get(0).seq();
+                : fixes.stream().mapToLong(Step.Fix::seq).distinct().limit(3).count() == 3
+                        && Comparators.isInOrder(
+                                fixes, Comparator.comparingLong(Step.Fix::seq).reversed());
     }
 
     private static double number(Header header, CSVRecord row, Column column) {

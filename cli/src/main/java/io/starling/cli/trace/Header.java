@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.apache.commons.io.input.BoundedReader;
 
 /**
  * The row of a CSV file that names its columns. The right separator is the one with which such a row appears, so
@@ -34,8 +35,10 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
                     .setIgnoreSurroundingSpaces(true)
                     .setTrailingData(true)
                     .get();
-            try (CSVParser parser =
-                    format.builder().setMaxRows(ROWS_SEARCHED).get().parse(file.text(options.encoding))) {
+            try (CSVParser parser = format.builder()
+                    .setMaxRows(ROWS_SEARCHED)
+                    .get()
+                    .parse(new BoundedReader(file.text(options.encoding), CsvRows.MOST_ROW_CHARS))) {
                 for (CSVRecord record : parser) {
                     if (!options.header.isEmpty()) {
                         if (record.size() >= options.header.size()) {
@@ -100,11 +103,12 @@ record Header(CSVFormat format, long row, List<String> names, Map<Column, List<I
         return of(CSVFormat.DEFAULT, 0, row.toList(), options).missing().isEmpty();
     }
 
-    /** Whether the row has this header's names, in all the columns that are used. */
-    boolean isRepeatedBy(CSVRecord other) {
+    /** Whether the row has this header's names in all the columns that are used, and brings no more of use. */
+    boolean isRepeatedBy(CSVRecord other, CsvOptions options) {
         return !Cells.isNumber(cell(other, Column.LAT))
                 && places.keySet().stream()
-                        .allMatch(column -> Column.plain(cell(other, column)).equals(Column.plain(name(column))));
+                        .allMatch(column -> Column.plain(cell(other, column)).equals(Column.plain(name(column))))
+                && of(format, 0, other.toList(), options).places.equals(places);
     }
 
     /** Whether the column at this place has no meaning. */

@@ -49,17 +49,26 @@ public final class InputFile {
                         ? room.tooLarge()
                         : BadInput.of("%s is over the limit of 2 GB. Split it", file);
             }
-            room.take((in.hasBOM() && !in.hasBOM(ByteOrderMark.UTF_8) ? 2L : 1L) * content.length);
+            room.take(content.length);
             return new InputFile(content, in.getBOMCharsetName());
         }
     }
 
     /** The content without a byte order mark, and in UTF-8 if the mark named another encoding. */
     public byte[] content() {
-        if (markedCharset == null || markedCharset.equals(StandardCharsets.UTF_8.name())) {
+        if (isUtf8()) {
             return content;
         }
         return new String(content, Charset.forName(markedCharset)).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** The most that {@link #content} takes beside the file. */
+    long conversionBytes() {
+        return isUtf8() ? 0 : 4L * content.length;
+    }
+
+    private boolean isUtf8() {
+        return markedCharset == null || markedCharset.equals(StandardCharsets.UTF_8.name());
     }
 
     /** Whether its last character, but for spaces, is a line break. */

@@ -17,7 +17,7 @@ final class Room {
         this.heapBytes = heapBytes;
     }
 
-    /** Reading a file takes it twice, and one cell or another encoding may take it twice more. */
+    /** Reading a file takes it twice, in one piece that the collector must find room for. */
     long mostFileBytes() {
         return heapBytes / 4;
     }

@@ -7,10 +7,10 @@ import java.util.regex.Pattern;
 
 /** A unit of speed, and how a column's name, as {@link Column#plain} gives it, says so. */
 enum SpeedUnit {
-    KMH("km/h", 1000 / 3600.0, "kmh|kph|kmph|kmhr|kmperh(ou)?r?|kilomet(er|re)s?(per)?h(ou)?r?"),
-    MPH("mph", 1609.344 / 3600, "mph|miles?(per)?h(ou)?r?"),
+    KMH("km/h", 1000 / 3600.0, "kmh|kph|kmph|kmhr|kmu$|kmperh(ou)?r?|kilomet(er|re)s?(per)?h(ou)?r?"),
+    MPH("mph", 1609.344 / 3600, "mph|mih$|miles?(per)?h(ou)?r?"),
     KNOTS("knots", 1852 / 3600.0, "knots?|^sog$|(kn|kts?)$"),
-    MPS("m/s", 1, "mps|(?<=^speed)ms$|met(er|re)s?(per)?sec(ond)?");
+    MPS("m/s", 1, "mps|(?<=^speed)ms$|(?<![ckm])mpersec(ond)?|met(er|re)s?(per)?sec(ond)?");
 
     private static final Pattern OTHER_UNITS = Pattern.compile("(cmp?s|mmp?s|ft?ps|fts|km(p|per)?s|persec(ond)?)$");
 
@@ -43,7 +43,7 @@ enum SpeedUnit {
         SpeedUnit unit = namedBy(column).orElse(MPS);
         String plain = Column.plain(column);
         if (unit == MPS
-                && !plain.matches(".*(?<!centi|milli|kilo)met(er|re).*")
+                && !plain.matches(".*((?<!centi|milli|kilo)met(er|re)|(?<![ckm])mpersec).*")
                 && OTHER_UNITS.matcher(plain).find()) {
             throw BadInput.of(
                     "%s is in none of the units mps, kmh, mph and knots. Convert it, or leave it out with --column speed=",

@@ -58,8 +58,10 @@ final class Times {
             "micros", new BigDecimal("0.001"),
             "excel", new BigDecimal(86_400_000));
 
+    private static final long DAY_MILLIS = 86_400_000;
+
     /** A spreadsheet's day 0 is 1899-12-30. */
-    private static final long EXCEL_START_MILLIS = -25_569 * 86_400_000L;
+    private static final long EXCEL_START_MILLIS = -25_569 * DAY_MILLIS;
 
     /** In 2001. Beside a date, a number that gives an earlier time counts from midnight, and not from 1970. */
     private static final long LEAST_MILLIS_BESIDE_DATE = 1_000_000_000_000L;
@@ -121,7 +123,11 @@ final class Times {
         if (counts && ((options.timeFormat == null && text.length() < 10) || millis(text) < LEAST_MILLIS_BESIDE_DATE)) {
             throw besideDate(date, time);
         }
-        return millis(text);
+        long millis = millis(text);
+        if (!date.isEmpty() && text.equals(time) && millis < DAY_MILLIS) {
+            throw besideDate(date, time); // An export has put a dummy date before a time of day.
+        }
+        return millis;
     }
 
     private String joined(String date, String time) {

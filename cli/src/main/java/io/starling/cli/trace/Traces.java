@@ -7,6 +7,8 @@ import io.starling.model.WriteRules;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
 import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,9 +35,8 @@ public final class Traces {
             throws IOException {
         InputFile file = InputFile.read(path, room);
         var badLines = new BadLines(skipBadLines, notes);
-        byte[] content = file.content();
-        List<Step> steps = isJson(content)
-                ? jsonLines(content, live, badLines, room)
+        List<Step> steps = isJson(file)
+                ? jsonLines(file, live, badLines, room)
                 : new CsvTrace(csv, badLines, room, notes).read(file);
         badLines.summarize();
         if (steps.isEmpty()) {
@@ -44,16 +45,20 @@ public final class Traces {
         return steps;
     }
 
-    private static boolean isJson(byte[] content) {
-        for (byte first : content) {
-            if (!Character.isWhitespace(first)) {
-                return first == '{';
+    private static boolean isJson(InputFile file) throws IOException {
+        try (Reader text = file.text(StandardCharsets.UTF_8)) {
+            int first = text.read();
+            while (Character.isWhitespace(first)) {
+                first = text.read();
             }
+            return first == '{' || first < 0;
         }
-        return true;
     }
 
-    private static List<Step> jsonLines(byte[] content, boolean live, BadLines badLines, Room room) {
+    private static List<Step> jsonLines(InputFile file, boolean live, BadLines badLines, Room room) {
+        room.take(file.conversionBytes());
+        room.check();
+        byte[] content = file.content();
         List<Step> steps = new ArrayList<>();
         long line = 1;
         for (int start = 0, end = 0; start < content.length; start = ++end, line++) {

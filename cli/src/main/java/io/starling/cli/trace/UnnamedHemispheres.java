@@ -11,7 +11,6 @@ final class UnnamedHemispheres {
     private final long[] filled;
     private final Axis northSouth;
     private final Axis eastWest;
-    private boolean signed;
 
     /** How often each column has named one of two hemispheres. */
     private final class Axis {
@@ -19,7 +18,7 @@ final class UnnamedHemispheres {
         final String positive;
         final String negative;
         final long[] either = new long[filled.length];
-        final long[] negatives = new long[filled.length];
+        final long[] lostSigns = new long[filled.length];
 
         Axis(Column column, String positive, String negative) {
             this.column = column;
@@ -27,9 +26,9 @@ final class UnnamedHemispheres {
             this.negative = negative;
         }
 
-        void add(int place, String text) {
+        void add(int place, String text, String coordinate) {
             boolean isNegative = Cells.abbreviates(text, negative);
-            negatives[place] += isNegative ? 1 : 0;
+            lostSigns[place] += isNegative && Cells.isNumber(coordinate) && Cells.number(coordinate) > 0 ? 1 : 0;
             either[place] += isNegative || Cells.abbreviates(text, positive) ? 1 : 0;
         }
 
@@ -39,11 +38,11 @@ final class UnnamedHemispheres {
                     .filter(at -> at == header.place(column)
                             || (header.place(column) < 0 && header.ignores(at) && 10 * either[at] > 9 * filled[at]))
                     .boxed()
-                    .max((one, other) -> Long.compare(negatives[one], negatives[other]));
+                    .max((one, other) -> Long.compare(lostSigns[one], lostSigns[other]));
         }
 
         boolean losesSigns(int place) {
-            return header.ignores(place) && negatives[place] > 0;
+            return header.ignores(place) && lostSigns[place] > 0;
         }
     }
 
@@ -55,12 +54,11 @@ final class UnnamedHemispheres {
     }
 
     void survey(CSVRecord row) {
-        signed |= isNegative(header.cell(row, Column.LAT)) || isNegative(header.cell(row, Column.LON));
         for (int place = 0; place < Math.min(row.size(), filled.length); place++) {
-            if (!row.get(place).isEmpty()) {
+            if (!Cells.isNoValue(row.get(place))) {
                 filled[place]++;
-                northSouth.add(place, row.get(place));
-                eastWest.add(place, row.get(place));
+                northSouth.add(place, row.get(place), header.cell(row, Column.LAT));
+                eastWest.add(place, row.get(place), header.cell(row, Column.LON));
             }
         }
     }
@@ -69,8 +67,7 @@ final class UnnamedHemispheres {
     void refuse(CsvOptions options) {
         Optional<Integer> ns = northSouth.place();
         Optional<Integer> ew = eastWest.place();
-        if (!signed
-                && !options.columns.containsKey(Column.NS)
+        if (!options.columns.containsKey(Column.NS)
                 && !options.columns.containsKey(Column.EW)
                 && ns.isPresent()
                 && ew.isPresent()
@@ -81,10 +78,5 @@ final class UnnamedHemispheres {
                     BadInput.quote(header.names().get(ns.get())),
                     BadInput.quote(header.names().get(ew.get())));
         }
-    }
-
-    /** The -1 and -999 of a missing position say nothing of the others. */
-    private static boolean isNegative(String text) {
-        return Cells.isNumber(text) && Cells.number(text) < 0 && Cells.number(text) % 1 != 0;
     }
 }

@@ -248,6 +248,9 @@ class TracesTest {
     @CsvSource(delimiter = '|', textBlock = """
             id,time,lat,lon,tags~a,1711036805,1,-9                     | Line 2: it has 4 values, but the header has 5
             id,time,lat,lon~a,1711036805,1,-97.74~a,1711036806,1,-9    | Line 3: the file ends at '-9'
+            id,time,lat,lon~z,1711036805,0,0~a,1711036805,1,-97.74~a,1711036806,1,-9 | Line 4: the file ends at '-9'
+            id,date,time,lat,lon~a,2024-05-01,1970-01-01 08:30,1,2     | as a time on the date
+            id,time,lat,lon,note~id,time,lat,lon,tags                  | Line 2 is a header with other columns
             id,time,lat,lon~NULL,1711036805,1,2                        | Line 2: the id is 'NULL'
             id,time,lat,lon~3.58899E+14,1711036805,1,2                 | Line 2: the id is '3.58899E+14'
             id,date,time,lat,lon~a,2024-05-01,86340,1,2                | Line 2: cannot read '86340' as a time on the date
@@ -264,6 +267,7 @@ class TracesTest {
                 "id,time,lat,lon,note\nNan,1711036805,1,2,\"1, Main St, 2,\nFloor 3, 4, 5\"\n",
                 "id,time,lat,lon,\nNan,1711036805,1,2\n\uFEFFID,Time,Lat,Lon\n",
                 "id,time,lat,lon,late,way\nNan,1711036805,1,2,N,West\nb,1711036806,1,2,Y,North\n",
+                "id,time,lat,lon,raw\nNan,1711036805,1,2,\"[1, 2, 3, 4, 5,\n 6, 7, 8, 9, 10]\"\n",
                 "id,date,time,lat,lon\nNan,2024-03-21,1711036805,1,2\n",
                 "id,time,lat,lon,speed_accuracy_mps\nNan,1711036805,1,2,3\n"
             })
@@ -308,6 +312,7 @@ class TracesTest {
         assertThat(dryRun(csv, StandardCharsets.UTF_8)).contains("\"speed\":10}");
         options.columns.put(Column.SPEED, "speed_miles_per_hour");
         assertThat(dryRun(csv, StandardCharsets.UTF_8)).contains("\"speed\":44.704}");
+        assertThat(SpeedUnit.of("speed_m_per_sec")).isEqualTo(SpeedUnit.MPS);
         options.columns.put(Column.SPEED, "v_cmps");
         assertThatThrownBy(() -> read(csv, false)).hasMessageContaining("in none of the units");
     }
@@ -327,6 +332,32 @@ class TracesTest {
                 .hasMessageContainingAll("1 MB of memory", "-Xmx");
         assertThat(Traces.read(file, options, true, false, new Room(8 << 20), notes::add))
                 .hasSize(rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-33.45,-70.66,S,W", "-999.9,-999.9,,", "0,0,NA,NA"})
+    void oddRowsHideNoHemispheres(String odd) {
+        String csv = "id,time,lat,lon,h1,h2\na,1711036805,33.45,70.66,S,W\nb,1711036805," + odd + "\n";
+        assertThatThrownBy(() -> read(csv, true)).hasMessageContaining("look like hemispheres");
+    }
+
+    @Test
+    void aFilesOwnHeaderMayRepeatBesideTheNamesGiven() throws IOException {
+        options.header = List.of("id", "time", "lat", "lon");
+        assertThat(read("Plate,When,lat,lon\na,1711036805,1,2\n".repeat(2), false))
+                .hasSize(2);
+    }
+
+    @Test
+    void aFileThatIsSortedByIdDoesNotRunBackwards() throws IOException {
+        List<Step> steps = read(HEADER + "a,1711036805,1,1\na,1711036805,2,2\nb,1711036800,3,3\n", false);
+        assertThat(steps).extracting(Step::line).containsExactly(4L, 2L, 3L);
+    }
+
+    @Test
+    void aQuoteThatNeverClosesTakesBoundedMemory() {
+        String csv = HEADER + "a,1711036805,1,\"\n" + "b,1711036805,1,2\n".repeat(300_000);
+        assertThatThrownBy(() -> read(csv, true)).hasMessageContainingAll("Line 2", "4 million characters");
     }
 
     private List<String> tagsOf(String cell) throws IOException {
