@@ -216,7 +216,7 @@ final class CheckedRegion implements PartialSink {
         refusals++;
     }
 
-    private static void checkKind(Subscriber subscriber, Change change, int count, boolean complete) {
+    private void checkKind(Subscriber subscriber, Change change, int count, boolean complete) {
         boolean first = subscriber.changes == 0;
         if (!first || subscriber.heldBefore < 0) {
             assertThat(change.getReset()).isEqualTo(first || subscriber.putOff);
@@ -224,7 +224,7 @@ final class CheckedRegion implements PartialSink {
         if (subscriber.countOnly) {
             assertThat(change.toBuilder().clearReset().build()).isEqualTo(Change.getDefaultInstance());
             assertThat(!subscriber.complete
-                            || !complete
+                            || (!complete && !unlimited)
                             || count + Math.max(0, subscriber.heldBefore) != subscriber.count)
                     .as("a change changes the count, or says that the query must wait")
                     .isTrue();

@@ -318,7 +318,7 @@ class FeedTest {
         for (int slot = 0; slot < 10_000; slot++) {
             shards.put(withLongLabels(slot * Shards.COUNT, 0, slot));
         }
-        cutFor(6);
+        cutFor(5);
 
         assertThat(regions.get(lastId).lost).isTrue();
         assertThat(sentBytes).isLessThan(1 << 20);

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 enum PlantedBug {
     ACK_BEFORE_SECOND_SYNC(EarlyAck::new),
     RESULT_WITHOUT_CERTIFICATE(() -> PlantedBug::searchTooLittle),
+    SETTLED_AT_ONCE(() -> PlantedBug::settleAtOnce),
     OLD_WRITES_AFTER_A_SEAL(() -> PlantedBug::forgetTheFloor);
 
     @SuppressWarnings("ImmutableEnumChecker") // It holds a constructor.
@@ -33,6 +34,18 @@ enum PlantedBug {
             return message;
         }
         return Installs.rewritten(message, install -> install.reachMeters /= 2);
+    }
+
+    /** Each cut is said to hold all the writes that had reached any gateway before it was made. */
+    private static Envelope settleAtOnce(Address from, Address to, Envelope message) {
+        if (!message.getCuts().hasNotice()) {
+            return message;
+        }
+        Envelope.Builder changed = message.toBuilder();
+        changed.getCutsBuilder()
+                .getNoticeBuilder()
+                .setSettled(message.getCuts().getNotice().getSnapshot());
+        return changed.build();
     }
 
     /** A gateway whose log was sealed puts the writes that waited meanwhile into its next one. */

@@ -32,9 +32,13 @@ class SimulationTest {
 
     /** After an early ack the cluster finds that it has lost a batch, and refuses before any client can see the loss. */
     @ParameterizedTest
-    @CsvSource({"ACK_BEFORE_SECOND_SYNC, No member has the committed data", "RESULT_WITHOUT_CERTIFICATE, EXACT:"})
+    @CsvSource({
+        "ACK_BEFORE_SECOND_SYNC, No member has the committed data",
+        "RESULT_WITHOUT_CERTIFICATE, EXACT:",
+        "SETTLED_AT_ONCE, FRESH:"
+    })
     void catchesAPlantedBug(PlantedBug bug, String complaint) {
-        // These fail one seed in 14 and two in three. A rarer bug needs a script, as in SealTest.
+        // Many seeds catch each of these. A rarer bug needs a script, as in SealTest.
         assertThat(LongStream.range(0, 200)
                         .filter(seed -> failureOf(seed, bug).contains(complaint))
                         .limit(2)

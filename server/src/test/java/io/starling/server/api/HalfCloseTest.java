@@ -8,6 +8,7 @@ import io.starling.server.net.Certificates;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -82,10 +83,24 @@ class HalfCloseTest {
             socket.getOutputStream().write(String.join("", requests).getBytes(ISO_8859_1));
             socket.shutdownOutput();
             Runnable first = acknowledgements.take();
-            Thread.sleep(200); // Usually enough for the alert to arrive.
+            if (hangsUp(socket)) {
+                return 0;
+            }
             cluster.acknowledger = Runnable::run;
             first.run();
             return applied(socket);
+        }
+    }
+
+    /** Nothing shows that the alert has arrived, unless the node hangs up for it. */
+    private static boolean hangsUp(Socket socket) throws IOException {
+        int patienceMs = socket.getSoTimeout();
+        socket.setSoTimeout(3000);
+        try {
+            return socket.getInputStream().read() < 0;
+        } catch (SocketTimeoutException stillOpen) {
+            socket.setSoTimeout(patienceMs);
+            return false;
         }
     }
 
