@@ -3,13 +3,13 @@ package io.starling.index;
 import io.starling.index.store.Room;
 
 /** A room for one region, which notes the most that it was charged. */
-final class SmallRoom implements Room {
+public final class SmallRoom implements Room {
     long usedBytes;
     long mostUsedBytes;
 
     private final long limitBytes;
 
-    SmallRoom(long limitBytes) {
+    public SmallRoom(long limitBytes) {
         this.limitBytes = limitBytes;
     }
 

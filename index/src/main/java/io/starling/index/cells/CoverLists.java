@@ -25,9 +25,13 @@ public final class CoverLists {
     /** An array of this many is aligned. Until the lists are as long, they share the slab that they were given. */
     private static final int LARGE_WORDS = 1 << 18;
 
+    /** Each region may leave that much unused, and the shared slab never shrinks. So a small room allows less. */
+    private static final int ROOM_BYTES_PER_LARGE_WORD = 1024;
+
     private static final int MOST_WORDS_PER_TAKEN = 3;
 
     private final Room memory;
+    private final long largeWords;
     private Slab slab;
     private boolean shared = true;
 
@@ -40,6 +44,7 @@ public final class CoverLists {
     CoverLists(Slab slab, Room memory) {
         this.slab = slab;
         this.memory = memory;
+        largeWords = Math.min(LARGE_WORDS, memory.limitBytes() / ROOM_BYTES_PER_LARGE_WORD);
     }
 
     /** The array is valid until a cover is added. */
@@ -126,7 +131,7 @@ public final class CoverLists {
 
     /** Moves the lists into a new slab if they have outgrown the shared one, or leave most of their own unused. */
     void tidy() {
-        if (shared ? takenWords > LARGE_WORDS : slab.words.length > LARGE_WORDS + MOST_WORDS_PER_TAKEN * takenWords) {
+        if (shared ? takenWords > largeWords : slab.words.length > largeWords + MOST_WORDS_PER_TAKEN * takenWords) {
             Slab old = slab;
             slab = new Slab();
             shared = false;

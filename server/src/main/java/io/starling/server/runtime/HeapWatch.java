@@ -25,6 +25,9 @@ public final class HeapWatch {
     /** Above what data alone may take. */
     private static final double LEAST_SHARE = 0.65;
 
+    /** What a burst takes between two readings, in buffers and in the copies of arrays that grow, however small the heap. */
+    private static final long LEAST_SPARE_BYTES = 24 << 20;
+
     /** Of the limit. Garbage that took the rest of it would keep work out. */
     private static final double TRUSTED_SHARE = 0.9;
 
@@ -55,7 +58,13 @@ public final class HeapWatch {
         long youngBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                 .getVMOption("MaxNewSize")
                 .getValue());
-        return new NodeRoom((long) Math.max(LEAST_SHARE * heapBytes, SHARE_OF_OLD * (heapBytes - youngBytes)));
+        return new NodeRoom(limitBytes(heapBytes, youngBytes));
+    }
+
+    static long limitBytes(long heapBytes, long youngBytes) {
+        long oldBytes = heapBytes - youngBytes;
+        long mostBytes = Math.min((long) (SHARE_OF_OLD * oldBytes), oldBytes - LEAST_SPARE_BYTES);
+        return Math.max((long) (LEAST_SHARE * heapBytes), mostBytes);
     }
 
     public static void start(NodeRoom room) {

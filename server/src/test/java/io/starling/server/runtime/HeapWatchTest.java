@@ -15,6 +15,13 @@ class HeapWatchTest {
             new HeapWatch(room, () -> liveBytes + garbageBytes, () -> garbageBytes = 0, () -> nanos);
 
     @Test
+    void aSmallHeapKeepsALargerShareSpare() {
+        assertThat(HeapWatch.limitBytes(64 << 20, 6 << 20) >> 20).isEqualTo(41);
+        assertThat(HeapWatch.limitBytes(128 << 20, 6 << 20) >> 20).isEqualTo(98);
+        assertThat(HeapWatch.limitBytes(1006 << 20, 6 << 20) >> 20).isEqualTo(850);
+    }
+
+    @Test
     void garbageMakesNoShortage() {
         liveBytes = 50;
         for (int look = 0; look < 2; look++) {
