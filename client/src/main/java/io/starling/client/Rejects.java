@@ -20,6 +20,9 @@ final class Rejects {
     /** How long a query waits for the gateways that it has not tried, which may be down. */
     private static final long ROUND_NANOS = 3_000 * Loop.MILLI;
 
+    /** A new connection disturbs the queries that are served, so the time between two grows up to this. */
+    private static final long LONGEST_SEARCH_NANOS = 30_000 * Loop.MILLI;
+
     private record Round(Set<String> tried, String error, long startNanos) {}
 
     private record Waiting(StandingQuery query, long untilNanos) {}
@@ -31,6 +34,8 @@ final class Rejects {
     private final BiPredicate<StandingQuery, Set<String>> placer;
     private final Map<StandingQuery, Round> rounds = new HashMap<>();
     private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private long searchNanos;
+    private long nextSearchNanos;
 
     /** The placer registers a query at a gateway other than these, and says whether there was one. */
     Rejects(Watcher watcher, BiPredicate<StandingQuery, Set<String>> placer) {
@@ -57,6 +62,16 @@ final class Rejects {
         }
     }
 
+    /** A given address may be a balancer, whose next connection leads to a gateway that has room. */
+    private void searchAnew(Round round, long now) {
+        if (now >= nextSearchNanos) {
+            boolean lasts = now - nextSearchNanos < LONGEST_SEARCH_NANOS;
+            searchNanos = lasts ? Math.min(LONGEST_SEARCH_NANOS, searchNanos + PAUSE_NANOS * 4) : 0;
+            nextSearchNanos = now + searchNanos;
+            watcher.reconnectPinned(round.tried);
+        }
+    }
+
     void tick(List<String> wanted, long now) {
         while (!waiting.isEmpty() && waiting.element().untilNanos <= now) {
             StandingQuery query = waiting.remove().query;
@@ -67,6 +82,7 @@ final class Rejects {
             boolean running = query.shownVersion == query.askedVersion;
             if (round != null && now - round.startNanos >= ROUND_NANOS && running) {
                 rounds.remove(query);
+                searchAnew(round, now);
             } else if (round != null
                     && !running
                     && (round.tried.containsAll(wanted) || now - round.startNanos >= ROUND_NANOS)) {

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class Watcher {
     final Freshness freshness = new Freshness();
 
     private final Directory directory;
+    private final boolean pinned;
     private final @Nullable Consumer<StreamProgress> progressListener;
     private final IntSupplier streamIds;
 
@@ -58,6 +60,7 @@ final class Watcher {
         this.loop = loop;
         this.backoff = new Backoff(loop);
         this.directory = directory;
+        this.pinned = options.pinned;
         this.progressListener = options.progressListener;
         this.streamIds = streamIds;
         this.results = new Results(loop, freshness);
@@ -170,6 +173,17 @@ final class Watcher {
             stream.release(query);
         }
         placement.rejects.add(query, stream.gateway, error);
+    }
+
+    /** Ends the streams to these addresses, unless the client knows the gateways themselves. */
+    void reconnectPinned(Set<String> addresses) {
+        if (pinned || wanted().size() == 1) {
+            for (WatchStream stream : List.copyOf(streams)) {
+                if (addresses.contains(stream.gateway)) {
+                    stream.end(Status.OK);
+                }
+            }
+        }
     }
 
     /** Takes these off their stream, to be placed anew. */

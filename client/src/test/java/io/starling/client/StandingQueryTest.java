@@ -392,15 +392,28 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                 2000,
                 () -> !home.subscribers.isEmpty() && !streamOf(home).watches.isEmpty());
         streamOf(home).send(noRoom(1));
-        passUntil(
-                "another round",
-                5000,
-                () -> both.stream().anyMatch(each -> streamOf(each).watches.size() == 2));
-        Subscriber asked = streamOf(streamOf(home).watches.size() == 2 ? home : spare);
+        passUntil("new connections", 5000, () -> spare.streamsOpened.get() == 2);
+        pass(500);
+        Subscriber asked = streamOf(streamOf(home).watches.isEmpty() ? spare : home);
+        assertThat(asked.watches).hasSize(1);
         asked.send(accepted(1, snapshot, reset("a", "b")));
         pass(100);
 
         expect("stale", "fresh");
+    }
+
+    @Test
+    void aQueryThatWaitsForRoomTriesNewConnectionsInCaseOfABalancer() {
+        streamOf(home).fail("gone");
+        passUntil("the move", 500, () -> !streamOf(spare).watches.isEmpty());
+        streamOf(spare).send(noRoom(1));
+        passUntil(
+                "the return",
+                2000,
+                () -> !home.subscribers.isEmpty() && !streamOf(home).watches.isEmpty());
+        streamOf(home).send(noRoom(1));
+
+        passUntil("a new connection", 5000, () -> spare.streamsOpened.get() == 2);
     }
 
     @Test
