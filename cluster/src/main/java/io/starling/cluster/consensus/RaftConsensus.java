@@ -379,10 +379,8 @@ public final class RaftConsensus implements Consensus {
     }
 
     private boolean mayLeadAlone(Recovery comparison) {
-        // The seeds hold back a founder's old disk. One that is alone since its partner was lost may outlive some of
-        // them.
-        boolean asFounded = file.roster().getTerm() == 0
-                && Forks.isAlone(self, file.identity().getFounders());
+        // The seeds hold back a sole founder's old disk. Any other voter is alone only since its partner was lost.
+        boolean asFounded = Forks.isAlone(self, file.identity().getFounders());
         return hasListened()
                 && (!asFounded || comparison.heardFromAll(seeds))
                 && !growth.outdates(group(), file.roster());

@@ -210,6 +210,31 @@ class RaftConsensusTest {
     }
 
     @Test
+    void aFounderThatIsRolledBackToWhenItHadOutlivedAPartnerWaitsForTheOtherSeeds() {
+        Group group = running(1, 1);
+        group.wanted = List.of("a", "b");
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        group.world.runFor(millis(300));
+        group.world.node("b").wipe();
+        group.world.runFor(millis(2_000));
+        group.wanted = List.of("a");
+        group.start("b");
+        assertThat(group.settlesWithin(3_000)).isTrue();
+        Runnable rollBack = group.world.node("a").backUp();
+        group.wanted = THREE;
+        group.seeds = THREE;
+        assertThat(group.settlesWithin(2_000)).isTrue();
+        rollBack.run();
+        group.world.node("a").notes.lose();
+        group.world.network().isolate(List.of("a"));
+        group.start("a");
+
+        group.world.runFor(millis(2_000));
+
+        assertThat(group.replicas.get("a").leading).isFalse();
+    }
+
+    @Test
     void aSoleVoterNotesItsGrowthBeforeTwoVotersCommitAnything() {
         Group group = running(1, 1);
         Runnable rollBack = group.world.node("a").backUp();
