@@ -54,6 +54,26 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         await until(lambda: watch.result)
         self.assertEqual(self.streams, 1)
 
+    @unittest.expectedFailure  # libraries-4: the bytes of any long line put the failover off
+    async def test_a_node_whose_changes_trickle_in_is_left(self):
+        async def on_line(line, socket, transport):
+            if line["op"] == "watch" and self.streams == 1:
+                await socket.send_json(result_of(line))
+                text = json.dumps({**result_of(line), "entered": [], "moved": [], "left": []}).ljust(125).encode()
+                for byte in bytes([0x81, len(text)]) + text:
+                    transport.write(bytes([byte]))
+                    await asyncio.sleep(0.04)
+                    if transport.is_closing():
+                        break
+                else:
+                    whole.append(True)
+                ended.set()
+
+        whole, ended = [], asyncio.Event()
+        (await self.connect(on_line, patience=2)).watch(AREA)
+        await ended.wait()
+        self.assertFalse(whole, "it sat through 5 s without fresh progress, though it had its result")
+
     async def test_watches_that_never_fit_raise_and_the_others_go_on(self):
         async def on_line(line, socket, _):
             if line["op"] == "watch":
