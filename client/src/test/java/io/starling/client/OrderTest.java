@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
@@ -88,6 +89,24 @@ class OrderTest extends TwoGateways {
         assertThat(requests.get(requests.size() - 1))
                 .endsWith(plain("van", 3000))
                 .noneMatch(Write::hasTags);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "libraries-5: each removal in one object's burst costs round trips, which hold up ingest",
+            withExceptions = AssertionError.class)
+    void reportsThatTakeTurnsWithRemovalsNeedFewRequests() {
+        answer(Outcome.APPLIED);
+        List<Write> writes = new ArrayList<>();
+        IntStream.rangeClosed(1, 300)
+                .forEach(seq -> writes.add(
+                        seq % 2 == 0
+                                ? plain("van", seq)
+                                : Writes.remove("van", seq).build()));
+
+        write(options(first), writes);
+
+        assertThat(requests.size()).isLessThan(30);
     }
 
     @Test
