@@ -82,6 +82,18 @@ class ReadinessTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "cluster-4: the status does not name a gateway that refuses because it trails the cuts",
+            withExceptions = AssertionError.class)
+    void theStatusNamesAGatewayThatFollowsTheCutsFarBehind() {
+        delay(170);
+        write(Arrival.Kind.LIVE, 8000, this::writeAtTheBystander);
+        unready(victim).orElseThrow();
+        assertThat(nodes.status(bystander).orElseThrow().getProblemsList())
+                .anyMatch(problem -> problem.contains("Gateway " + victim));
+    }
+
+    @Test
     void aPauseBesideABrokenLinkLeavesTheOtherGatewaysFreshWithinASecondAndAHalf() {
         pauseBesideABrokenLink();
         write(Arrival.Kind.LIVE, 1500, this::writeAtTheBystander);
