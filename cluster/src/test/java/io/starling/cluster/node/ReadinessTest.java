@@ -88,7 +88,9 @@ class ReadinessTest {
     void theStatusNamesAGatewayThatFollowsTheCutsFarBehind() {
         delay(170);
         write(Arrival.Kind.LIVE, 8000, this::writeAtTheBystander);
-        unready(victim).orElseThrow();
+        if (unready(victim).isEmpty()) {
+            throw new IllegalStateException("The gateway does not trail");
+        }
         assertThat(nodes.status(bystander).orElseThrow().getProblemsList())
                 .anyMatch(problem -> problem.contains("Gateway " + victim));
     }
@@ -162,6 +164,19 @@ class ReadinessTest {
         write(Arrival.Kind.OBSTRUCTED, 1000, () -> assertThat(shedding).isFalse());
         write(Arrival.Kind.DELAYED, 1000, () -> {});
         assertThat(shedding).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "guards-2: other senders' applied writes hide refusals that are over 300 ms apart",
+            withExceptions = AssertionError.class)
+    void aSlowSenderWhoIsAlwaysRefusedMakesResultsStaleBesideOthersWhoAreNot() {
+        List<Boolean> stale = new ArrayList<>();
+        for (int attempt = 0; attempt < 8; attempt++) {
+            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, outcome -> {});
+            write(Arrival.Kind.LIVE, 600, () -> stale.add(shedding));
+        }
+        assertThat(stale).contains(true);
     }
 
     @Test

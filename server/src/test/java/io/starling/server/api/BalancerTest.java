@@ -3,6 +3,7 @@ package io.starling.server.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
@@ -241,6 +242,24 @@ class BalancerTest {
             assertThat(get("/settledz")).contains("503", "no quick link");
             cable.delayMs = 0;
             while (!get("/readyz").contains("200 OK")) {}
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "guards-1: a node that stands by does not notice that only its large packets are lost",
+            withExceptions = AssertionError.class)
+    void aWriteThatIsStuckOnItsWayToTheGatewayGetsAnAnswerOrAHangUp() throws Exception {
+        try (var cable = new Cable(gateway.port)) {
+            standBy(near, false, cable.port());
+            while (!get("/readyz").contains("200 OK")) {}
+            cable.largestBytes = 100;
+            try (Socket socket = node.connect()) {
+                socket.getOutputStream()
+                        .write(Served.rawPost("/v1/write", UPDATE.repeat(50)).getBytes(ISO_8859_1));
+                socket.setSoTimeout(4000);
+                assertThat(catchThrowable(socket.getInputStream()::read)).isNull();
+            }
         }
     }
 

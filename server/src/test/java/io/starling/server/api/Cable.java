@@ -22,6 +22,9 @@ final class Cable implements AutoCloseable {
     /** How long each piece takes at least. */
     volatile int delayMs;
 
+    /** A larger piece is lost, and so is all that follows it on its connection. */
+    volatile int largestBytes = Integer.MAX_VALUE;
+
     Cable(int toPort) throws IOException {
         start(() -> {
             while (!listener.isClosed()) {
@@ -57,6 +60,9 @@ final class Cable implements AutoCloseable {
             for (int count; (count = from.getInputStream().read(bytes)) >= 0; ) {
                 if (mended.getCount() > 0) {
                     held.add(new String(bytes, 0, count, ISO_8859_1));
+                }
+                if (count > largestBytes) {
+                    return;
                 }
                 mended.await();
                 Thread.sleep(delayMs);
