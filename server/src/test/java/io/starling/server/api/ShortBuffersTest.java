@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who pays when the callers' buffers, of 1 MiB, are short. The clock moves only when a test moves it. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -134,10 +135,24 @@ class ShortBuffersTest {
 
     @Test
     void aConnectionOfManyIdleCallsIsEnded() throws Exception {
+        checkThatIdleCallsAreEnded(1, 100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "guards-4: idle calls are never ended if each connection has only some",
+            withExceptions = AssertionError.class)
+    void idleCallsOnManyConnectionsAreEnded() throws Exception {
+        checkThatIdleCallsAreEnded(5, 20);
+    }
+
+    private void checkThatIdleCallsAreEnded(int connections, int callsEach) throws Exception {
         try (var bystander = served.watch("")) {
             var subscriber = cluster.subscribers.take();
-            var stub = StarlingGrpc.newBlockingV2Stub(served.grpc());
-            var idle = Stream.generate(stub::ask).limit(100).toList();
+            var idle = Stream.generate(() -> StarlingGrpc.newBlockingV2Stub(served.grpc()))
+                    .limit(connections)
+                    .flatMap(stub -> Stream.generate(stub::ask).limit(callsEach))
+                    .toList();
 
             subscriber.hold(600 << 10);
             for (int i = 0; i < 500 && evictions() == 0; i++) {
