@@ -84,8 +84,10 @@ public final class MemoryGauge {
         if (share >= WARNING_SHARE) {
             return new Fullness(share, growthLimit, List.of(describe(fullest, share)));
         }
-        double heaviest =
-                (double) tables.stream().mapToLong(TableSize::getWeight).max().orElse(0);
+        double heaviest = (double) tables.stream()
+                .mapToLong(size -> size.getWeight() + size.getMostKeys())
+                .max()
+                .orElse(0);
         return heaviest > 2 * weight && heaviest >= WARNING_SHARE * ceiling
                 ? new Fullness(Math.min(1, heaviest / Math.max(1, ceiling)), growthLimit, List.of(LOPSIDED))
                 : new Fullness(share, growthLimit, List.of());

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each node has 1,000 MB, and so a budget of 400. */
 class MemoryGaugeTest {
@@ -69,10 +71,11 @@ class MemoryGaugeTest {
         }
     }
 
-    @Test
-    void aShardThatOutgrowsTheOthersIsNamedAsTheCause() {
+    @ParameterizedTest
+    @CsvSource({"8, 0", "5, 4"})
+    void aShardThatOutgrowsTheOthersIsNamedAsTheCause(long weightMb, long mostKeysMb) {
         var heavy = CopyReport.newBuilder()
-                .setSize(TableSize.newBuilder().setWeight(8 * MB))
+                .setSize(TableSize.newBuilder().setWeight(weightMb * MB).setMostKeys(mostKeysMb * MB))
                 .build();
         assertThat(gauge.review(List.of(
                                 ledger(64, 0), new NodeMemory("other", 0, 1000 * MB, List.of(heavy), List.of())))

@@ -27,6 +27,11 @@ final class Growth {
         return 40 + nameBytes;
     }
 
+    /** A mark's new key must leave as much room as its object's keys have taken, so that no object fills its shard. */
+    static long roomForKey(Table table, Row row, byte[] name) {
+        return weightOfKey(name.length) + (row.format >= 4 ? table.keys.shares.of(name) : 0);
+    }
+
     /** As if no other set had any of its labels. */
     static int weightOfSet(int encodedBytes, int labels) {
         return 160 + 2 * encodedBytes + 100 * labels;
@@ -47,7 +52,7 @@ final class Growth {
     }
 
     /** For a row that leaves its id with these labels, and adds a key of this weight. */
-    static boolean allows(Table table, int found, Row row, LabelSet labels, int keyWeight) {
+    static boolean allows(Table table, int found, Row row, LabelSet labels, long keyWeight) {
         if (fits(table, row, ID_WEIGHT + 2L * labels.weight() + keyWeight, false)) { // The most that it can add.
             return found != IdIndex.ABSENT || allowsId(row);
         }
@@ -61,17 +66,17 @@ final class Growth {
         return fits(table, row, added, keyWeight == 0 && added <= SLIGHT_BYTES && table.labelSets.hasOneHolder(before));
     }
 
-    static boolean allowsKey(Table table, Row row, int keyWeight) {
+    static boolean allowsKey(Table table, Row row, long keyWeight) {
         return fits(table, row, keyWeight, false);
     }
 
     /** For a mark that only renews marks or takes some away. Otherwise a full cluster would keep its drivers claimed. */
-    static boolean allowsRelease(Table table, Row row, int keyWeight) {
+    static boolean allowsRelease(Table table, Row row, long keyWeight) {
         return fits(table, row, keyWeight, true);
     }
 
     /** For the key of a release that frees nothing. There may be any number, so they leave half the overdraft alone. */
-    static boolean allowsIdleRelease(Table table, Row row, int keyWeight) {
+    static boolean allowsIdleRelease(Table table, Row row, long keyWeight) {
         return fits(table, row, keyWeight + GrowthLimit.ceilingBytes(row.limit) / OVERDRAFT_PARTS / 2, true);
     }
 

@@ -36,7 +36,7 @@ final class MarkEffects {
         Mark mark = row.payload(bytes, Mark.parser());
         boolean release = isKeyedRelease(row, mark);
         if (!release && !WriteRules.needsKey(mark)) {
-            answer(table, mark, markOnce(table, found, row, bytes, mark, 0), table.snapshot);
+            answer(table, mark, markOnce(table, found, row, bytes, mark, null), table.snapshot);
             return;
         }
         long operation = IdBytes.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
@@ -44,7 +44,7 @@ final class MarkEffects {
                 bytes, row.idOffset, row.idLength, release ? keyOfRelease(operation) : mark.getKeyBytes());
         MarkKeys.FirstUse first = table.keys.find(name, table.snapshot);
         if (first == null) {
-            Verdict verdict = markOnce(table, found, row, bytes, mark, Growth.weightOfKey(name.length));
+            Verdict verdict = markOnce(table, found, row, bytes, mark, name);
             if (verdict.outcome != Outcome.REFUSED) {
                 Reason kept = row.format < 3 ? Reason.NO_REASON : verdict.reason;
                 table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, operation));
@@ -83,12 +83,15 @@ final class MarkEffects {
         }
     }
 
-    private Verdict markOnce(Table table, int found, Row row, byte[] bytes, Mark mark, int keyWeight) {
+    /** Takes the name under which its key would be kept, if it has one. */
+    private Verdict markOnce(Table table, int found, Row row, byte[] bytes, Mark mark, byte @Nullable [] name) {
+        int keyWeight = name == null ? 0 : Growth.weightOfKey(name.length);
+        long keyRoom = name == null ? 0 : Growth.roomForKey(table, row, name);
         boolean present = table.isPresent(found);
         var labels = new LabelDraft(table.labels(found));
         Reason obstacle = obstacle(row, mark, labels, present);
         if (obstacle != Reason.NO_REASON) {
-            return Growth.allowsKey(table, row, keyWeight)
+            return Growth.allowsKey(table, row, keyRoom)
                     ? new Verdict(Outcome.CONFLICT, obstacle, ObjectState.NEVER)
                     : Verdict.of(Outcome.REFUSED);
         }
@@ -105,15 +108,14 @@ final class MarkEffects {
             noteEnds(mark, labels, present, expires);
         }
         if (labels.markCount() > Limits.TAGS) {
-            return Verdict.of(Growth.allowsKey(table, row, keyWeight) ? Outcome.INVALID : Outcome.REFUSED);
+            return Verdict.of(Growth.allowsKey(table, row, keyRoom) ? Outcome.INVALID : Outcome.REFUSED);
         }
         LabelSet after = labels.build();
         // A release that frees a mark always has room for its key: there are no more of those than there were marks.
         boolean allowed = isKeyedRelease(row, mark)
                 ? labels.markCount() < marksBefore
-                        || (Growth.allows(table, found, row, after, 0)
-                                && Growth.allowsIdleRelease(table, row, keyWeight))
-                : Growth.allows(table, found, row, after, keyWeight)
+                        || (Growth.allows(table, found, row, after, 0) && Growth.allowsIdleRelease(table, row, keyRoom))
+                : Growth.allows(table, found, row, after, keyRoom)
                         || (addsNothing && Growth.allowsRelease(table, row, keyWeight));
         if (!allowed) {
             return Verdict.of(Outcome.REFUSED);

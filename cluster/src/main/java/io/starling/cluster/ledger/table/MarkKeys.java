@@ -37,6 +37,7 @@ final class MarkKeys implements IdIndex.Names {
     private static final int PAGE_NUMBERS = Integer.MAX_VALUE / PAGE_BYTES;
 
     final KeyClock clock = new KeyClock();
+    final KeyShares shares = new KeyShares();
 
     /** A page's records end at its position. Written bytes never change, so an image can share them. */
     private final List<ByteBuffer> pages = new ArrayList<>();
@@ -87,6 +88,7 @@ final class MarkKeys implements IdIndex.Names {
         ByteBuffer page = pages.get(pages.size() - 1);
         int slot = (firstPageNumber + pages.size() - 1) % PAGE_NUMBERS * PAGE_BYTES + page.position();
         weight += Growth.weightOfKey(name.length);
+        shares.add(name, 0, Growth.weightOfKey(name.length));
         page.putLong(claim.snapshot()).putLong(claim.operation()).put((byte)
                 (claim.outcome().getNumber() | claim.reason().getNumber() << REASON_SHIFT));
         page.put((byte) name.length).put(name);
@@ -104,6 +106,7 @@ final class MarkKeys implements IdIndex.Names {
                 index.remove(slot);
             }
             weight -= Growth.weightOfKey(idLength(slot));
+            shares.add(idBytes(slot), idOffset(slot), -Growth.weightOfKey(idLength(slot)));
             firstOffset += NAME + idLength(slot);
             if (firstOffset == pages.get(0).position()) {
                 pages.remove(0);

@@ -79,6 +79,7 @@ public final class Table implements ShardWatcher.Contents {
                 .setSpare(spare)
                 .setIndexed((long) ids * IndexBytes.OBJECT + labelSets.indexedBytes())
                 .setWeight(weight())
+                .setMostKeys(keys.shares.largest())
                 .setSnapshot(snapshot)
                 .build();
     }

@@ -122,6 +122,30 @@ class GrowthTest {
                 .containsOnly(APPLIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"add:'x'", "add:'x' condition{all:'never'}", "drop:'x' holder:'a'"})
+    void oneObjectsKeysLeaveRoomForOthersAndComeBackAsTheyExpire(String mark) {
+        String[] many = IntStream.range(0, 5000)
+                .mapToObj(("id:'other' op:MARK mark{" + mark + " key:'%d'}")::formatted)
+                .toArray(String[]::new);
+        table.write(CAR + "seq:1", "id:'other' lon:1 lat:2 seq:1");
+        table.limit = GrowthLimit.of(100_000, true);
+        List<Outcome> first = table.write(many);
+        assertThat(first).endsWith(REFUSED);
+        assertThat(table.table.size().getMostKeys()).isBetween(45_000L, 55_000L);
+        table.reload();
+
+        assertThat(table.write(many[4999], "id:'car' op:MARK mark{add:'claimed' key:'ride'}", trips(0, 1)[0]))
+                .containsExactly(REFUSED, APPLIED, APPLIED);
+
+        for (int second = 0; second < 640; second++) {
+            table.snapshot += SECOND;
+            table.table.reach(table.snapshot, null);
+        }
+        table.snapshot++;
+        assertThat(table.write(many[4999])).containsExactly(first.get(0));
+    }
+
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2})
     void copiesRefuseAlikeAndStayNearTheCeilingWhateverArrives(long seed) {

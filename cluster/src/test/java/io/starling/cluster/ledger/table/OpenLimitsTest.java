@@ -97,20 +97,6 @@ class OpenLimitsTest {
 
     @Test
     @ExpectedToFail(
-            value = "other-13: the keys of one object's marks get those of its whole shard refused",
-            withExceptions = AssertionError.class)
-    void oneObjectsKeysLeaveRoomForAnothersClaim() {
-        table.write(REPORT + 1, "id:'other' lon:1 lat:2 seq:1");
-        table.limit = GrowthLimit.of(100_000, true);
-        table.write(IntStream.range(0, 5000)
-                .mapToObj("id:'other' op:MARK mark{key:'%d'}"::formatted)
-                .toArray(String[]::new));
-
-        assertThat(table.write(MARK + "mark{add:'claimed' key:'ride'}")).containsExactly(APPLIED);
-    }
-
-    @Test
-    @ExpectedToFail(
             value = "writes-4: when memory is full, a release that frees nothing may be refused for its key",
             withExceptions = AssertionError.class)
     void aFullTableTakesAnyNumberOfReleasesThatFreeNothing() {
