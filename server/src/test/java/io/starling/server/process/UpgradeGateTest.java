@@ -21,6 +21,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(TestNode.PATIENCE_SECONDS)
 class UpgradeGateTest {
@@ -41,6 +42,16 @@ class UpgradeGateTest {
             String name = "127.0.0.1:" + earlier.getLocalPort();
             assertThat(obstacle(List.of(SELF), List.of(SELF, same.name, name)))
                     .contains("another release runs on " + name);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "other-13: there is no rolling upgrade", withExceptions = AssertionError.class)
+    void aNodeStartsBesideNodesOfAnEarlierRelease() throws IOException {
+        try (var earlier = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            new Thread(() -> hangUpAfterPreface(earlier)).start();
+            assertThat(obstacle(List.of(SELF), List.of(SELF, "127.0.0.1:" + earlier.getLocalPort())))
+                    .isEmpty();
         }
     }
 
