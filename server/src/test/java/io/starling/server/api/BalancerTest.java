@@ -246,20 +246,20 @@ class BalancerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "guards-1: a node that stands by does not notice that only its large packets are lost",
-            withExceptions = AssertionError.class)
-    void aWriteThatIsStuckOnItsWayToTheGatewayGetsAnAnswerOrAHangUp() throws Exception {
+    void aNodeWhoseLargePacketsAreLostHangsUpOnTheWriterAndIsUnready() throws Exception {
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/readyz").contains("200 OK")) {}
-            cable.largestBytes = 100;
+            cable.largestBytes = 1400;
             try (Socket socket = node.connect()) {
                 socket.getOutputStream()
                         .write(Served.rawPost("/v1/write", UPDATE.repeat(50)).getBytes(ISO_8859_1));
                 socket.setSoTimeout(4000);
                 assertThat(catchThrowable(socket.getInputStream()::read)).isNull();
             }
+            assertThat(get("/readyz")).contains("503");
+            cable.largestBytes = Integer.MAX_VALUE;
+            while (!get("/readyz").contains("200 OK")) {}
         }
     }
 

@@ -1,16 +1,18 @@
 package io.starling.server.api.standby;
 
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.FixedLengthFrameDecoder;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.starling.cluster.env.Padding;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.intake.Loops;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +30,9 @@ public final class GatewayLink {
     public static final int OPENING = 0x4c494e4b;
 
     private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** The first question is padded, and one this often while there are callers, whose packets may be large. */
+    private static final long PAD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** A stamp is as old as the poll before it, and a caller's patience may be this short. */
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.LEAST_PATIENCE_MS) / 4;
@@ -77,6 +82,8 @@ public final class GatewayLink {
     private long usedNanos = heardNanos;
     private long quickNanos = heardNanos;
     private long askedNanos;
+    private long paddedNanos;
+    private ByteString padding = ByteString.EMPTY;
     private boolean asking = true;
     private boolean toldLeaving;
     private boolean answered;
@@ -102,18 +109,22 @@ public final class GatewayLink {
             end();
             return;
         }
-        gateway.pipeline()
-                .addLast(new FixedLengthFrameDecoder(2 * Long.BYTES), new SimpleChannelInboundHandler<ByteBuf>() {
-                    @Override
-                    protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
-                        onAnswer(answer.readLong(), answer.readLong());
-                    }
+        gateway.pipeline().addLast(new ByteToMessageDecoder() {
+            @Override
+            protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+                if (in.readableBytes() >= 2 * Long.BYTES + padding.size()) {
+                    long theirNanos = in.readLong();
+                    long theirCluster = in.readLong();
+                    in.skipBytes(padding.size());
+                    onAnswer(theirNanos, theirCluster);
+                }
+            }
 
-                    @Override
-                    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-                        context.close();
-                    }
-                });
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+            }
+        });
         gateway.closeFuture().addListener(unused -> end());
         gateway.config().setAutoRead(true);
         gateway.write(Unpooled.copyInt(OPENING));
@@ -129,7 +140,10 @@ public final class GatewayLink {
         }
         asking = true;
         askedNanos = System.nanoTime();
-        gateway.writeAndFlush(LinkMessages.question());
+        boolean padded = !answered || (!carried.isEmpty() && askedNanos - paddedNanos >= PAD_NANOS);
+        paddedNanos = padded ? askedNanos : paddedNanos;
+        padding = padded ? Padding.FULL_PACKET : ByteString.EMPTY;
+        gateway.writeAndFlush(LinkMessages.question(padding));
     }
 
     boolean isUp() {

@@ -85,13 +85,14 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-        if (message.isReadable()) {
+        if (!LinkMessages.isQuestion(message)) {
             long id = message.readLong();
             grants = LinkMessages.readGrants(message);
             all.byId.put(id, this);
             carried.forEach(all.recheck);
         } else if (link.isWritable()) {
-            context.writeAndFlush(Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()));
+            context.writeAndFlush(Unpooled.wrappedBuffer(
+                    Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()), message.retain()));
         }
     }
 

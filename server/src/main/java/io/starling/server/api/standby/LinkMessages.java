@@ -1,6 +1,7 @@
 package io.starling.server.api.standby;
 
 import com.google.common.base.Splitter;
+import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.starling.server.api.guard.Grants;
@@ -13,16 +14,23 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * What a node that stands by sends on a link, each message after its length. An empty one is a question. Any other has the
- * link's id and lines of words: the origins, then {@code open} or {@code tokens}, then each digest with its roles.
+ * What a node that stands by sends on a link, each message after its length. A question is empty or all padding, which
+ * comes back after the answer. Any other has the link's id and lines of words: the origins, then {@code open} or {@code
+ * tokens}, then each digest with its roles.
  */
 final class LinkMessages {
     private static final String OPEN = "open";
 
     private LinkMessages() {}
 
-    static ByteBuf question() {
-        return Unpooled.copyInt(0);
+    static ByteBuf question(ByteString padding) {
+        return Unpooled.wrappedBuffer(
+                Unpooled.copyInt(padding.size()), Unpooled.wrappedBuffer(padding.asReadOnlyByteBuffer()));
+    }
+
+    /** Grants end in a word, and padding in a zero. */
+    static boolean isQuestion(ByteBuf message) {
+        return !message.isReadable() || message.getByte(message.writerIndex() - 1) == 0;
     }
 
     static ByteBuf grants(long id, Grants grants) {
