@@ -48,6 +48,9 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     /** Gets each request's first sequence number. */
     volatile BiConsumer<Long, Arrival> onWrite = (seq, arrival) -> {};
 
+    /** Gets those that are refused too. */
+    volatile Consumer<Arrival> onArrival = arrival -> {};
+
     volatile Executor leader = Runnable::run;
     volatile Executor acknowledger = Runnable::run;
     volatile Answer answer = Answer.getDefaultInstance();
@@ -88,6 +91,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
 
     @Override
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
+        onArrival.accept(arrival);
         Optional<String> refusal =
                 outage.or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
         if (refusal.isPresent()) {

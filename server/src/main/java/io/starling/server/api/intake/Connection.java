@@ -275,8 +275,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return stamps != null && stamps.areLate();
     }
 
+    /** A backlog that was passed over reaches back into the sockets of a node that stands by. */
     boolean isPassedOver() {
-        return earliestNanos < passedOverNanos;
+        return earliestNanos < passedOverNanos
+                || (wasDelayedElsewhere() && passedOverNanos != openedNanos && earliestNanos() < passedOverNanos);
     }
 
     Set<Writer> liveWriters() {

@@ -1,0 +1,120 @@
+package io.starling.server.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Member;
+import io.starling.cluster.port.Arrival.Kind;
+import io.starling.model.Limits;
+import io.starling.server.api.standby.GatewayLink;
+import io.starling.server.api.standby.StampedBytes;
+import java.io.BufferedReader;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Whose doing it is that passed writes are late. The test plays the node that stands by, and moves the gateway's clock. */
+@Timeout(Served.PATIENCE_SECONDS)
+class PassedBacklogTest {
+    private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
+    private static final long LINK = 7;
+    private static final String QUERY = post("/v1/query", "{\"ids\":[\"car\"]}");
+    private static final String WRITE =
+            post("/v1/write", "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n");
+
+    private final ScriptedPorts cluster = new ScriptedPorts();
+    private final BlockingQueue<Kind> kinds = new LinkedBlockingQueue<>();
+    private final ScheduledExecutorService asker = Executors.newSingleThreadScheduledExecutor();
+
+    @AfterEach
+    void stop() {
+        asker.shutdownNow();
+    }
+
+    @Test
+    void whatWaitedAtTheOtherNodeBehindUnreadRepliesIsItsSendersOwnDoing() throws Exception {
+        var member = Member.newBuilder().setId("x".repeat(64)).build();
+        cluster.answer = Answer.newBuilder()
+                .addAllMembers(Collections.nCopies(200_000, member))
+                .build();
+        cluster.onArrival = arrival -> kinds.add(arrival.kind());
+        try (var gateway = new Served(cluster.ports());
+                Socket link = gateway.connect();
+                Socket passed = gateway.connect()) {
+            keepOpen(link);
+            var replies = new BufferedReader(new InputStreamReader(passed.getInputStream(), ISO_8859_1));
+            passed.getOutputStream()
+                    .write(ByteBuffer.allocate(12)
+                            .putInt(StampedBytes.OPENING)
+                            .putLong(LINK)
+                            .array());
+
+            // The answer is too large for the sockets, and is not read for a second.
+            pass(passed, 0, QUERY + WRITE);
+            assertThat(replies.readLine()).contains("200 OK");
+            passTo(SECOND);
+            while (!replies.readLine().contains("outcome")) {}
+            assertThat(kinds.take()).isEqualTo(Kind.OBSTRUCTED);
+
+            passTo(2 * SECOND);
+            pass(passed, SECOND / 2, WRITE);
+            assertThat(kinds.take()).as("it came meanwhile").isEqualTo(Kind.OBSTRUCTED);
+
+            passTo(4 * SECOND);
+            pass(passed, 3 * SECOND, WRITE);
+            assertThat(kinds.take()).as("it came afterwards").isEqualTo(Kind.DELAYED);
+        }
+    }
+
+    private void keepOpen(Socket link) throws IOException {
+        var out = new DataOutputStream(link.getOutputStream());
+        String grants = "\nopen";
+        out.writeInt(GatewayLink.OPENING);
+        out.writeInt(Long.BYTES + grants.length());
+        out.writeLong(LINK);
+        out.writeBytes(grants);
+        out.writeInt(0);
+        link.getInputStream().readNBytes(2 * Long.BYTES);
+        Runnable ask = () -> {
+            try {
+                out.writeInt(0);
+            } catch (IOException closed) {
+                asker.shutdown();
+            }
+        };
+        var unused = asker.scheduleWithFixedDelay(ask, 0, 50, TimeUnit.MILLISECONDS);
+    }
+
+    private static void pass(Socket passed, long stampNanos, String text) throws IOException {
+        passed.getOutputStream()
+                .write(ByteBuffer.allocate(13 + text.length())
+                        .putLong(stampNanos)
+                        .put((byte) 0)
+                        .putInt(text.length())
+                        .put(text.getBytes(ISO_8859_1))
+                        .array());
+    }
+
+    private void passTo(long nanos) throws InterruptedException {
+        cluster.nowNanos.set(nanos);
+        while (cluster.intake.handedNanos() < nanos - TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS)) {
+            Thread.sleep(1);
+        }
+    }
+
+    private static String post(String path, String body) {
+        return "POST " + path + " HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+}
