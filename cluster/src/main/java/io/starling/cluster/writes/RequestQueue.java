@@ -89,6 +89,9 @@ final class RequestQueue implements PackedRequest.Listener {
             refused.accept(count);
             if (arrival.isAwaited() && lease.hasServed()) {
                 refusals.onRefused(now);
+                if (arrival.kind() == Arrival.Kind.DELAYED) {
+                    refusals.onDelayed(now);
+                }
                 announce();
             }
             reply.accept(EncodedReply.refusal(
