@@ -57,6 +57,8 @@ final class Problems {
         }
         news.getRefusingList()
                 .forEach(node -> found.add("Gateway " + node + " keeps refusing writes, so results are stale."));
+        news.getTrailingList()
+                .forEach(node -> found.add("Gateway " + node + " is far behind the others, so it refuses callers."));
         if (news.getSenderBehind()) {
             found.add("A live writer such as `ingest` is behind its queue, or cannot reach it, so results are stale.");
         }

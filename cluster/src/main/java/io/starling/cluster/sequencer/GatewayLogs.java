@@ -142,6 +142,10 @@ final class GatewayLogs {
                 .toList();
     }
 
+    List<String> trailing() {
+        return gateways.keySet().stream().filter(this::keepsTrailing).sorted().toList();
+    }
+
     boolean hasHeardFrom(String node) {
         Gateway gateway = gateways.get(node);
         return gateway != null && gateway.beat() != null;

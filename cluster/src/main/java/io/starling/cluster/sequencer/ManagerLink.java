@@ -108,6 +108,7 @@ final class ManagerLink {
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
                 .addAllRefusing(logs.refusing(newsNanos))
+                .addAllTrailing(logs.trailing())
                 .setSenderBehind(logs.isAnySenderBehind(newsNanos))
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())
