@@ -74,7 +74,7 @@ public final class Agent implements Actor {
         votersFile = new VotersFile(env);
         leadership = new Leadership(env, settings.seeds(), votersFile.voters());
         admin = new AdminCalls(env, leadership, reports::describe);
-        reach = new LedgerReach(env);
+        reach = new LedgerReach(env, platform);
         if (settings.gateway()) {
             reach.start();
         }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Padding;
+import io.starling.cluster.env.Platform;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.Poll;
@@ -26,14 +28,8 @@ final class LedgerReach {
     /** Pings are counted, and not time, so that a pause of this node loses nobody. */
     private static final int MOST_UNANSWERED = 4;
 
-    private static final Envelope PING = Envelope.newBuilder()
-            .setMember(MemberMessage.newBuilder().setPing(true))
-            .build();
-    private static final Envelope PONG = Envelope.newBuilder()
-            .setMember(MemberMessage.newBuilder().setPong(true))
-            .build();
-
     private final Env env;
+    private final Platform platform;
     private final Map<String, Keeper> keepers = new TreeMap<>();
     private List<Shard> shards = List.of();
     private String told = "";
@@ -55,8 +51,9 @@ final class LedgerReach {
         }
     }
 
-    LedgerReach(Env env) {
+    LedgerReach(Env env, Platform platform) {
         this.env = env;
+        this.platform = platform;
     }
 
     void start() {
@@ -75,7 +72,7 @@ final class LedgerReach {
     }
 
     void onPing(Address from) {
-        env.send(from, PONG);
+        send(from.node(), MemberMessage.newBuilder().setPong(true));
     }
 
     void onPong(String from) {
@@ -101,8 +98,21 @@ final class LedgerReach {
                 keeper.firstUnansweredNanos = now;
             }
             keeper.unanswered = Math.min(keeper.unanswered + 1, MOST_UNANSWERED);
-            env.send(new Address(node, Address.AGENT), PING);
+            send(node, MemberMessage.newBuilder().setPing(true));
         });
+    }
+
+    /**
+     * Where some connection has failed, the link may lose only large packets. If so, a padded message makes its own
+     * connection fail too, so the padding stays until the link is mended, even if no more batches are sent.
+     */
+    private void send(String node, MemberMessage.Builder message) {
+        if (platform.unreachable().contains(node)) {
+            message.setPadding(Padding.FULL_PACKET);
+        }
+        env.send(
+                new Address(node, Address.AGENT),
+                Envelope.newBuilder().setMember(message).build());
     }
 
     private String verdict(long nowNanos) {

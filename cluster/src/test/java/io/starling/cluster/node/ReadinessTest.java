@@ -82,17 +82,16 @@ class ReadinessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "cluster-4: the status does not name a gateway that refuses because it trails the cuts",
-            withExceptions = AssertionError.class)
     void theStatusNamesAGatewayThatFollowsTheCutsFarBehind() {
         delay(170);
         write(Arrival.Kind.LIVE, 8000, this::writeAtTheBystander);
-        if (unready(victim).isEmpty()) {
-            throw new IllegalStateException("The gateway does not trail");
-        }
+        assertThat(unready(victim)).isPresent();
         assertThat(nodes.status(bystander).orElseThrow().getProblemsList())
                 .anyMatch(problem -> problem.contains("Gateway " + victim));
+        delay(0);
+        world.runFor(millis(2000));
+        assertThat(nodes.status(bystander).orElseThrow().getProblemsList())
+                .noneMatch(problem -> problem.contains("Gateway"));
     }
 
     @Test
@@ -131,12 +130,13 @@ class ReadinessTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "port-5: a gateway whose links drop only large packets stays ready, and makes everybody stale",
-            withExceptions = AssertionError.class)
-    void aGatewayWhoseLinksDropLargeMessagesIsUnready() {
-        followers.stream().skip(1).forEach(other -> world.network().dropLarge(victim, other, 1400));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGatewayWhoseLinksDropLargeMessagesIsUnreadyUntilTheyAreMended(boolean bothWays) {
+        followers.stream().skip(1).forEach(other -> {
+            world.network().dropLarge(victim, other, 1400);
+            world.network().dropLarge(other, victim, bothWays ? 1400 : Long.MAX_VALUE);
+        });
         var request = WriteRequest.newBuilder();
         for (int car = 0; car < 500; car++) {
             request.addWrites(
@@ -144,9 +144,16 @@ class ReadinessTest {
         }
         for (int ms = 0; ms < 8000; ms += 100) {
             nodes.ports(victim).writes().write(request.build(), reply -> {});
+            writeAtTheBystander();
             world.runFor(millis(100));
         }
-        assertThat(unready(victim)).isPresent();
+        for (int ms = 0; ms < 10_000; ms += 20) {
+            checkThatOnlyTheVictimSuffers();
+            world.runFor(millis(20));
+        }
+        world.network().heal();
+        world.runFor(millis(2000));
+        assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
     }
 
     @Test
@@ -167,16 +174,18 @@ class ReadinessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "guards-2: other senders' applied writes hide refusals that are over 300 ms apart",
-            withExceptions = AssertionError.class)
     void aSlowSenderWhoIsAlwaysRefusedMakesResultsStaleBesideOthersWhoAreNot() {
-        List<Boolean> stale = new ArrayList<>();
         for (int attempt = 0; attempt < 8; attempt++) {
+            List<Boolean> stale = new ArrayList<>();
             nodes.send(victim, ++seq, Arrival.Kind.DELAYED, outcome -> {});
             write(Arrival.Kind.LIVE, 600, () -> stale.add(shedding));
+            assertThat(stale).endsWith(attempt >= 2);
+            if (attempt != 2) {
+                assertThat(stale).containsOnly(attempt > 2);
+            }
         }
-        assertThat(stale).contains(true);
+        write(Arrival.Kind.LIVE, 1500, () -> {});
+        assertThat(shedding).isFalse();
     }
 
     @Test
