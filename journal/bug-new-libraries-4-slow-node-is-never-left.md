@@ -1,14 +1,16 @@
 # libraries-4: Python and TypeScript never leave a node whose link turns slow
 
-**Found by** an independent test of the fixes to the clients, run by a model. The fix of hang-8 caused it. **It is still open.**
+**Found by** an independent test of the fixes to the clients, run by a model. The fix of hang-8 caused it.
 
-**How it shows.** When the link to the node in use turns slow, the watches stay stale, although other servers are well. 0.4.0 moved on.
+**How it showed.** When the link to the node in use turned slow, the watches stayed stale, although other servers were well. 0.4.0 moved on.
 
 **Cause.** The bytes of any unfinished line put the deadline off, also those of a long line of changes.
 
-**Not tried, for lack of time.** Count such bytes only while some watch has no result on this connection.
+**Fix.** Such bytes count only while some watch has no result, and only on credit: if the line turns out to be no first result, the
+earlier deadline holds again. Without that second part, a watch that is replaced all the time would have kept the client there.
 
-**Why the fix of hang-8 stays.** Without it, a large result over a slow link never arrives from any server, with no fault. This needs
-a fault of one link, and the results are marked stale.
+**Cost.** A first result is still waited for however slow its link is, since nothing shows that another would be faster. A large
+area that is replaced while it arrives now starts again at the next server.
 
-**Test.** `test_a_node_whose_changes_trickle_in_is_left` in `test_stream.py`, which is expected to fail. TypeScript has none.
+**Tests.** "A node whose changes trickle in is left" and "a watch without a result excuses one long line at most", in `test_stream.py`
+and `stream.test.js`.

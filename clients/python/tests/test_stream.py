@@ -19,6 +19,16 @@ def progress_of(ping):
     return {"progress": 1, "stale": False, "except": [], "pong": ping["token"]}
 
 
+async def trickle(line, transport):
+    """Takes five seconds over a line. Returns whether all of it went."""
+    for byte in bytes([0x81, 125]) + json.dumps(line).ljust(125).encode():
+        await asyncio.sleep(0.04)
+        if transport.is_closing():
+            return False
+        transport.write(bytes([byte]))
+    return True
+
+
 async def until(condition):
     async with asyncio.timeout(15):
         while not condition():
@@ -43,36 +53,40 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         return await self.enterAsyncContext(Starling(str(server.make_url("")), **options))
 
     async def test_a_result_may_take_longer_than_the_patience_while_its_bytes_come(self):
-        async def on_line(line, _, transport):
+        async def on_line(line, socket, transport):
             if line["op"] == "watch":
-                text = json.dumps(result_of(line)).ljust(100).encode()
-                for byte in bytes([0x81, len(text)]) + text:
-                    transport.write(bytes([byte]))
-                    await asyncio.sleep(0.04)
+                await (trickle(result_of(line), transport) if "circle" in line else socket.send_json(result_of(line)))
 
-        watch = (await self.connect(on_line, patience=2)).watch(AREA)
-        await until(lambda: watch.result)
+        starling = await self.connect(on_line, patience=2)
+        first = starling.watch(AREA)
+        await until(lambda: first.result)
+        later = starling.watch(AREA)
+        await until(lambda: later.result)
+        small = starling.watch(SMALL)
+        await until(lambda: small.result)
         self.assertEqual(self.streams, 1)
 
-    @unittest.expectedFailure  # libraries-4: the bytes of any long line put the failover off
-    async def test_a_node_whose_changes_trickle_in_is_left(self):
+    async def lines_of_changes_sat_through(self, *unanswered):
         async def on_line(line, socket, transport):
-            if line["op"] == "watch" and self.streams == 1:
+            if line["op"] == "watch" and "circle" in line and self.streams == 1:
                 await socket.send_json(result_of(line))
-                text = json.dumps({**result_of(line), "entered": [], "moved": [], "left": []}).ljust(125).encode()
-                for byte in bytes([0x81, len(text)]) + text:
-                    transport.write(bytes([byte]))
-                    await asyncio.sleep(0.04)
-                    if transport.is_closing():
-                        break
-                else:
-                    whole.append(True)
+                changes = {**result_of(line), "entered": [], "moved": [], "left": []}
+                while len(whole) < 3 and await trickle(changes, transport):
+                    whole.append(changes)
                 ended.set()
 
         whole, ended = [], asyncio.Event()
-        (await self.connect(on_line, patience=2)).watch(AREA)
+        starling = await self.connect(on_line, patience=2)
+        for query in (AREA, *unanswered):
+            starling.watch(query)
         await ended.wait()
-        self.assertFalse(whole, "it sat through 5 s without fresh progress, though it had its result")
+        return len(whole)
+
+    async def test_a_node_whose_changes_trickle_in_is_left(self):
+        self.assertEqual(await self.lines_of_changes_sat_through(), 0)
+
+    async def test_a_watch_without_a_result_excuses_one_long_line_at_most(self):
+        self.assertLessEqual(await self.lines_of_changes_sat_through(SMALL), 1)
 
     async def test_watches_that_never_fit_raise_and_the_others_go_on(self):
         async def on_line(line, socket, _):

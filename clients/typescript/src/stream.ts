@@ -99,12 +99,15 @@ export class Stream {
     let wire = { bytesRead: 0 };
     let bytesAtTick = 0;
     let hadLine = false;
+    // No progress can come while a watch's first result is on its way. Only its end shows what a line is.
+    let longLineUntil = 0;
     const cause = await new Promise<string>((end) => {
       pinger = setInterval(() => {
-        // No progress can come while a large result is on its way.
-        if (wire.bytesRead > bytesAtTick && !hadLine) putOff();
+        if (wire.bytesRead > bytesAtTick && !hadLine && [...this.#watches.values()].some((state) => !state.answered)) {
+          longLineUntil = performance.now() + this.#patienceMs;
+        }
         [bytesAtTick, hadLine] = [wire.bytesRead, false];
-        if (performance.now() < deadline) return this.#ping();
+        if (performance.now() < Math.max(deadline, longLineUntil)) return this.#ping();
         end(`not fresh for ${this.#patienceMs} ms`);
         // If the whole cluster is slow, or a result is huge, haste would only add to the work.
         this.#patienceMs = Math.min(2 * this.#patienceMs, MOST_PATIENCE_MS);
@@ -125,6 +128,8 @@ export class Stream {
       socket.on('message', (data) => {
         hadLine = true;
         const line = this.#parse(data, url);
+        if (longLineUntil > 0 && this.#isFirstResult(line)) putOff();
+        longLineUntil = 0;
         if ('progress' in line) {
           if (this.#onProgress(line)) putOff();
         } else if ('noRoom' in line && this.#maySearch()) {
@@ -176,6 +181,12 @@ export class Stream {
       this.#pauseMs = PAUSE_MS;
     }
     return fresh;
+  }
+
+  #isFirstResult(line: Line): boolean {
+    if (!('query' in line && 'snapshot' in line)) return false;
+    const state = this.#watches.get(line.query);
+    return state?.answered === false && line.version === state.version;
   }
 
   /** Returns whether it is a result that the connection has owed since its start. */

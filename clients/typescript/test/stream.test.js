@@ -37,17 +37,48 @@ async function connect(context, options, onLine) {
   return node;
 }
 
+/** Takes five seconds over a line. Returns whether all of it went. */
+async function trickle(line, connection) {
+  for (const byte of [0x81, 125, ...Buffer.from(JSON.stringify(line).padEnd(125))]) {
+    await sleep(40);
+    if (!connection.writable) return false;
+    connection.write(Buffer.of(byte));
+  }
+  return true;
+}
+
 test('a result may take longer than the patience while its bytes come', async (context) => {
-  const node = await connect(context, { patienceMs: 2000 }, async (line, _, connection) => {
-    if (line.op !== 'watch') return;
-    for (const byte of [0x81, 100, ...Buffer.from(JSON.stringify(resultOf(line)).padEnd(100))]) {
-      connection.write(Buffer.of(byte));
-      await sleep(40);
-    }
+  const node = await connect(context, { patienceMs: 2000 }, (line, send, connection) => {
+    if (line.circle) void trickle(resultOf(line), connection);
+    else if (line.op === 'watch') send(resultOf(line));
   });
-  const watch = node.starling.watch(AREA);
-  await until(() => watch.result);
+  for (const query of [AREA, AREA, SMALL]) {
+    const watch = node.starling.watch(query);
+    await until(() => watch.result);
+  }
   assert.equal(node.streams, 1);
+});
+
+async function linesOfChangesSatThrough(context, ...unanswered) {
+  let end;
+  const ended = new Promise((resolve) => (end = resolve));
+  const node = await connect(context, { patienceMs: 2000 }, async (line, send, connection) => {
+    if (!line.circle || node.streams > 1) return;
+    send(resultOf(line));
+    let whole = 0;
+    while (whole < 3 && (await trickle({ ...resultOf(line), entered: [], moved: [], left: [] }, connection))) whole++;
+    end(whole);
+  });
+  for (const query of [AREA, ...unanswered]) node.starling.watch(query);
+  return ended;
+}
+
+test('a node whose changes trickle in is left', async (context) => {
+  assert.equal(await linesOfChangesSatThrough(context), 0);
+});
+
+test('a watch without a result excuses one long line at most', async (context) => {
+  assert.ok((await linesOfChangesSatThrough(context, SMALL)) <= 1);
 });
 
 test('watches that never fit throw, and the others go on', async (context) => {

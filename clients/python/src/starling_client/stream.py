@@ -102,20 +102,28 @@ class Stream:
 
     async def _follow(self, url: str) -> None:
         loop, meter = asyncio.get_running_loop(), self._nodes.meter
+        deadline, is_long = loop.time() + self._patience, False
+
+        def leave_at(when: float) -> None:
+            if not timer.expired():
+                timer.reschedule(when)
 
         def put_off() -> None:
-            if not timer.expired():
-                timer.reschedule(loop.time() + self._patience)
+            nonlocal deadline
+            leave_at(deadline := loop.time() + self._patience)
 
         async def wait_out_long_lines() -> None:
-            """No progress can come while a large result is on its way."""
+            """No progress can come while a watch's first result is on its way. Only its end shows what a line is."""
+            nonlocal is_long
             while True:
                 bytes_before, lines_before = meter.bytes, lines
                 await asyncio.sleep(PING_SECONDS)
-                if meter.bytes > bytes_before and lines == lines_before:
-                    put_off()
+                is_arriving = meter.bytes > bytes_before and lines == lines_before
+                if is_arriving and not all(state.answered for state in self._watches.values()):
+                    is_long = True
+                    leave_at(loop.time() + self._patience)
 
-        async with asyncio.timeout(self._patience) as timer:
+        async with asyncio.timeout_at(deadline) as timer:
             socket = await self._nodes.session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
             self._progress, self._ping_times, lines = Progress(), {}, 0
             self._outbox = {name: state.line for name, state in self._watches.items()}
@@ -125,6 +133,11 @@ class Stream:
                 while (message := await socket.receive()).type is aiohttp.WSMsgType.TEXT:
                     lines += 1
                     line = json.loads(message.data)
+                    if is_long and self._is_first_result(line):
+                        put_off()
+                    elif is_long:
+                        leave_at(deadline)
+                    is_long = False
                     if "progress" in line:
                         if self._on_progress(line):
                             put_off()
@@ -173,6 +186,10 @@ class Stream:
         if fresh and (not self._awaited or time.monotonic() - self._opened_at >= PROVEN_SECONDS):
             self._patience, self._pause = self._nodes.patience, PAUSE_SECONDS
         return fresh
+
+    def _is_first_result(self, line: dict[str, Any]) -> bool:
+        state = self._watches.get(line.get("query", ""))
+        return state is not None and not state.answered and "snapshot" in line and line["version"] == state.version
 
     def _on_query_line(self, line: dict[str, Any]) -> bool:
         """Returns whether it is a result that the connection has owed since its start."""
