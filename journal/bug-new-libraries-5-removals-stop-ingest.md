@@ -1,14 +1,17 @@
 # libraries-5: one object's burst of removals holds up the whole feed
 
-**Found by** an independent test of the fixes to the clients, run by a model. The fix of wrong-6 caused it. **It is still open.**
+**Found by** an independent test of the fixes to the clients, run by a model. The fix of wrong-6 caused it.
 
-**How it shows.** 7,200 records of one car, of which one in six was a removal, took 53 s in place of 0.8. Other cars were up to 42 s
+**How it showed.** 7,200 records of one car, of which one in six was a removal, took 53 s in place of 0.8. Other cars were up to 42 s
 late, and all results were marked stale meanwhile. Nothing was lost.
 
-**Cause.** A removal shares a request with no other write to its object, and `ingest` stops reading 16 MiB behind its oldest open record.
+**Cause.** A removal shared a request with no other write to its object, and `ingest` stops reading 16 MiB behind its oldest open record.
 
-**Not tried, for lack of time.** Let a newer removal go ahead of the reports that wait, as one with tags does.
+**Fix.** In all three clients, an object's removals may share a request. In a long row, a removal goes ahead of the reports that
+wait if it is newer than all of them, as a report with tags does. It passes no mark. Python and TypeScript now compare only with
+the reports that it would pass, so a row that a device sends twice is quick too.
 
-**Why the fix of wrong-6 stays.** Without it, tags were lost for good.
+**Cost.** In such a row, the reports before the last removal end as `superseded`.
 
-**Test.** `OrderTest.reportsThatTakeTurnsWithRemovalsNeedFewRequests`, which is expected to fail.
+**Tests.** `OrderTest.reportsThatTakeTurnsWithRemovalsNeedFewRequests` and `aRemovalOvertakesNoNewerReportAndNoMarkEvenInALongRow`,
+and their twins in `test_failures.py` and `failures.test.js`. The seeded test of order now also has long calls, and judges removals.

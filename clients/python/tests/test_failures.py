@@ -1,7 +1,9 @@
 """The client against a mock node that fails in each way."""
 import asyncio
 import json
+import time
 import unittest
+from unittest import mock
 
 from aiohttp import test_utils, web
 from starling_client import Starling
@@ -10,6 +12,8 @@ MARK = {"op": "mark", "id": "car", "add": ["a"], "key": "1"}
 PLAIN = {"op": "update", "id": "car", "seq": 2, "lon": 0, "lat": 0}
 TAGGED = {**PLAIN, "seq": 1, "tags": []}
 TURNS = [{**(TAGGED if seq % 2 else PLAIN), "seq": seq} for seq in range(1, 1001)]
+REMOVAL = {"op": "remove", "id": "car", "seq": 1}
+FLAPS = [{**(REMOVAL, TAGGED, PLAIN)[seq % 3], "seq": seq} for seq in range(3, 999)]
 
 
 class FailuresTest(unittest.IsolatedAsyncioTestCase):
@@ -60,16 +64,30 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED], [PLAIN], [MARK]])
 
     async def test_reports_that_take_turns_to_have_tags_need_few_requests(self):
-        self.replies = [["applied"] * 1000] * 600
-        await self.outcomes(TURNS + [MARK, TAGGED])
-        self.assertLess(len(self.sent), 20)
-        self.assertEqual([request[-1] for request in self.sent[-4:]], [*TURNS[-2:], MARK, TAGGED])
-        self.assertEqual(sum(map(len, self.sent)), 1002)
+        for turns, needed in ((TURNS, 12), ([TAGGED, PLAIN] * 500, 12), (TURNS[:500] * 2, 13)):
+            self.replies, self.sent = [["applied"] * 1000] * 600, []
+            await self.outcomes(turns + [MARK, TAGGED])
+            self.assertEqual(len(self.sent), needed)
+            self.assertEqual([request[-1] for request in self.sent[-4:]], [*turns[-2:], MARK, TAGGED])
+            self.assertEqual(sum(map(len, self.sent)), 1002)
 
     async def test_late_tags_overtake_no_newer_report_even_in_a_long_row(self):
         self.replies = [["applied"] * 1000] * 600
         await self.outcomes(TURNS + [TAGGED])
         self.assertEqual(self.sent[-1][-2:], [TURNS[-1], TAGGED])
+
+    async def test_reports_that_take_turns_with_removals_need_few_requests(self):
+        self.replies = [["applied"] * 1000] * 1000
+        await self.outcomes(FLAPS)
+        self.assertEqual(len(self.sent), 12)
+        self.assertEqual([request[-1] for request in self.sent[-3:]], FLAPS[-3:])
+        self.assertEqual(sum(map(len, self.sent)), len(FLAPS))
+
+    async def test_a_removal_overtakes_no_newer_report_and_no_mark(self):
+        for writes in ([*FLAPS, REMOVAL], [*FLAPS, MARK, {**REMOVAL, "seq": 2000}]):
+            self.replies = [["applied"] * 1000] * 1000
+            await self.outcomes(writes)
+            self.assertEqual([request[-1] for request in self.sent[-2:]], writes[-2:])
 
     async def test_no_write_is_sent_behind_one_that_failed(self):
         self.replies = [None]
@@ -90,34 +108,51 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         server = await self.enterAsyncContext(test_utils.TestServer(app))
         return await self.enterAsyncContext(Starling(str(server.make_url("")), **options))
 
+    def stop_clock(self):
+        """Time then passes only by `self.now`, and retries do not pause."""
+        self.now = time.monotonic()
+        self.enterContext(mock.patch("time.monotonic", lambda: self.now))
+        self.enterContext(mock.patch("random.uniform", lambda *_: 0))
+
     async def test_a_request_that_is_too_large_for_the_link_goes_in_pieces(self):
         async def narrow_write(request):
-            count = len((await request.text()).splitlines())
-            while count > 100 and request.transport:
-                await asyncio.sleep(0.05)
+            sizes.append(count := len((await request.text()).splitlines()))
+            if count > 100:
+                self.now += 4
+                await ended.wait()
             return web.Response(text=(json.dumps({"id": "car", "outcome": "applied"}) + "\n") * count)
 
-        starling = await self.client_of(narrow_write, patience=0.5, retry_for=30)
-        self.assertEqual({result["outcome"] for result in await starling.write([PLAIN] * 400)}, {"applied"})
+        sizes, ended = [], asyncio.Event()
+        starling = await self.client_of(narrow_write, patience=0.5, retry_for=5)
+        self.stop_clock()
+        results = await starling.write([PLAIN] * 400)
+        ended.set()
+        self.assertEqual({result["outcome"] for result in results}, {"applied"})
+        self.assertEqual(sizes, [400, 100, 100, 100, 100])
 
     async def test_the_first_attempt_and_its_wait_do_not_use_up_the_retries(self):
         async def write(_):
             self.sent.append([])
             if len(self.sent) > 1:
                 return web.Response(text=json.dumps({"id": "car", "outcome": "applied"}) + "\n")
-            await asyncio.sleep(1.2)
+            self.now += 1.2
             return web.Response(status=502)
 
         starling = await self.client_of(write, patience=60, retry_for=1)
+        self.stop_clock()
         self.assertEqual((await starling.write([PLAIN]))[0]["outcome"], "applied")
 
     async def test_calls_that_wait_their_turn_do_not_time_out(self):
-        async def slow_write(request):
-            await asyncio.sleep(0.5)
+        async def slow_write(_):
+            if await hundred.wait() == 0:
+                self.now += 0.5
             return web.Response(text=json.dumps({"id": "car", "outcome": "applied"}) + "\n")
 
+        hundred = asyncio.Barrier(100)
         starling = await self.client_of(slow_write, patience=4, retry_for=0)
+        self.stop_clock()
         results = await asyncio.gather(*(starling.write([PLAIN]) for _ in range(1000)))
+        await hundred.abort()
         self.assertEqual({result["outcome"] for [result] in results}, {"applied"})
 
     async def test_results_turn_stale_unprompted_and_never_go_back(self):

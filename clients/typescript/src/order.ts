@@ -5,10 +5,18 @@ import type { Remove, Update, Write } from './messages.js';
 const WRITES_IN_A_REQUEST = 5000;
 const PLAIN = 0;
 const TAGGED = 1;
-const ALONE = 2;
+const REMOVAL = 2;
+const ALONE = 3;
 
-/** From this round on, a report with tags goes ahead of the older plain ones before it, which it makes needless. */
+/** From this round on, a removal or a report with tags goes ahead of the older reports that it makes needless. */
 const LONG_CHAIN = 8;
+
+/** A removal or report with tags that only lesser writes have followed, and the newest of those. */
+interface Leader {
+  round: number;
+  write: Update | Remove;
+  overtaken?: Update | Remove;
+}
 
 /**
  * Yields the places of each request's writes. A request must be settled before the next is sent.
@@ -19,20 +27,22 @@ const LONG_CHAIN = 8;
 export function* requests(writes: readonly Write[]): Generator<number[]> {
   const rounds: number[][] = [];
   const last = new Map<string, [round: number, precedence: number]>();
-  const tagged = new Map<string, number>(); // The round of an object's last tags, if only plain reports have followed.
-  const newest = new Map<string, Update | Remove>();
+  const leaders = new Map<string, Leader[]>();
   for (const [place, write] of writes.entries()) {
     const [before, earlier] = last.get(write.id) ?? [-1, ALONE];
     const later = precedence(write);
-    const ahead = tagged.get(write.id) ?? 0;
-    const isNewest = write.op !== 'mark' && isNewer(write, newest.get(write.id));
-    if (isNewest) newest.set(write.id, write);
-    if (later === TAGGED && ahead >= LONG_CHAIN && isNewest) {
-      rounds[ahead]!.push(place);
+    const leader = leaders.get(write.id)?.find((each) => precedence(each.write) === later);
+    if (leader && write.op !== 'mark' && mayJoin(write, leader)) {
+      rounds[leader.round]!.push(place);
       continue;
     }
-    const round = later === ALONE || later < earlier ? before + 1 : before;
-    if (later !== PLAIN) tagged.set(write.id, later === TAGGED ? round : 0);
+    const round = mayFollow(later, earlier) ? before : before + 1;
+    if (write.op === 'mark') leaders.delete(write.id);
+    else if (round >= LONG_CHAIN) {
+      const ahead = leaders.get(write.id)?.filter((each) => precedence(each.write) > later) ?? [];
+      for (const each of ahead) if (isNewer(write, each.overtaken)) each.overtaken = write;
+      leaders.set(write.id, later === TAGGED || later === REMOVAL ? [...ahead, { round, write }] : ahead);
+    }
     last.set(write.id, [round, later]);
     (rounds[round] ??= []).push(place);
   }
@@ -43,6 +53,11 @@ export function* requests(writes: readonly Write[]): Generator<number[]> {
   }
 }
 
+function mayJoin(write: Update | Remove, leader: Leader): boolean {
+  const isRepeat = write.seq === leader.write.seq && write.epoch === leader.write.epoch;
+  return isRepeat || isNewer(write, leader.overtaken);
+}
+
 function isNewer(write: Update | Remove, other: Update | Remove | undefined): boolean {
   if (!other) return true;
   const [epoch, before] = [write.epoch ?? 0, other.epoch ?? 0];
@@ -50,8 +65,12 @@ function isNewer(write: Update | Remove, other: Update | Remove | undefined): bo
 }
 
 function precedence(write: Write): number {
-  if (write.op !== 'update') return ALONE;
+  if (write.op !== 'update') return write.op === 'remove' ? REMOVAL : ALONE;
   return write.tags ? TAGGED : PLAIN;
+}
+
+function mayFollow(later: number, earlier: number): boolean {
+  return later === earlier ? later !== ALONE : earlier === PLAIN && later === TAGGED;
 }
 
 /** Without a key, a late copy of a release would drop its holder's next claim. */

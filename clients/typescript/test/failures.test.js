@@ -12,6 +12,8 @@ const MARK = { op: 'mark', id: 'car', add: ['a'], key: '1' };
 const PLAIN = { op: 'update', id: 'car', seq: 2, lon: 0, lat: 0 };
 const TAGGED = { ...PLAIN, seq: 1, tags: [] };
 const TURNS = Array.from({ length: 1000 }, (_, n) => ({ ...(n % 2 ? PLAIN : TAGGED), seq: n + 1 }));
+const REMOVAL = { op: 'remove', id: 'car', seq: 1 };
+const FLAPS = Array.from({ length: 996 }, (_, n) => ({ ...[REMOVAL, TAGGED, PLAIN][n % 3], seq: n + 3 }));
 let replies = [];
 let requests = [];
 
@@ -59,20 +61,52 @@ test('a write waits for those that it does not make needless', async () => {
 });
 
 test('reports that take turns to have tags need few requests', async () => {
-  [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
-  await outcomes(...TURNS, MARK, TAGGED);
-  assert.ok(requests.length < 20);
-  assert.deepEqual(
-    requests.slice(-4).map(({ writes }) => writes.at(-1)),
-    [...TURNS.slice(-2), MARK, TAGGED],
-  );
-  assert.equal(requests.flatMap(({ writes }) => writes).length, 1002);
+  const repeated = (writes, times) => Array(times).fill(writes).flat();
+  for (const [turns, needed] of [
+    [TURNS, 12],
+    [repeated([TAGGED, PLAIN], 500), 12],
+    [repeated(TURNS.slice(0, 500), 2), 13],
+  ]) {
+    [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
+    await outcomes(...turns, MARK, TAGGED);
+    assert.equal(requests.length, needed);
+    assert.deepEqual(
+      requests.slice(-4).map(({ writes }) => writes.at(-1)),
+      [...turns.slice(-2), MARK, TAGGED],
+    );
+    assert.equal(requests.flatMap(({ writes }) => writes).length, 1002);
+  }
 });
 
 test('late tags overtake no newer report, even in a long row', async () => {
   [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
   await outcomes(...TURNS, TAGGED);
   assert.deepEqual(requests.at(-1).writes.slice(-2), [TURNS.at(-1), TAGGED]);
+});
+
+test('reports that take turns with removals need few requests', async () => {
+  [replies, requests] = [Array(1000).fill(Array(1000).fill('applied')), []];
+  await outcomes(...FLAPS);
+  assert.equal(requests.length, 12);
+  assert.deepEqual(
+    requests.slice(-3).map(({ writes }) => writes.at(-1)),
+    FLAPS.slice(-3),
+  );
+  assert.equal(requests.flatMap(({ writes }) => writes).length, FLAPS.length);
+});
+
+test('a removal overtakes no newer report and no mark', async () => {
+  for (const all of [
+    [...FLAPS, REMOVAL],
+    [...FLAPS, MARK, { ...REMOVAL, seq: 2000 }],
+  ]) {
+    [replies, requests] = [Array(1000).fill(Array(1000).fill('applied')), []];
+    await outcomes(...all);
+    assert.deepEqual(
+      requests.slice(-2).map(({ writes }) => writes.at(-1)),
+      all.slice(-2),
+    );
+  }
 });
 
 test('no write is sent behind one that failed', async () => {
@@ -113,12 +147,23 @@ async function clientOf(context, options, onRequest) {
 }
 
 test('a request that is too large for the link goes in pieces', async (context) => {
-  const narrow = await clientOf(context, { patienceMs: 500, retryForMs: 30_000 }, async (request, reply) => {
-    const lines = (await text(request)).split('\n');
-    if (lines.length <= 100) reply.end('{"id":"car","outcome":"applied"}\n'.repeat(lines.length));
+  // The patience is out of the real clock's reach. The node lets it run out, by ringing the client's timer.
+  const patienceMs = 3_600_000;
+  const timers = context.mock.method(globalThis, 'setTimeout').mock;
+  let now = performance.now();
+  context.mock.method(performance, 'now', () => now);
+  const sizes = [];
+  const narrow = await clientOf(context, { patienceMs, retryForMs: 10 * patienceMs }, async (request, reply) => {
+    const count = (await text(request)).split('\n').length;
+    sizes.push(count);
+    if (count <= 100) return reply.end('{"id":"car","outcome":"applied"}\n'.repeat(count));
+    const [ring, ms] = timers.calls.map((call) => call.arguments).findLast(([, ms]) => ms >= patienceMs);
+    now += ms;
+    ring();
   });
   const results = await narrow.write(Array(400).fill(PLAIN));
   assert.deepEqual(new Set(results.map(({ outcome }) => outcome)), new Set(['applied']));
+  assert.deepEqual(sizes, [400, 100, 100, 100, 100]);
 });
 
 test('the first attempt and its wait do not use up the retries', async (context) => {

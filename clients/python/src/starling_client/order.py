@@ -1,13 +1,23 @@
 """What keeps one object's writes in order through retries."""
+import dataclasses
 import uuid
 from typing import Iterator, Sequence, cast
 
 from .messages import Write
 
 WRITES_IN_A_REQUEST = 5000
-PLAIN, TAGGED, ALONE = range(3)
-# From this round on, a report with tags goes ahead of the older plain ones before it, which it makes needless.
+PLAIN, TAGGED, REMOVAL, ALONE = range(4)
+# From this round on, a removal or a report with tags goes ahead of the older reports that it makes needless.
 LONG_CHAIN = 8
+
+
+@dataclasses.dataclass
+class Leader:
+    """A removal or report with tags that only lesser writes have followed. A repeat of it may join it in its round, and
+    so may one of its kind that is newer than all those."""
+    round: int
+    version: tuple[float, float]
+    overtaken: tuple[float, float] = (-1, -1)
 
 
 def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
@@ -18,21 +28,23 @@ def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
     """
     rounds: list[list[int]] = []
     last: dict[str, tuple[int, int]] = {}
-    tagged: dict[str, int] = {}  # The round of an object's last tags, if only plain reports have followed.
-    versions: dict[str, tuple[float, float]] = {}
+    leaders: dict[str, dict[int, Leader]] = {}  # By object and precedence.
     for place, write in enumerate(writes):
-        number, earlier = last.get(object_of(write), (-1, ALONE))
-        later = precedence(write)
-        version, highest = version_of(write), versions.get(object_of(write), (0, 0))
-        versions[object_of(write)] = max(version, highest)
-        if later == TAGGED and tagged.get(object_of(write), 0) >= LONG_CHAIN and version > highest:
-            rounds[tagged[object_of(write)]].append(place)
+        id, later, version = object_of(write), precedence(write), version_of(write)
+        number, earlier = last.get(id, (-1, ALONE))
+        ahead = leaders.get(id, {})
+        if (leader := ahead.get(later)) and (version > leader.overtaken or version == leader.version):
+            rounds[leader.round].append(place)
             continue
-        if later == ALONE or later < earlier:
+        if not may_follow(later, earlier):
             number += 1
-        if later != PLAIN:
-            tagged[object_of(write)] = number if later == TAGGED else 0
-        last[object_of(write)] = number, later
+        if number >= LONG_CHAIN:
+            ahead = leaders[id] = {kind: leader for kind, leader in ahead.items() if kind > later}
+            for leader in ahead.values():
+                leader.overtaken = max(leader.overtaken, version)
+            if later in (TAGGED, REMOVAL):
+                ahead[later] = Leader(number, version)
+        last[id] = number, later
         if number == len(rounds):
             rounds.append([])
         rounds[number].append(place)
@@ -52,8 +64,12 @@ def version_of(write: Write) -> tuple[float, float]:
 
 def precedence(write: Write) -> int:
     if write.get("op") != "update":
-        return ALONE
+        return REMOVAL if write.get("op") == "remove" else ALONE
     return PLAIN if write.get("tags") is None else TAGGED
+
+
+def may_follow(later: int, earlier: int) -> bool:
+    return later == earlier != ALONE or (earlier, later) == (PLAIN, TAGGED)
 
 
 def with_release_key(write: Write) -> Write:

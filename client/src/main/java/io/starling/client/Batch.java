@@ -51,7 +51,7 @@ final class Batch {
 
     final List<Run> runs = new ArrayList<>(4);
 
-    /** By the hash of an id, the highest version of the reports that wait for it and may be overtaken. */
+    /** By the hash of an id, the highest version of the writes that wait for it and may be overtaken. */
     private @Nullable Map<Long, long[]> overtaken;
 
     private int size;
@@ -78,7 +78,7 @@ final class Batch {
         oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
     }
 
-    /** Lets newer reports of this one's object join, although this one waits. */
+    /** Lets newer writes of this one's object join, although this one waits. */
     void allowOvertaking(Submission submission, int index) {
         overtaken = overtaken == null ? new HashMap<>() : overtaken;
         overtaken.merge(submission.idHash(index), submission.version(index), BinaryOperator.maxBy(Arrays::compare));

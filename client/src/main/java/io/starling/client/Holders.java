@@ -17,8 +17,8 @@ final class Holders {
     static final int TOGETHER = 128;
 
     /**
-     * Past this, a plain report that waits lets newer ones with tags go first, which make it needless. Or reports that
-     * take turns to have tags would each cost a round trip.
+     * Past this, a write that waits lets newer removals or reports with tags go first, if they make it needless. Or
+     * writes of kinds that take turns would each cost a round trip.
      */
     private static final int LONG_CHAIN_WAITS = 50;
 
@@ -55,10 +55,13 @@ final class Holders {
                     && (holder != batch
                             || !Precedence.mayFollow(precedence, earlier)
                             || batch.wouldOvertakeNewer(submission, index))) {
-                if (precedence != Precedence.PLAIN || submission.waits < LONG_CHAIN_WAITS) {
-                    slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
-                } else if (holder == batch) {
+                if (holder == batch
+                        && earlier != Precedence.ALONE
+                        && precedence <= earlier
+                        && submission.waits >= LONG_CHAIN_WAITS) {
                     batch.allowOvertaking(submission, index);
+                } else {
+                    slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
                 }
                 return holder;
             }

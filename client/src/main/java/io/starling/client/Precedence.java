@@ -16,6 +16,9 @@ final class Precedence {
     /** A report that replaces the tags. */
     static final int TAGGED = 1;
 
+    /** It follows only its like: after a newer report that was refused, it would clear what it should leave alone. */
+    static final int REMOVAL = 2;
+
     /** It follows none, and none follows it. All its bits are set. */
     static final int ALONE = MASK;
 
@@ -24,6 +27,7 @@ final class Precedence {
     static int of(Write write) {
         return switch (write.getOp()) {
             case UPDATE -> write.hasTags() ? TAGGED : PLAIN;
+            case REMOVE -> REMOVAL;
             case RESTORE -> write.getStored().hasKey() ? PLAIN : ALONE;
             case FORGET -> PLAIN;
             default -> ALONE;
@@ -31,6 +35,6 @@ final class Precedence {
     }
 
     static boolean mayFollow(int later, int earlier) {
-        return later != ALONE && later >= earlier;
+        return later == earlier ? later != ALONE : earlier == PLAIN && later == TAGGED;
     }
 }

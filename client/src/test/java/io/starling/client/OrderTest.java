@@ -18,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One object's writes take effect in the order of the calls, whatever is refused or lost. */
 class OrderTest extends TwoGateways {
@@ -26,9 +25,9 @@ class OrderTest extends TwoGateways {
 
     private final List<List<Write>> requests = new ArrayList<>();
 
-    @ParameterizedTest(name = "seed {0}, {1} cars at a time")
-    @CsvSource({"1, 40", "2, 40", "3, 40", "4, 40", "5, 1", "6, 2"})
-    void writesTakeEffectInOrderThroughPartialRefusalsAndLostReplies(long seed, int cars) {
+    @ParameterizedTest(name = "seed {0}, {1} cars at a time, {2} writes in a call")
+    @CsvSource({"1, 40, 1", "2, 40, 1", "3, 40, 1", "4, 40, 1", "5, 1, 1", "6, 2, 1", "7, 1, 300", "8, 2, 300"})
+    void writesTakeEffectInOrderThroughPartialRefusalsAndLostReplies(long seed, int cars, int perCall) {
         var random = new Random(seed);
         Map<String, Car> actual = new HashMap<>();
         first.onWrite = (request, replies) -> {
@@ -45,7 +44,8 @@ class OrderTest extends TwoGateways {
         };
         StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ofMinutes(5)));
         Map<String, Car> expected = new HashMap<>();
-        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        List<CompletableFuture<WriteResults>> results = new ArrayList<>();
+        List<Write> call = new ArrayList<>();
 
         for (int seq = 1; seq <= 3000; seq++) {
             String id = "car-" + random.nextInt(seq / 100 * 20, seq / 100 * 20 + cars);
@@ -56,7 +56,13 @@ class OrderTest extends TwoGateways {
                 default -> plain(id, seq);
             };
             expected.computeIfAbsent(id, same -> new Car()).apply(write);
-            results.add(client.write(write));
+            call.add(write);
+            if (call.size() == perCall) {
+                var settled = new CompletableFuture<WriteResults>();
+                client.write(call, settled::complete);
+                results.add(settled);
+                call = new ArrayList<>();
+            }
             time.advance(random.nextInt(200) == 0 ? 10 : 0);
         }
         results.forEach(time::await);
@@ -92,21 +98,32 @@ class OrderTest extends TwoGateways {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "libraries-5: each removal in one object's burst costs round trips, which hold up ingest",
-            withExceptions = AssertionError.class)
     void reportsThatTakeTurnsWithRemovalsNeedFewRequests() {
         answer(Outcome.APPLIED);
-        List<Write> writes = new ArrayList<>();
-        IntStream.rangeClosed(1, 300)
-                .forEach(seq -> writes.add(
-                        seq % 2 == 0
-                                ? plain("van", seq)
-                                : Writes.remove("van", seq).build()));
 
-        write(options(first), writes);
+        write(options(first), flaps());
 
-        assertThat(requests.size()).isLessThan(30);
+        assertThat(requests).hasSizeLessThan(10);
+        assertThat(requests.get(requests.size() - 1))
+                .endsWith(plain("van", 2999))
+                .noneMatch(write -> write.getOp() == Write.Op.REMOVE);
+    }
+
+    @Test
+    void aRemovalOvertakesNoNewerReportAndNoMarkEvenInALongRow() {
+        answer(Outcome.APPLIED);
+        Write claim = Writes.hold("van", "claimed", Filter.newBuilder(), "ride", Duration.ofHours(1));
+        for (List<Write> tail : List.of(List.of(plain("van", 5000), removal(4000)), List.of(claim, removal(4000)))) {
+            List<Write> writes = flaps();
+            writes.addAll(tail);
+            requests.clear();
+
+            write(options(first), writes);
+
+            assertThat(requests.stream().flatMap(List::stream).filter(tail::contains))
+                    .containsExactlyElementsOf(tail);
+            assertThat(requests).noneMatch(request -> request.containsAll(tail));
+        }
     }
 
     @Test
@@ -187,6 +204,18 @@ class OrderTest extends TwoGateways {
         return time.await(settled);
     }
 
+    private static List<Write> flaps() {
+        List<Write> writes = new ArrayList<>();
+        for (int seq = 3; seq < 3000; seq += 3) {
+            writes.addAll(List.of(removal(seq), tagged("van", seq + 1), plain("van", seq + 2)));
+        }
+        return writes;
+    }
+
+    private static Write removal(long seq) {
+        return Writes.remove("van", seq).build();
+    }
+
     private static Write plain(String id, long seq) {
         return Writes.update(id, seq, 13.4, 52.5).build();
     }
@@ -199,13 +228,15 @@ class OrderTest extends TwoGateways {
     private static final class Car {
         private final Map<String, String> claims = new TreeMap<>();
         private long seq;
+        private long clearedAt;
         private List<String> tags = List.of();
 
         void apply(Write write) {
             if (write.hasMark()) {
-                claims.putIfAbsent(write.getMark().getKey(), seq + " " + tags + " " + claims.size());
+                claims.putIfAbsent(write.getMark().getKey(), seq + " " + clearedAt + " " + tags + " " + claims.size());
             } else if (write.getSeq() > seq) {
                 seq = write.getSeq();
+                clearedAt = write.getOp() == Write.Op.REMOVE ? seq : clearedAt;
                 tags = write.hasTags() || write.getOp() == Write.Op.REMOVE
                         ? write.getTags().getValuesList()
                         : tags;
@@ -214,7 +245,7 @@ class OrderTest extends TwoGateways {
 
         @Override
         public String toString() {
-            return seq + " " + tags + " " + claims;
+            return seq + " " + clearedAt + " " + tags + " " + claims;
         }
     }
 }
