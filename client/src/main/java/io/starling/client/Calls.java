@@ -111,7 +111,7 @@ final class Calls {
     }
 
     private <R> CompletableFuture<R> submit(Call<?, R> call) {
-        if (!loop.execute(() -> directory.whenSurveyed(call::start))) {
+        if (!loop.execute(call::start)) {
             call.result.completeExceptionally(StarlingException.closed());
         }
         return call.result;
@@ -148,6 +148,7 @@ final class Calls {
         private final Map<Gateway, Runnable> attempts = new LinkedHashMap<>();
         private final Set<Gateway> tried = new HashSet<>();
         private long heardNanos;
+        private boolean begun;
         private int failures;
         private @Nullable StarlingException lastFailure;
 
@@ -159,23 +160,36 @@ final class Calls {
         }
 
         void start() {
-            String conflict = directory.conflict();
             if (closed) {
                 fail(StarlingException.closed());
-            } else if (conflict != null) {
-                fail(new StarlingException(Status.Code.FAILED_PRECONDITION, conflict));
             } else if (open.size() >= MAX_CALLS) {
                 fail(new StarlingException(
                         Status.Code.RESOURCE_EXHAUSTED, MAX_CALLS + " calls are open already. Wait for some to end"));
             } else {
                 open.add(this);
                 repeats.earn(REPEATS_PER_CALL);
+                directory.whenSurveyed(this::tryToBegin);
+            }
+        }
+
+        private void tryToBegin() {
+            if (begun || !open.contains(this)) {
+                return;
+            }
+            String conflict = directory.conflict();
+            if (conflict != null) {
+                fail(new StarlingException(Status.Code.FAILED_PRECONDITION, conflict));
+            } else if (directory.isCallable()) {
+                begun = true;
                 attempt(pick(tried));
+            } else if (loop.now() >= deadlineNanos) {
+                fail(directory.notCallable());
             }
         }
 
         void tick() {
             if (attempts.isEmpty()) {
+                tryToBegin();
                 return;
             }
             Gateway gateway = attempts.keySet().iterator().next();

@@ -14,6 +14,7 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Knows which gateways there are, and which of them answer. It asks one for the cluster's status now and then. */
@@ -33,9 +35,6 @@ final class Directory {
 
     private static final long POLL_NANOS_PER_NODE = 2 * Loop.MILLI;
     private static final long PROBE_NANOS = 2_000 * Loop.MILLI;
-
-    /** After this, calls are tried though no address has answered, so that they fail in time and with a cause. */
-    private static final long SURVEY_NANOS = 1_000 * Loop.MILLI;
 
     /** Calls go to one gateway for this long, so that they share its messages and wake-ups. */
     private static final long TURN_NANOS = 50 * Loop.MILLI;
@@ -134,6 +133,11 @@ final class Directory {
     /** The work that waits for the given addresses' first answers, or null once it need not. */
     private @Nullable List<Runnable> held = new ArrayList<>();
 
+    /** The addresses that lead to one node each, as far as the cluster's status shows. */
+    private volatile Set<String> nodeAddresses = Set.of();
+
+    private String failedAddress = "";
+    private @Nullable Status failure;
     private Consumer<String> onCluster = id -> {};
     private String meant = "";
     private long pollNanos = POLL_NANOS;
@@ -171,6 +175,27 @@ final class Directory {
         } else {
             held.add(work);
         }
+    }
+
+    /**
+     * Whether a call that is sent now could get an answer or a denial. One that names no cluster is refused everywhere.
+     */
+    boolean isCallable() {
+        return identity.namesCluster()
+                || (identity.isSurveyed() && inUse.stream().anyMatch(gateway -> gateway.answering));
+    }
+
+    /** For a call whose time is up before it was {@link #isCallable}. */
+    StarlingException notCallable() {
+        return failure != null && !tokenIsKnown
+                ? new StarlingException(failedAddress, failure)
+                : new StarlingException(
+                        Status.Code.DEADLINE_EXCEEDED, "The servers did not say in time which cluster they are of");
+    }
+
+    /** Whether another connection to this address may lead to another gateway. Any thread may ask. */
+    boolean mayBeBalancer(String address) {
+        return !nodeAddresses.contains(address);
     }
 
     /** Why no cluster can be chosen, or null. Any thread may ask. */
@@ -288,6 +313,10 @@ final class Directory {
                 && where(each -> each.said != null).isEmpty()) {
             gateway.answering = true;
         } else {
+            if (failure == null || status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
+                failedAddress = gateway.address;
+                failure = status;
+            }
             leave(gateway);
         }
         choose();
@@ -330,6 +359,11 @@ final class Directory {
             gone.disconnect();
             known.remove(gone.address);
         }
+        List<String> apis =
+                cluster.getNodesList().stream().map(NodeStatus::getApi).toList();
+        nodeAddresses = known.keySet().stream()
+                .filter(address -> apis.size() == 1 || Collections.frequency(apis, address) == 1)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     private void choose() {
@@ -349,7 +383,7 @@ final class Directory {
             chosen = where(gateway -> gateway.given || gateway.reached);
         }
         inUse = chosen;
-        if (identity.isSurveyed() || loop.now() >= SURVEY_NANOS) {
+        if (identity.isSurveyed()) {
             addresses = chosen.stream().map(gateway -> gateway.address).toList();
             release();
         }

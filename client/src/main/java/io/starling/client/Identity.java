@@ -62,6 +62,10 @@ final class Identity {
         return settled != null || given.size() == 1 || allHaveReplied();
     }
 
+    boolean namesCluster() {
+        return !meant().equals(UNSETTLED);
+    }
+
     /** The cluster that calls should name, or empty for any. */
     String meant() {
         return settled != null ? settled : given.size() == 1 ? "" : UNSETTLED;

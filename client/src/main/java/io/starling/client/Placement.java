@@ -66,7 +66,7 @@ final class Placement {
         rejects.tick(wanted, now);
         List<WatchStream> targets = targets(wanted, now);
         targets.removeIf(target -> !wanted.contains(target.gateway)
-                || rejects.full.holds(target.gateway)
+                || rejects.full.holds(target.place)
                 || !target.isFresh(now)
                 || target.waiting() > MOST_WAITING + target.queries.size() / 10);
         if (targets.isEmpty()) {
@@ -108,12 +108,12 @@ final class Placement {
         List<WatchStream> best = new ArrayList<>();
         int bestScore = 0;
         for (WatchStream stream : streams) {
-            if (!stream.speaks(now) || leftOut.contains(stream.gateway)) {
+            if (!stream.speaks(now) || leftOut.contains(stream.place)) {
                 continue;
             }
             int score = (stream.isFresh(now) && standings.lagNanos(stream) < Front.LOST_NANOS ? 4 : 0)
                     + (wanted.contains(stream.gateway) ? 2 : 0)
-                    + (rejects.full.holds(stream.gateway) ? 0 : 1);
+                    + (rejects.full.holds(stream.place) ? 0 : 1);
             if (score > bestScore) {
                 best.clear();
                 bestScore = score;

@@ -33,6 +33,10 @@ final class WatchStream extends Link {
     record Sent(StandingQuery query, int stay, long version, boolean idsOnly, boolean based) {}
 
     final int id;
+
+    /** Names its gateway's room for queries. That is the address, but for a further stream through a balancer. */
+    final String place;
+
     final Pings pings = new Pings();
     final Coverage coverage = new Coverage();
 
@@ -67,11 +71,12 @@ final class WatchStream extends Link {
     private int unreportedResults;
     private boolean reportedStale = true;
 
-    WatchStream(Watcher watcher, Results results, int id, String gateway) {
+    WatchStream(Watcher watcher, Results results, int id, String gateway, String place) {
         super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
         this.watcher = watcher;
         this.results = results;
         this.id = id;
+        this.place = place;
     }
 
     boolean speaks(long now) {

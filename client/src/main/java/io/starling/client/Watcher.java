@@ -24,6 +24,7 @@ final class Watcher {
     private static final int LEAST_STREAMS = 2;
 
     private static final int QUERIES_PER_EXTRA_STREAM = 50;
+    private static final int MOST_STREAMS_THROUGH_A_BALANCER = 8;
 
     final Loop loop;
 
@@ -34,7 +35,6 @@ final class Watcher {
     final Freshness freshness = new Freshness();
 
     private final Directory directory;
-    private final boolean pinned;
     private final @Nullable Consumer<StreamProgress> progressListener;
     private final IntSupplier streamIds;
 
@@ -60,7 +60,6 @@ final class Watcher {
         this.loop = loop;
         this.backoff = new Backoff(loop);
         this.directory = directory;
-        this.pinned = options.pinned;
         this.progressListener = options.progressListener;
         this.streamIds = streamIds;
         this.results = new Results(loop, freshness);
@@ -172,16 +171,27 @@ final class Watcher {
         synchronized (resultLock) {
             stream.release(query);
         }
-        placement.rejects.add(query, stream.gateway, error);
+        placement.rejects.add(query, stream.place, error);
     }
 
-    /** Ends the streams to these addresses, unless the client knows the gateways themselves. */
-    void reconnectPinned(Set<String> addresses) {
-        if (pinned || wanted().size() == 1) {
-            for (WatchStream stream : List.copyOf(streams)) {
-                if (addresses.contains(stream.gateway)) {
-                    stream.end(Status.OK);
-                }
+    boolean mayUseBalancer() {
+        return wanted().stream().anyMatch(directory::mayBeBalancer);
+    }
+
+    /** Connects once more through each balancer whose streams are all at these places, and ends those that are empty. */
+    void searchBeyond(Set<String> full) {
+        for (String address : wanted()) {
+            List<WatchStream> there = streams.stream()
+                    .filter(stream -> stream.gateway.equals(address))
+                    .toList();
+            List<WatchStream> empty =
+                    there.stream().filter(stream -> stream.queries.isEmpty()).toList();
+            if (directory.mayBeBalancer(address)
+                    && !there.isEmpty()
+                    && there.size() - empty.size() < MOST_STREAMS_THROUGH_A_BALANCER
+                    && there.stream().allMatch(stream -> full.contains(stream.place))) {
+                open(address, address + "#" + ticks);
+                empty.forEach(stream -> stream.end(Status.OK));
             }
         }
     }
@@ -290,7 +300,7 @@ final class Watcher {
         List<String> wanted = directory.addresses();
         long useful = streams.stream()
                 .filter(stream -> wanted.contains(stream.gateway)
-                        && !placement.rejects.full.holds(stream.gateway)
+                        && !placement.rejects.full.holds(stream.place)
                         && (stream.isFresh(now) || now - stream.openedNanos < Freshness.NANOS))
                 .count();
         long missing = queryCount == 0 ? 0 : LEAST_STREAMS + queryCount / QUERIES_PER_EXTRA_STREAM - useful;
@@ -298,12 +308,16 @@ final class Watcher {
             if (missing > 0
                     && backoff.allows(gateway, now)
                     && streams.stream().noneMatch(stream -> stream.gateway.equals(gateway))) {
-                var stream = new WatchStream(this, results, streamIds.getAsInt(), gateway);
-                streams.add(stream);
-                stream.start();
-                stream.ping();
+                open(gateway, gateway);
                 missing--;
             }
         }
+    }
+
+    private void open(String gateway, String place) {
+        var stream = new WatchStream(this, results, streamIds.getAsInt(), gateway, place);
+        streams.add(stream);
+        stream.start();
+        stream.ping();
     }
 }

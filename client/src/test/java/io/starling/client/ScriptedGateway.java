@@ -70,6 +70,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** Each answers one question that waits. */
     final Queue<Runnable> asked = new ConcurrentLinkedQueue<>();
 
+    /** Each answers one call for the status that came while it was silent. */
+    final Queue<Runnable> unansweredStatus = new ConcurrentLinkedQueue<>();
+
+    final AtomicInteger callsForAnotherCluster = new AtomicInteger();
+
     private final Server server;
 
     private ScriptedGateway(ServerBuilder<?> builder, Function<Server, String> addressOf) {
@@ -115,9 +120,14 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
         statusCalls.incrementAndGet();
-        if (!silent) {
+        Runnable answer = () -> {
             replies.onNext(status);
             replies.onCompleted();
+        };
+        if (silent) {
+            unansweredStatus.add(answer);
+        } else {
+            answer.run();
         }
     }
 
@@ -227,6 +237,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                 ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
             String meant = headers.get(CallHeaders.CLUSTER);
             if (meant != null && !meant.equals(status.getClusterId())) {
+                callsForAnotherCluster.incrementAndGet();
                 call.close(Status.UNAVAILABLE.withDescription("another cluster"), new Metadata());
                 return new ServerCall.Listener<>() {};
             }

@@ -40,13 +40,15 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     private final BitSet behind = new BitSet();
     private final List<Integer> except = new ArrayList<>();
     private long snapshot = 1000;
+    private StarlingClient direct;
     private StandingQuery query;
     private ScriptedGateway home;
     private ScriptedGateway spare;
 
     @BeforeEach
     void watch() {
-        query = connect(options(first, second).pinned(true)).watch("rider", QUERY, this);
+        direct = connect(options(first, second).pinned(true));
+        query = direct.watch("rider", QUERY, this);
         pass(100);
         assertThat(both).allMatch(gateway -> gateway.subscribers.size() == 1);
         assertThat(both)
@@ -392,10 +394,11 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                 2000,
                 () -> !home.subscribers.isEmpty() && !streamOf(home).watches.isEmpty());
         streamOf(home).send(noRoom(1));
-        passUntil("new connections", 5000, () -> spare.streamsOpened.get() == 2);
-        pass(500);
-        Subscriber asked = streamOf(streamOf(home).watches.isEmpty() ? spare : home);
-        assertThat(asked.watches).hasSize(1);
+        passUntil(
+                "another round",
+                5000,
+                () -> both.stream().anyMatch(each -> streamOf(each).watches.size() == 2));
+        Subscriber asked = streamOf(streamOf(home).watches.size() == 2 ? home : spare);
         asked.send(accepted(1, snapshot, reset("a", "b")));
         pass(100);
 
@@ -403,17 +406,52 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
-    void aQueryThatWaitsForRoomTriesNewConnectionsInCaseOfABalancer() {
-        streamOf(home).fail("gone");
-        passUntil("the move", 500, () -> !streamOf(spare).watches.isEmpty());
-        streamOf(spare).send(noRoom(1));
+    void aQueryThatWaitsForRoomTriesNewConnectionsThroughABalancer() {
+        watchThroughABalancer();
+        streamOf(first).fail("gone");
         passUntil(
                 "the return",
-                2000,
-                () -> !home.subscribers.isEmpty() && !streamOf(home).watches.isEmpty());
-        streamOf(home).send(noRoom(1));
+                1000,
+                () -> !first.subscribers.isEmpty() && !streamOf(first).watches.isEmpty());
 
-        passUntil("a new connection", 5000, () -> spare.streamsOpened.get() == 2);
+        refuseUntilThirdConnection().send(accepted(1, snapshot, reset("a", "b")));
+        pass(100);
+
+        assertThat(query.isStale()).isFalse();
+        assertThat(first.subscribers).hasSize(1);
+    }
+
+    @Test
+    void aNewQueryTriesNewConnectionsThroughABalancerAndDisturbsNoOther() {
+        StarlingClient client = watchThroughABalancer();
+        Subscriber serving = streamOf(first);
+        client.watch("new", QUERY, this);
+        pass(50);
+
+        refuseUntilThirdConnection().send(accepted(1, snapshot, reset("c")));
+        pass(4000);
+
+        expect("+[c] ~[] -[] first");
+        assertThat(first.subscribers).hasSize(2).contains(serving);
+    }
+
+    @Test
+    void aNewQueryFailsIfNoConnectionThroughABalancerHasRoom() {
+        watchThroughABalancer().watch("new", QUERY, this);
+        Set<Subscriber> refused = new HashSet<>();
+
+        passUntil("the failure", 3500, () -> {
+            first.subscribers.stream()
+                    .filter(stream -> stream.watches.stream()
+                            .anyMatch(watch -> watch.getName().equals("new")))
+                    .filter(refused::add)
+                    .forEach(stream -> stream.send(noRoom(1)));
+            return !heard.isEmpty();
+        });
+
+        expect("full");
+        assertThat(refused).hasSizeBetween(3, 8);
+        assertThat(first.subscribers).hasSize(2);
     }
 
     @Test
@@ -499,6 +537,38 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
             }
             time.settle();
         }
+    }
+
+    /** Starts again with a client whose one address, that of the first gateway, is none of the cluster's nodes. */
+    private StarlingClient watchThroughABalancer() {
+        direct.close();
+        first.status = ScriptedGateway.cluster("c", second.node(), second.node().setApi("third.invalid:7000"));
+        StarlingClient client = connect(options(first).pinned(true));
+        query = client.watch("rider", QUERY, this);
+        pass(100);
+        streamOf(first).send(accepted(1, snapshot, reset("a", "b")));
+        pass(400);
+        heard.clear();
+        return client;
+    }
+
+    /** Two connections have no room for the query that was just asked. Returns the third, once that is asked. */
+    private Subscriber refuseUntilThirdConnection() {
+        Subscriber asked = streamOf(first);
+        for (int refusals = 0; refusals < 2; refusals++) {
+            Subscriber full = asked;
+            full.send(noRoom(1));
+            passUntil(
+                    "another connection",
+                    1000,
+                    () -> newest() != full && !newest().watches.isEmpty());
+            asked = newest();
+        }
+        return asked;
+    }
+
+    private Subscriber newest() {
+        return first.subscribers.get(first.subscribers.size() - 1);
     }
 
     private void passUntil(String what, int mostMillis, BooleanSupplier condition) {

@@ -11,6 +11,7 @@ import io.starling.api.v1.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UnevenGatewaysTest extends TwoGateways {
     private static final Write CAR = Writes.update("car", 1, 13.4, 52.5).build();
     private static final Query AREA = Queries.circle(13.4, 52.5, 100).build();
+    private static final Query NEAREST = Queries.nearest(13.4, 52.5, 5).build();
 
     @Test
     void doesNothingWhileTheAddressesAreOfDifferentClusters() {
@@ -42,6 +44,34 @@ class UnevenGatewaysTest extends TwoGateways {
         assertThat(time.await(connect(options(first, second)).write(CAR)).outcome())
                 .isEqualTo(Outcome.APPLIED);
         assertThat(time.nanos()).isLessThan(700 * Loop.MILLI);
+    }
+
+    @ParameterizedTest(name = "the first answer comes after {0} ms")
+    @ValueSource(ints = {800, 1500})
+    void aFirstBurstWaitsUntilTheClusterIsKnown(int millis) {
+        both.forEach(gateway -> gateway.silent = true);
+        first.status = ScriptedGateway.cluster("c", first.node());
+        StarlingClient client = connect(options(first, second));
+        var answers = Stream.generate(() -> client.query(NEAREST)).limit(8000).toList();
+
+        time.advance(millis);
+        first.silent = false;
+        first.unansweredStatus.forEach(Runnable::run);
+
+        answers.forEach(time::await);
+        assertThat(first.callsForAnotherCluster).hasValue(0);
+    }
+
+    @Test
+    void aCallFailsInTimeAndWithTheCauseWhileNoAddressAnswers() {
+        first.close();
+        second.silent = true;
+
+        var answer =
+                connect(options(first, second).timeout(Duration.ofMillis(300))).query(NEAREST);
+
+        assertThatThrownBy(() -> time.await(answer)).hasMessageContaining(first.address);
+        assertThat(time.nanos()).isLessThan(400 * Loop.MILLI);
     }
 
     @ParameterizedTest
