@@ -11,12 +11,10 @@ process's own clock. Other processes' partitions are judged by the group's commi
 `WriteRequest.behind` to every gateway 20 times a second. A gateway passes that on in its beats for 500 ms, and the cuts then
 mark all results stale, as they do for lasting refusals. It takes a live call with the write role.
 
-That showed that an added partition went unread for up to five minutes, so the consumer now renews its metadata every second.
-
 Rejected: the records' timestamps. They come from the producers' clocks, and say nothing while no record is fetched.
 
 **Cost.** Availability: all results are stale while any live `ingest` is 300 ms behind, cannot reach its brokers, or waits for a
 record that is refused for memory. 20 small requests a second to the brokers, and commits every 100 ms in place of 500. One
 new field in the API, and two between nodes. A group with no running process still marks nothing.
 
-**Tests.** `LagTest`, `IngestFaultsIT.readsAnAddedPartitionSoon`, and `IngestFaultsIT.resultsAreStaleWhileItsGroupIsBehindAndItDoesNotStopHalfWay`.
+**Tests.** `LagTest` and `IngestFaultsIT.resultsAreStaleWhileItsGroupIsBehindAndItDoesNotStopHalfWay`.
