@@ -13,4 +13,7 @@ put back to that same stop, with flags and notes, and cut off. The node has the 
 only that it was down. It must serve in the first run, so it does in the second. Likewise, a machine with no folder and no note, with `--found`, has
 just the inputs of a first start. Three seeds avoid both, since none of them ever serves alone.
 
+**Looked at again.** A cluster of one could ask its operator at each restart, but a cluster of one must survive a power cut by itself. A node could refuse to start with `--found` once it has grown,
+but that helps only if it restarts before the loss, and turns a harmless restart into an outage. A longer wait for a call changes nothing for a node that is cut off. None was built.
+
 **Tests.** `RaftConsensusTest.aSoleSeedWhoseClusterHasGrownFoundsNoOther`. `LimitsTest` is expected to fail for the rest.

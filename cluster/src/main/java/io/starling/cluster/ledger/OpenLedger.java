@@ -41,6 +41,7 @@ final class OpenLedger {
     private final SharedLog log;
     private final LoggedBatches logged;
     private final BatchIntake intake;
+    private final Detours detours;
     private final CutterLink cutter;
     private final Stepper stepper;
     private final BatchGaps gaps;
@@ -69,6 +70,7 @@ final class OpenLedger {
         logged = new LoggedBatches(env, lane, recovery.logged);
         log = new SharedLog(env, copies, recovery.segments, logged, this::onSync);
         intake = new BatchIntake(env, backlog, log, mostBacklogBytes);
+        detours = new Detours(env);
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
         stepper = new Stepper(env, copies, backlog, watcher, reads);
@@ -88,6 +90,7 @@ final class OpenLedger {
         LedgerMessage message = envelope.getLedger();
         switch (message.getOfCase()) {
             case BATCHES -> {
+                detours.onBatches(from, message.getBatches());
                 intake.onBatches(from, envelope);
                 stepper.onNews();
                 keepLeftovers();
@@ -124,6 +127,7 @@ final class OpenLedger {
         if (founded != 0) {
             log.add(LogFact.newBuilder().setFounded(founded));
         }
+        detours.onView(view);
         upgrade.onView(view);
         report();
     }
@@ -275,6 +279,7 @@ final class OpenLedger {
                     .setShard(copy.shard)
                     .setStep(copy.step)
                     .setStuck(isStuck(copy))
+                    .setStranded(copy.stranded)
                     .setSize(copy.table.size())
                     .setIds(copy.table.ids());
             if (heardStep && canCatchUp(copy)) {

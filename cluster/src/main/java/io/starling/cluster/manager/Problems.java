@@ -10,6 +10,7 @@ import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -88,18 +89,25 @@ final class Problems {
         return found;
     }
 
-    /** While a shard's copies on other machines are away, two on one machine commit its writes. */
+    /** A shard commits on one machine only while no other has a whole copy. Else it waits for that one. */
     private void addSharedMachine() {
-        long shards = configuration.shards().stream()
-                .map(shard -> configuration.membersAmong(Configuration.wholeCopies(shard)).stream()
-                        .filter(node -> isAnswering(Configuration.name(node))
-                                && !shard.getExcused().equals(Configuration.name(node))
-                                && !shard.getLeavingList().contains(Configuration.name(node)))
-                        .toList())
-                .filter(copies -> copies.size() > 1 && Spread.count(copies, NodeRecord::getMachine) == 1)
-                .count();
-        if (shards > 0 && Spread.count(configuration.recentMembers(), NodeRecord::getMachine) > 1) {
-            found.add(shards + " shards commit on two copies that share a machine. Losing it would lose writes.");
+        int sharing = 0;
+        int waiting = 0;
+        for (Shard shard : configuration.shards()) {
+            List<NodeRecord> answering = configuration.committers(shard).stream()
+                    .filter(node -> isAnswering(Configuration.name(node)))
+                    .toList();
+            if (answering.size() > 1 && !configuration.needsTwoMachines(shard)) {
+                sharing++;
+            } else if (answering.size() > 1 && !Configuration.spansMachines(answering)) {
+                waiting++;
+            }
+        }
+        if (waiting > 0) {
+            found.add("Writes wait, since " + waiting + " shards have no copy that answers on a second machine.");
+        }
+        if (sharing > 0 && Spread.count(configuration.recentMembers(), NodeRecord::getMachine) > 1) {
+            found.add(sharing + " shards commit on two copies that share a machine. Losing it would lose writes.");
         }
     }
 

@@ -11,8 +11,8 @@ import java.util.function.Function;
 
 /**
  * Which of a shard's copies make something durable: two that do not fail together. Those are copies in two zones if the
- * shard has three, else on two machines if it has two, else any two. Nodes that have fallen silent or are excused do not count as had.
- * Nor do new copies that are still empty, while two others are whole: they could store nothing for a long time.
+ * shard has three whole ones that answer, else on two machines if it {@linkplain Configuration#needsTwoMachines has two},
+ * else any two.
  *
  * <p>A cluster that began as one node has a first copy of each shard, which pairs with itself until a second is whole.
  */
@@ -26,10 +26,10 @@ final class Quorums {
         Map<List<String>, Long> shardsByNodes = new LinkedHashMap<>();
         for (int number = 0; number < configuration.shards().size(); number++) {
             Shard shard = configuration.shards().get(number);
-            List<NodeRecord> copies = configuration.membersAmong(shard.getReplicasList()).stream()
-                    .filter(node -> !shard.getLeavingList().contains(Configuration.name(node)))
-                    .toList();
-            Function<NodeRecord, String> domain = domainOf(shard, copies);
+            List<NodeRecord> copies = configuration.committers(shard);
+            Function<NodeRecord, String> domain = spansThreeZones(shard, copies)
+                    ? NodeRecord::getZone
+                    : configuration.needsTwoMachines(shard) ? NodeRecord::getMachine : Configuration::name;
             List<String> whole = Configuration.wholeCopies(shard);
             for (NodeRecord one : copies) {
                 for (NodeRecord other : copies) {
@@ -48,21 +48,14 @@ final class Quorums {
                 .toList();
     }
 
-    private static Function<NodeRecord, String> domainOf(Shard shard, List<NodeRecord> copies) {
+    private static boolean spansThreeZones(Shard shard, List<NodeRecord> copies) {
         List<NodeRecord> answering = copies.stream()
                 .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
-                .filter(node -> !shard.getExcused().equals(Configuration.name(node)))
                 .toList();
         List<NodeRecord> whole = answering.stream()
                 .filter(node -> !shard.getJoiningList().contains(Configuration.name(node)))
                 .toList();
         List<NodeRecord> had = whole.size() >= 2 ? whole : answering;
-        return spread(had, NodeRecord::getZone) >= 3
-                ? NodeRecord::getZone
-                : spread(had, NodeRecord::getMachine) >= 2 ? NodeRecord::getMachine : Configuration::name;
-    }
-
-    private static long spread(List<NodeRecord> copies, Function<NodeRecord, String> domain) {
-        return copies.stream().map(domain).distinct().count();
+        return had.stream().map(NodeRecord::getZone).distinct().count() >= 3;
     }
 }

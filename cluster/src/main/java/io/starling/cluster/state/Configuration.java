@@ -66,11 +66,34 @@ public final class Configuration {
         return !node.getApi().isEmpty() && node.getDuty() != NodeRecord.Duty.STANDBY;
     }
 
-    /** The shard's keepers, but for the new ones that have yet to catch up for the first time. */
+    /** The shard's keepers, but for those that start from nothing and have yet to catch up. */
     public static List<String> wholeCopies(Shard shard) {
         return shard.getReplicasList().stream()
                 .filter(node -> !shard.getJoiningList().contains(node))
                 .toList();
+    }
+
+    /** The members whose copies of the shard count towards its commits. */
+    public List<NodeRecord> committers(Shard shard) {
+        return membersAmong(shard.getReplicasList()).stream()
+                .filter(node -> !shard.getLeavingList().contains(name(node)))
+                .toList();
+    }
+
+    /**
+     * Whether the shard's commits take two machines, however long they must wait for one. A machine that has only new
+     * copies could not yet outlive the other. But one of those stands in for a whole copy that is lost, and may return.
+     */
+    public boolean needsTwoMachines(Shard shard) {
+        List<NodeRecord> committers = committers(shard);
+        List<String> whole = wholeCopies(shard);
+        List<NodeRecord> present =
+                committers.stream().filter(node -> whole.contains(name(node))).toList();
+        return spansMachines(present.size() >= 2 && members.keySet().containsAll(whole) ? present : committers);
+    }
+
+    public static boolean spansMachines(List<NodeRecord> nodes) {
+        return nodes.stream().map(NodeRecord::getMachine).distinct().count() > 1;
     }
 
     /** The change that makes this configuration from nothing. */

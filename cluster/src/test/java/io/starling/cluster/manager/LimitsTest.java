@@ -58,28 +58,6 @@ class LimitsTest {
     }
 
     @Nested
-    class TwoCopiesOnOneMachine {
-        private final TestCluster cluster = new TestCluster(3);
-
-        @BeforeEach
-        void loseTouchWithTheThird() {
-            cluster.moveToMachine(1, name(0));
-            cluster.await(s -> s.getNodes(1).getMachine().equals(name(0))
-                    && s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 3));
-            cluster.world.network().isolate(List.of(name(2)));
-            cluster.world.runFor(millis(2_000));
-        }
-
-        @Test
-        @ExpectedToFail(
-                value = "limit-2: on two machines, a write is acknowledged on one of them while the other is away",
-                withExceptions = AssertionError.class)
-        void acknowledgeNothingThatTheirMachineWouldTakeWithIt() {
-            assertThat(cluster.place(10, 10)).doesNotContain(Outcome.APPLIED);
-        }
-    }
-
-    @Nested
     class SeedsOnTheFoldersOfAnEarlierTrial {
         private final TestCluster cluster = new TestCluster(3, TestCluster::name, node -> "", 6);
         private final Runnable realFolder;

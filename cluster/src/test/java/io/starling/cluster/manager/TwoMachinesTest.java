@@ -4,80 +4,197 @@ import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.sim.SimNode;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Three nodes, of which the last is alone on the second machine, so that every commit waits for it while it is well. */
+/** On two machines a write is acknowledged only once both have it. */
 class TwoMachinesTest {
-    private final TestCluster cluster = new TestCluster(3);
-    private final SimNode lone = cluster.world.node(name(2));
+    enum Fault {
+        CUT_OFF,
+        STALLED_DISK,
+        LONG_REPLAY;
 
-    TwoMachinesTest() {
-        cluster.moveToMachine(1, name(0));
-        cluster.world.runFor(millis(8_000));
-        cluster.place(500, 10);
+        void strike(TestCluster cluster, int node) {
+            SimNode victim = cluster.world.node(TestCluster.name(node));
+            if (this == CUT_OFF) {
+                cluster.world.network().isolate(List.of(TestCluster.name(node)));
+            } else {
+                victim.laneDelay(millis(20_000), millis(20_000));
+            }
+            if (this == LONG_REPLAY) {
+                victim.crash();
+                cluster.start(node);
+            }
+            cluster.world.runFor(millis(2_000));
+        }
     }
 
-    @Test
-    void aDiskThatIsMerelySlowIsWaitedFor() {
-        lone.laneDelay(millis(200), millis(200));
-        cluster.world.runFor(millis(3_000));
-        long before = cluster.world.nanos();
+    /** Three nodes, of which the last is alone on the second machine, so that every commit needs it. */
+    @Nested
+    class WithNoSpareNode {
+        private final TestCluster cluster = new TestCluster(3);
+        private final SimNode lone = cluster.world.node(name(2));
 
-        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+        WithNoSpareNode() {
+            cluster.moveToMachine(1, name(0));
+            cluster.world.runFor(millis(8_000));
+            cluster.place(500, 10);
+        }
 
-        assertThat(cluster.world.nanos() - before).isGreaterThan(millis(200));
+        @Test
+        void aDiskThatIsMerelySlowIsWaitedFor() {
+            lone.laneDelay(millis(200), millis(200));
+            cluster.world.runFor(millis(3_000));
+            long before = cluster.world.nanos();
+
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+
+            assertThat(cluster.world.nanos() - before).isGreaterThan(millis(200));
+        }
+
+        @ParameterizedTest
+        @EnumSource
+        void oneMachineAcknowledgesNothing(Fault fault) {
+            fault.strike(cluster, 2);
+
+            assertThat(cluster.place(10, 10)).doesNotContain(Outcome.APPLIED);
+        }
+
+        @Test
+        void aStalledDiskIsNamedUntilItGoesOn() {
+            Fault.STALLED_DISK.strike(cluster, 2);
+            cluster.await(s -> s.getProblemsList().stream().anyMatch(problem -> problem.startsWith("The disk of n2")));
+
+            lone.laneDelay(millis(1), millis(1));
+
+            cluster.await(TwoMachinesTest::isWell);
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+        }
+
+        @Test
+        void writesGoOnOnceTheSecondMachineIsRemoved() {
+            Fault.CUT_OFF.strike(cluster, 2);
+            assertThat(cluster.await(s -> true).getProblemsList())
+                    .anyMatch(problem -> problem.startsWith("Writes wait"));
+
+            cluster.world.runFor(millis(7_000));
+
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+            assertThat(cluster.await(s -> true).getProblemsList())
+                    .anyMatch(problem -> problem.contains("share a machine"));
+        }
+
+        @Test
+        void aNodeMayTakeLongOverItsImages() {
+            lone.wipe();
+
+            keepsCommittingWhileTheNewcomerHasNoImages(2);
+        }
+
+        @Test
+        void soMayOneThatReplacesALostNode() {
+            lone.crash();
+            cluster.world.runFor(millis(10_000));
+
+            keepsCommittingWhileTheNewcomerHasNoImages(3);
+        }
+
+        @Test
+        void aBrokenLinkFromAGatewayIsGoneRoundAndBothMachinesAreStillNeeded() {
+            cluster.world.network().cut(name(0), name(2));
+            cluster.world.network().cut(name(2), name(0));
+            for (long end = cluster.world.nanos() + millis(12_000);
+                    cluster.world.nanos() < end;
+                    cluster.world.runFor(millis(100))) {
+                cluster.place(10, 10);
+            }
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+
+            cluster.world
+                    .network()
+                    .tap((from, to, message) ->
+                            to.node().equals(name(2)) && message.getLedger().hasBatches() ? null : message);
+
+            assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
+        }
+
+        private void keepsCommittingWhileTheNewcomerHasNoImages(int node) {
+            withholdImages(cluster);
+            cluster.start(node);
+            cluster.world.runFor(millis(2_000));
+
+            // More steps than the cutter keeps for a shard that stores none.
+            for (int step = 0; step < 3_500; step++) {
+                assertThat(cluster.place(1, 10)).containsOnly(Outcome.APPLIED);
+            }
+        }
     }
 
-    @Test
-    void aStalledDiskIsNamedAndNotWaitedFor() {
-        lone.laneDelay(millis(20_000), millis(20_000));
-        cluster.world.runFor(millis(3_000));
+    /** The first machine has three nodes and most votes, so the cluster can outlive the second. */
+    @Nested
+    class WithASpareNode {
+        private final TestCluster cluster = new TestCluster(3, node -> node < 3 ? "first" : "second", node -> "");
+        private final int victim;
 
-        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
-        assertThat(cluster.await(s -> true).getProblemsList())
-                .anyMatch(problem -> problem.startsWith("The disk of n2"))
-                .anyMatch(problem -> problem.contains("share a machine"));
+        WithASpareNode() {
+            cluster.roles.put(4, Set.of(Role.LEDGER, Role.REGIONS));
+            IntStream.of(3, 4).forEach(cluster::start);
+            cluster.world.runFor(millis(20_000));
+            cluster.place(500, 10);
+            ClusterStatus status = cluster.await(TwoMachinesTest::isWell);
+            victim = IntStream.of(1, 2)
+                    .filter(node -> status.getShardsList().stream()
+                            .anyMatch(shard ->
+                                    shard.getReplicasList().containsAll(List.of(name(node), name(3), name(4)))))
+                    .findFirst()
+                    .orElseThrow();
+        }
 
-        lone.laneDelay(millis(1), millis(1));
-        cluster.await(s -> s.getProblemsList().stream().allMatch(problem -> problem.contains("half of")));
+        @ParameterizedTest
+        @EnumSource
+        void itTakesTheCopyAndTheWritesOutliveTheOtherMachine(Fault fault) {
+            fault.strike(cluster, victim);
+
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+
+            loseTheSecondMachine();
+            assertThat(cluster.seqsNear(10)).hasSize(500).containsOnly(2L);
+        }
+
+        @Test
+        void theWritesThatItTookBeforeItsImageCompleteTheCopyThatReturns() {
+            withholdImages(cluster);
+            Fault.CUT_OFF.strike(cluster, victim);
+
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+
+            cluster.world.runFor(millis(3_000));
+            loseTheSecondMachine();
+            assertThat(cluster.seqsNear(10)).hasSize(500).containsOnly(2L);
+        }
+
+        private void loseTheSecondMachine() {
+            IntStream.of(3, 4).forEach(node -> cluster.world.node(name(node)).wipe());
+            cluster.world.network().heal();
+            cluster.world.node(name(victim)).laneDelay(millis(1), millis(1));
+            cluster.world.runFor(millis(30_000));
+        }
     }
 
-    @Test
-    void aNodeThatReadsItsDiskIsNotWaitedFor() {
-        lone.crash();
-        cluster.world.runFor(millis(3_000));
-        lone.laneDelay(millis(20_000), millis(20_000));
-        cluster.start(2);
-        cluster.world.runFor(millis(1_000));
-
-        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+    private static boolean isWell(ClusterStatus status) {
+        return status.getProblemsList().stream().allMatch(problem -> problem.contains("half of"));
     }
 
-    @Test
-    void aNodeMayTakeLongOverItsImages() {
-        lone.wipe();
+    private static void withholdImages(TestCluster cluster) {
         cluster.world.network().tap((from, to, message) -> message.getLedger().hasImageChunk() ? null : message);
-        cluster.start(2);
-        cluster.world.runFor(millis(2_000));
-
-        // More steps than the cutter keeps for a shard that stores none.
-        for (int step = 0; step < 3_500; step++) {
-            assertThat(cluster.place(1, 10)).containsOnly(Outcome.APPLIED);
-        }
-    }
-
-    @Test
-    void aBrokenLinkFromAGatewayIsGoneRound() {
-        cluster.world.network().cut(name(0), name(2));
-        cluster.world.network().cut(name(2), name(0));
-        for (long end = cluster.world.nanos() + millis(12_000);
-                cluster.world.nanos() < end;
-                cluster.world.runFor(millis(100))) {
-            cluster.place(10, 10);
-        }
-
-        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
     }
 }

@@ -42,7 +42,7 @@ public final class Replicas {
     private final Roll roll;
     private final LedgerNodes ledgerNodes;
     private final Feeders feeders;
-    private final Excuses excuses;
+    private final TwoMachines twoMachines;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
     private final Map<String, Double> shareByNode = new HashMap<>();
     /** By shard, a step by which its present leavers had stopped counting. */
@@ -57,7 +57,7 @@ public final class Replicas {
         this.roll = roll;
         ledgerNodes = new LedgerNodes(configuration, roll, nowNanos);
         feeders = new Feeders(configuration, roll, nowNanos);
-        excuses = new Excuses(configuration, roll);
+        twoMachines = new TwoMachines(configuration, roll);
     }
 
     /** The members whose copies of the shard are up to date. */
@@ -80,7 +80,8 @@ public final class Replicas {
             Shard before = configuration.shards().get(number);
             Shard after = withJoining(number, before, step(number, before, able, news));
             next.add(after.toBuilder()
-                    .setExcused(excuses.of(number, after, links))
+                    .clearDetours()
+                    .addAllDetours(twoMachines.detours(after, links))
                     .build());
             count(before, -1);
             count(next.get(number), 1);
@@ -103,7 +104,7 @@ public final class Replicas {
     private Shard step(int number, Shard shard, List<NodeRecord> able, CutNews news) {
         List<String> replicas = shard.getReplicasList();
 
-        if (shard.getLeavingCount() > 0 && answering(shard).size() >= 2) {
+        if (shard.getLeavingCount() > 0 && canCommit(shard)) {
             if (news.getStored() < leftByStep.computeIfAbsent(number, key -> news.getStep())) {
                 return shard;
             }
@@ -142,8 +143,7 @@ public final class Replicas {
     /** The copy of a silent node waits for it, unless the shard cannot commit meanwhile. */
     private List<NodeRecord> wanted(int number, Shard shard, List<NodeRecord> able) {
         List<String> replicas = shard.getReplicasList();
-        List<NodeRecord> answering = answering(shard);
-        List<String> holders = answering.size() < 2 ? Spread.names(answering) : replicas;
+        List<String> holders = canCommit(shard) ? replicas : Spread.names(answering(shard));
         // A copy moves only to a node that would still be lighter than the one that it leaves.
         Comparator<NodeRecord> lightest = Comparator.comparingDouble(node -> {
             String name = Configuration.name(node);
@@ -155,17 +155,22 @@ public final class Replicas {
         return Spread.pick(
                 able,
                 COPIES,
-                node -> Spread.Fitness.of(node, holders, holder -> isUpToDate(holder, number)),
+                node -> fitness(node, holders, number, shard),
                 List.of(),
                 awaited.thenComparing(lightest));
     }
 
+    private Spread.Fitness fitness(NodeRecord node, List<String> holders, int number, Shard shard) {
+        Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> isUpToDate(holder, number));
+        return fitness == Spread.Fitness.FIT && twoMachines.isStalled(node, shard) ? Spread.Fitness.RESTING : fitness;
+    }
+
     private boolean mayAdd(int number, Shard shard, String node) {
         int answering = answering(shard).size();
-        int limit = answering < 2 ? Shards.COUNT : answering < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
+        int limit = !canCommit(shard) ? Shards.COUNT : answering < COPIES ? REPAIRS_AT_ONCE : MOVES_AT_ONCE;
         // A leftover copy must be gone first, or its report might vouch for data that the node is about to delete.
         return copying < limit
-                && (answering < COPIES || !isCopying(number, shard))
+                && (answering < COPIES || !canCommit(shard) || !isCopying(number, shard))
                 && roll.of(node)
                         .filter(contact -> contact.beat().hasLedger()
                                 && contact.copy(number).isEmpty())
@@ -176,7 +181,9 @@ public final class Replicas {
     private Shard withJoining(int number, Shard before, Shard next) {
         List<String> joining = before.getReplicasCount() == 0
                 ? List.of()
-                : without(next.getReplicasList(), Configuration.wholeCopies(before));
+                : without(
+                        next.getReplicasList(),
+                        without(Configuration.wholeCopies(before), twoMachines.leftBehind(number, before)));
         return next.toBuilder()
                 .clearJoining()
                 .addAllJoining(without(joining, Spread.names(upToDate(number))).stream()
@@ -227,11 +234,17 @@ public final class Replicas {
                 .anyMatch(node -> node.getHealth() == NodeRecord.Health.FIT && !isUpToDate(node, number));
     }
 
-    /** The members whose copies count, unless they are silent. */
+    /** The members whose copies count, unless they are silent or stalled. */
     private List<NodeRecord> answering(Shard shard) {
-        return configuration.membersAmong(without(shard.getReplicasList(), shard.getLeavingList())).stream()
-                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT)
+        return configuration.committers(shard).stream()
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT && !twoMachines.isStalled(node, shard))
                 .toList();
+    }
+
+    private boolean canCommit(Shard shard) {
+        List<NodeRecord> answering = answering(shard);
+        return answering.size() >= 2
+                && (Configuration.spansMachines(answering) || !configuration.needsTwoMachines(shard));
     }
 
     private boolean isUpToDate(NodeRecord node, int shard) {
