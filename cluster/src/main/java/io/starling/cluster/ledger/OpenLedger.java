@@ -229,7 +229,7 @@ final class OpenLedger {
         ticking = false;
         dropLeftovers();
         // Before its first view it goes on reporting, since the agent may not have been running yet.
-        if (copies.count() > 0 || hasLeftovers || cluster == 0) {
+        if (copies.count() > 0 || hasLeftovers || log.isSyncing() || cluster == 0) {
             keepTicking();
         }
         copies.forEach(this::reviewProgress);
@@ -268,7 +268,7 @@ final class OpenLedger {
     private void report() {
         var report = LedgerReport.newBuilder()
                 .setBusy(env.busy())
-                .setSyncNanos(copies.count() > 0 ? log.syncNanos() : 0)
+                .setSyncNanos(copies.count() > 0 || log.isSyncing() ? log.syncNanos() : 0)
                 .setNewestStep(backlog.head().getNumber())
                 .setNewestSnapshot(backlog.head().getSnapshot());
         for (ShardCopy copy : copies) {

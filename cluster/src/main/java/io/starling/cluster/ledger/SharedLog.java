@@ -105,6 +105,10 @@ final class SharedLog {
         return number <= syncs - (syncing ? 1 : 0);
     }
 
+    boolean isSyncing() {
+        return syncing;
+    }
+
     /** How long the last sync took, or the one under way if that is longer. */
     long syncNanos() {
         return Math.max(lastSyncNanos, syncing ? env.nanos() - syncStartNanos : 0);

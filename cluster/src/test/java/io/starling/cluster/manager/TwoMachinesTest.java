@@ -171,6 +171,20 @@ class TwoMachinesTest {
         }
 
         @Test
+        void aStalledDiskIsStillNamedOnceItsCopiesHaveMovedAndGetsThemBackWhenItGoesOn() {
+            SimNode stalled = cluster.world.node(name(3));
+            stalled.laneDelay(millis(40_000), millis(40_000));
+            cluster.world.runFor(millis(30_000));
+
+            ClusterStatus status = cluster.await(s -> true);
+            assertThat(TestCluster.ledgerNodes(status)).doesNotContain(name(3));
+            assertThat(status.getProblemsList()).anyMatch(problem -> problem.startsWith("The disk of n3"));
+
+            stalled.laneDelay(millis(1), millis(1));
+            cluster.await(s -> isWell(s) && TestCluster.ledgerNodes(s).contains(name(3)));
+        }
+
+        @Test
         void theWritesThatItTookBeforeItsImageCompleteTheCopyThatReturns() {
             withholdImages(cluster);
             Fault.CUT_OFF.strike(cluster, victim);
