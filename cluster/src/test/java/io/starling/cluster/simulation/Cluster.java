@@ -329,14 +329,19 @@ final class Cluster {
                 .filter(NodeStatus::getVoter)
                 .map(NodeStatus::getName)
                 .toList();
-        boolean drainedAreEmpty = status.getNodesList().stream()
-                .filter(node -> node.getDrained() && !node.getStopping())
-                .noneMatch(node -> node.getVoter()
-                        || status.getShardsList().stream()
-                                .anyMatch(shard -> shard.getReplicasList().contains(node.getName())));
-        return drainedAreEmpty
-                && machinesOf(voters) >= machines
+        return machinesOf(voters) >= machines
                 && status.getShardsList().stream().allMatch(shard -> machinesOf(shard.getReplicasList()) >= machines);
+    }
+
+    /** Whether no node that is called drained has a vote or a copy. */
+    boolean areDrainedEmpty() {
+        return status.getNodesCount() == settings.size()
+                && status.getNodesList().stream()
+                        .filter(NodeStatus::getDrained)
+                        .noneMatch(node -> node.getVoter()
+                                || status.getShardsList().stream()
+                                        .anyMatch(
+                                                shard -> shard.getReplicasList().contains(node.getName())));
     }
 
     /** All but the nodes that are drained, which keep neither copies nor votes. */

@@ -276,10 +276,7 @@ final class Simulation {
         faults.mend();
         awaitUntil(
                 endNanos,
-                () -> {
-                    faults.mend();
-                    cluster.askStatus();
-                },
+                this::mendAndAsk,
                 cluster::isWhole,
                 () -> "the cluster is not whole: " + cluster.status().getProblemsList() + ", with "
                         + cluster.status().getNodesCount() + " nodes and copies "
@@ -289,6 +286,12 @@ final class Simulation {
         if (cluster.large && cluster.servingGateways().size() < 3) {
             throw new Violation(Promise.PROGRESS, "too few gateways are listed: " + cluster.status());
         }
+    }
+
+    /** Only a status shows which nodes still rest, so each one may leave something to mend. */
+    private void mendAndAsk() {
+        faults.mend();
+        cluster.askStatus();
     }
 
     /** Every write ends, every stream is fresh, and every gateway shows all that was acknowledged. */
@@ -311,6 +314,7 @@ final class Simulation {
         }
         awaitRead(onWhole -> readers.export(cluster.anyGateway().orElseThrow(), onWhole));
         await(() -> {}, readers::done, readers::toString);
+        await(this::mendAndAsk, cluster::areDrainedEmpty, () -> "a drained node has duties: " + cluster.status());
         if (cluster.sharesMachines) {
             await(cluster::askStatus, cluster::isSpread, () -> "copies or votes share a machine: " + cluster.status());
         }
