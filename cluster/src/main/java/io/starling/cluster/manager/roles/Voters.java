@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /** Chooses the Raft group's voters, and who should lead it in place of a node that rests. */
 public final class Voters {
@@ -75,10 +76,18 @@ public final class Voters {
                 .filter(node -> node.getMayVote() && Fitness.of(node, voters) == Fitness.FIT)
                 .toList();
         List<NodeRecord> picked = Spread.pick(fit, MANY, node -> Fitness.FIT, situation.kept(voters), preference);
-        if (isLopsided(picked, able)) {
+        if (!areMany(picked, able)) {
             picked = Spread.pick(fit, MANY, node -> Fitness.FIT, List.of(), preference);
         }
-        if (picked.size() < MANY || isLopsided(picked, able)) {
+        if (!areMany(picked, able)) {
+            // A slow voter delays no commit, and without it the others would be three.
+            List<NodeRecord> fitOrSeated = able.stream()
+                    .filter(node ->
+                            fit.contains(node) || (isWilling(node) && voters.contains(Configuration.name(node))))
+                    .toList();
+            picked = Spread.pick(fitOrSeated, MANY, node -> Fitness.of(node, voters), List.of(), preference);
+        }
+        if (!areMany(picked, able)) {
             picked = Spread.pick(
                     able,
                     FEW,
@@ -103,8 +112,15 @@ public final class Voters {
         return node.getMayVote() && node.getDrain() != NodeRecord.Drain.FULL;
     }
 
-    private static boolean isLopsided(List<NodeRecord> picked, List<NodeRecord> able) {
-        return (Spread.isLopsided(picked, NodeRecord::getMachine) && Spread.count(able, NodeRecord::getMachine) > 1)
-                || (Spread.isLopsided(picked, NodeRecord::getZone) && Spread.count(able, NodeRecord::getZone) > 2);
+    /** Three are better than five where only they can outlive the loss of any machine or zone. */
+    private static boolean areMany(List<NodeRecord> picked, List<NodeRecord> able) {
+        return picked.size() == MANY
+                && !isLopsided(picked, able, NodeRecord::getMachine)
+                && !isLopsided(picked, able, NodeRecord::getZone);
+    }
+
+    private static boolean isLopsided(
+            List<NodeRecord> picked, List<NodeRecord> able, Function<NodeRecord, String> domain) {
+        return Spread.isLopsided(picked, domain) && Spread.count(able, domain) >= FEW;
     }
 }
