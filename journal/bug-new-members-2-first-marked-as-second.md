@@ -8,6 +8,6 @@ Found by a tester of the fixes to membership, run by a model.
 
 **Fix.** A seed stops only while its own group has a leader, and never if its group's founding has the earlier time.
 
-**Cost.** A second cluster whose founder's clock was set to before the first founding is not stopped.
+**Cost.** A second cluster is not stopped if [most of its seeds' clocks](bug-new-founder-clock-behind.md) were set to before the first founding.
 
 **Test.** `SecondHistoryTest.seedsThatCameUpEmptyOnceMayGetTheirFoldersBackInTurn`.

@@ -5,5 +5,5 @@
 | What | State | Test |
 |---|---|---|
 | An export keeps a copy of each record that changes, and nothing bounded that. | Fixed. When the heap is short, a node ends an export that holds over a hundredth of its room, and says why. | `LedgerTest.anExportEndsBeforeWhatChangesBehindItFillsTheHeap` |
-| One bad bit in the first record of a voter's log stops its node until the folder is emptied. | Open. That record names the node's cluster and seat, so to go on without it is the operator's decision. | `LedgerTest.aVoterStartsDespiteABadBitInItsFirstRecord`, expected to fail |
 | Very many keys on one object get its whole shard's new marks refused, for ten minutes. | [Fixed](bug-other-13-one-objects-keys.md). | |
+| One bad bit in the first record of a voter's log stops its node until the folder is emptied. | [Fixed](bug-other-13-first-record.md). | `DamagedLogTest` |

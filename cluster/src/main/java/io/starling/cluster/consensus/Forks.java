@@ -22,11 +22,14 @@ final class Forks {
     /**
      * Whether the sender leads a group that the same seeds founded before this node's. All seeds were empty at each
      * founding, so one that still has its folder from this founding has had no part in a later one. A stray node of a
-     * group that no longer runs is no reason to stop.
+     * group that no longer runs is no reason to stop. Nor is a group that rests on its founders' seats: it cannot have
+     * run while those were empty, so it is only back on old folders.
      */
     static boolean foundedAgain(RaftIdentity own, Standing heard) {
         return isFounder(own)
                 && heard.hasSettled()
+                && !Rosters.isMajority(
+                        heard.getFounders().getVotersList(), heard.getSettled().getRoster())
                 && Rosters.voterNames(own.getFounders()).equals(Rosters.voterNames(heard.getFounders()));
     }
 

@@ -53,13 +53,17 @@ final class GrowthNote {
 
     /** Whether this node has founded a cluster that grew, and so must not found another. It then tells the operator. */
     boolean forbidsFounding() {
-        boolean founded = notes.read(founderName()).isPresent();
+        boolean founded = hasGrown();
         if (founded) {
             warnings.once("This node has --found and an empty folder, but has founded a cluster that grew. It waits for"
                     + " that one to call. To make a new cluster instead, delete " + notes.place(founderName())
                     + " and start it again.");
         }
         return founded;
+    }
+
+    boolean hasGrown() {
+        return notes.read(founderName()).isPresent();
     }
 
     /** An empty folder names no group. */

@@ -80,12 +80,15 @@ public final class RaftConsensus implements Consensus {
         SecondCluster.checkUnmarked(env.disk(), "a node that it has met");
         this.file = new RaftFile(env.disk());
         this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
-        this.mayFound =
-                this.seeds.contains(self) && !(group() == 0 && this.seeds.size() == 1 && growth.forbidsFounding());
+        this.mayFound = !file.isUnreadable()
+                && this.seeds.contains(self)
+                && !(group() == 0 && this.seeds.size() == 1 && growth.forbidsFounding());
         this.founders = new Founders(self, this.seeds, warnings);
         this.alarm = new Timer(env, this::tick);
         this.startedNanos = env.nanos();
-        if (group() != 0 && seat().getId() != 0) {
+        if (file.isUnreadable()) {
+            awaitNewSeat();
+        } else if (group() != 0 && seat().getId() != 0) {
             recover();
         } else if (founding()) {
             if (seat().getId() == 0) {
@@ -97,6 +100,17 @@ public final class RaftConsensus implements Consensus {
             warnings.once("This node is the only seed and its folder is empty, so it waits for its cluster to call."
                     + " To make a new cluster instead, start it once with --found.");
         }
+    }
+
+    /** A damaged log is an empty disk that must found nothing. A node that knows of no other has nobody to wait for. */
+    private void awaitNewSeat() {
+        if (seeds.stream().allMatch(self::equals) && !growth.hasGrown()) {
+            file.checkReadable();
+        }
+        warnings.once(
+                "The sequencer's log is corrupt in its first record, so this node waits for its cluster to give it"
+                        + " a new one. If the cluster does not serve and has only two voters, empty this node's data folder."
+                        + " If this was its only voter, restore a backup.");
     }
 
     /** The voters that a sequencer's folder names, if its node has a seat. Changes nothing on the disk. */
@@ -244,7 +258,7 @@ public final class RaftConsensus implements Consensus {
         boolean answersProbe = heard.getEcho() == env.incarnation();
         if (heard.getGroup() != 0) {
             onGroup(from, heard);
-        } else if (founding() && answersProbe && founders.add(from, heard)) {
+        } else if (founding() && answersProbe && founders.add(from, heard, env.wallMicros())) {
             tryToFound();
         }
         if (recovery != null) {
@@ -308,13 +322,13 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void tryToFound() {
-        Optional<Roster> roster = founders.roster(seat());
+        Optional<Roster> roster = founders.roster(seat(), env.wallMicros());
         if (roster.isEmpty() || !hasListened()) {
             return;
         }
         Standing group = Standing.newBuilder()
                 .setGroup(env.random().nextLong() | 1)
-                .setFounders(roster.get().toBuilder().setFoundedMicros(env.wallMicros()))
+                .setFounders(roster.get())
                 .build();
         sitDown(group, seat().getId(), true);
     }
@@ -469,7 +483,7 @@ public final class RaftConsensus implements Consensus {
     private Standing.Builder standing() {
         var standing = Standing.newBuilder().setGroup(group()).setSeat(seat().getId());
         if (group() == 0) {
-            return standing.addAllSeeds(seeds);
+            return file.isUnreadable() ? standing : standing.addAllSeeds(seeds).setWallMicros(env.wallMicros());
         }
         file.flush(); // A recovering voter relies on this term.
         standing.setFounders(file.identity().getFounders()).setTerm(file.term()).setClaim(claim());

@@ -28,6 +28,9 @@ final class RaftFile {
     private static final int FORMAT = 1;
     private static final String NAME = "raft";
     private static final String DRAFT_NAME = "raft.new";
+    /** Outlives damage to the record that names the witness. */
+    private static final String FORKED_NAME = "forked";
+
     private static final String REMEDY =
             "Empty this node's data folder to let it rejoin its cluster, or restore a backup if it is the only node.";
 
@@ -43,7 +46,9 @@ final class RaftFile {
 
     RaftFile(Disk disk) {
         this(disk, disk.list().contains(NAME) ? disk.open(NAME) : null);
-        if (file != null) {
+        if (isUnreadable() && disk.list().contains(FORKED_NAME)) {
+            checkReadable();
+        } else if (file != null && !isUnreadable()) {
             file.truncate(end);
             file.sync();
         }
@@ -64,6 +69,7 @@ final class RaftFile {
         }
         try (Disk.File existing = disk.open(NAME)) {
             var read = new RaftFile(disk, existing);
+            read.checkReadable();
             return read.identity.getSeat() == 0 ? Roster.getDefaultInstance() : read.roster;
         }
     }
@@ -78,7 +84,9 @@ final class RaftFile {
             }
         }
         end = reader.offset();
-        check(end > 0, "The sequencer's log is corrupt in its first record. %s", REMEDY);
+        if (isUnreadable()) {
+            return;
+        }
         check(
                 identity.getFormat() == FORMAT,
                 "The sequencer's log has format %d, and this version reads format %d. Run the version that wrote it.",
@@ -91,6 +99,15 @@ final class RaftFile {
                 "The sequencer's log is corrupt at byte %d, and no other voter has a copy. %s",
                 end,
                 REMEDY);
+    }
+
+    /** Whether the first record is damaged. Nothing is then remembered, and the file stays until {@link #become}. */
+    boolean isUnreadable() {
+        return file != null && end == 0;
+    }
+
+    void checkReadable() {
+        check(!isUnreadable(), "The sequencer's log is corrupt in its first record. %s", REMEDY);
     }
 
     /** A power cut can tear only the last record, since each is synced before the next is written. */
@@ -202,6 +219,7 @@ final class RaftFile {
 
     /** Stops the node, now and at each later start: all of its data may be from a history that its cluster lacks. */
     void condemn(String witness) {
+        disk.open(FORKED_NAME).close();
         become(identity.toBuilder().setForkWitness(witness));
         checkNotForked();
     }

@@ -2,7 +2,6 @@ package io.starling.cluster.ledger;
 
 import static io.starling.cluster.ledger.LedgerCluster.LEDGERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
@@ -83,7 +82,7 @@ class LedgerTest {
             cluster.world.network().heal();
             node.resume();
             if (corrupted) {
-                bootAsTold(cluster, node.name());
+                cluster.boot(node.name());
             }
             LEDGERS.stream().filter(name -> !cluster.world.node(name).up()).forEach(cluster::boot);
             cluster.run(random.nextInt(20, 300));
@@ -93,17 +92,6 @@ class LedgerTest {
         LEDGERS.forEach(node -> cluster.drain(node, true));
         cluster.finish();
         assertThat(cluster.outcomes.get(Outcome.APPLIED)).isPositive();
-    }
-
-    /** Damage to the first record of a voter's log keeps its node from starting, and the error says what to do. */
-    private static void bootAsTold(LedgerCluster cluster, String name) {
-        try {
-            cluster.boot(name);
-        } catch (IllegalStateException refusal) {
-            assertThat(refusal).hasMessageContaining("corrupt in its first record. Empty this node's data folder");
-            cluster.world.node(name).wipe();
-            cluster.boot(name);
-        }
     }
 
     /** Returns whether it has corrupted the node's disk. */
@@ -292,21 +280,6 @@ class LedgerTest {
         cluster.run(20_000);
 
         assertThat(cluster.write(report().build()).getOutcomesList()).containsExactly(Outcome.APPLIED);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "other-13: one bad bit in the first record of its log keeps a voter from starting",
-            withExceptions = AssertionError.class)
-    void aVoterStartsDespiteABadBitInItsFirstRecord() {
-        var cluster = new LedgerCluster(3);
-        cluster.world.node("a").crash();
-        Disk.File log = cluster.world.node("a").disk(Address.SEQUENCER).open("raft");
-        ByteBuffer first = ByteBuffer.allocate(1);
-        log.read(Records.HEADER_BYTES, first);
-        log.write(Records.HEADER_BYTES, ByteBuffer.wrap(new byte[] {(byte) (first.get(0) ^ 1)}));
-
-        assertThatCode(() -> cluster.boot("a")).doesNotThrowAnyException();
     }
 
     private static void restartWithClocksAnHourAhead(LedgerCluster cluster) {

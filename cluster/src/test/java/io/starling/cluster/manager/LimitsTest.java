@@ -59,38 +59,15 @@ class LimitsTest {
 
     @Nested
     class SeedsOnTheFoldersOfAnEarlierTrial {
-        private final TestCluster cluster = new TestCluster(3, TestCluster::name, node -> "", 6);
-        private final Runnable realFolder;
-
-        SeedsOnTheFoldersOfAnEarlierTrial() {
-            List<SimNode> seeds = IntStream.range(0, 3)
-                    .mapToObj(node -> cluster.world.node(name(node)))
-                    .toList();
-            List<Runnable> trial = seeds.stream().map(SimNode::backUp).toList();
-            seeds.forEach(SimNode::wipe);
-            IntStream.range(0, 6).forEach(cluster::start);
-            cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
-            IntStream.range(0, 3).forEach(cluster::drain);
-            cluster.await(
-                    s -> IntStream.range(0, 3).allMatch(node -> s.getNodes(node).getDrained()));
-            realFolder = seeds.get(0).backUp();
-            trial.forEach(Runnable::run);
-            IntStream.range(0, 3).forEach(cluster::start);
-            cluster.world.expectStops(stop -> true);
-            cluster.world.runFor(millis(10_000));
-        }
+        private final TestCluster cluster = new SecondHistoryTest.TrialComesBack().cluster;
 
         @Test
         @ExpectedToFail(
-                value = "cluster-2: a seed that gets its real folder back stops the real cluster, as the later one",
+                value = "cluster-2: seeds that all come back on the folders of an earlier cluster serve that one",
                 withExceptions = AssertionError.class)
-        void doNotStopTheRealCluster() {
-            realFolder.run();
-            cluster.start(0);
-            cluster.world.runFor(millis(5_000));
-
-            assertThat(IntStream.range(3, 6))
-                    .allMatch(node -> cluster.world.node(name(node)).up());
+        void doNotServe() {
+            assertThat(cluster.world.node(name(0)).up() ? cluster.place(10, 10) : List.<Outcome>of())
+                    .doesNotContain(Outcome.APPLIED);
         }
     }
 }

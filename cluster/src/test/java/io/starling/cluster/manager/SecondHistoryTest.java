@@ -11,8 +11,12 @@ import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Emptied seeds and rolled-back sole voters, which no other voter can hold back. */
 class SecondHistoryTest {
@@ -145,21 +149,76 @@ class SecondHistoryTest {
         assertThat(founder.up()).isFalse();
     }
 
-    /** The cluster has moved off its seeds, which were emptied and have founded another out of its reach. */
+    @Test
+    void seedsOnTheFoldersOfAnEarlierTrialDoNotStopTheRealCluster() {
+        var mishap = new TrialComesBack();
+        TestCluster cluster = mishap.cluster;
+
+        for (int node = 0; node < 3; node++) {
+            mishap.realFolders.get(node).run();
+            cluster.start(node);
+            cluster.world.runFor(millis(5_000));
+        }
+
+        assertThat(cluster.world.stops()).isEmpty();
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void oneSeedWhoseClockIsBehindDoesNotMakeTheSecondClusterTheFirst(int seed) {
+        TestCluster cluster = foundedTwice(world -> world.node(name(seed)).jumpClock(-TimeUnit.DAYS.toMicros(30)));
+        cluster.world.expectStops(stop -> SEEDS.contains(stop.node()));
+
+        cluster.world.network().heal();
+        cluster.world.runFor(millis(1_000));
+
+        assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrderElementsOf(SEEDS);
+    }
+
+    /** The cluster has moved off its seeds, which then start on the folders of a cluster that they had before. */
+    static final class TrialComesBack {
+        final TestCluster cluster = new TestCluster(3, TestCluster::name, node -> "", 6);
+        final List<Runnable> realFolders;
+
+        TrialComesBack() {
+            List<SimNode> seeds = SEEDS.stream().map(cluster.world::node).toList();
+            List<Runnable> trial = seeds.stream().map(SimNode::backUp).toList();
+            seeds.forEach(SimNode::wipe);
+            moveOffTheSeeds(cluster);
+            realFolders = seeds.stream().map(SimNode::backUp).toList();
+            trial.forEach(Runnable::run);
+            IntStream.range(0, 3).forEach(cluster::start);
+            cluster.world.expectStops(stop -> true);
+            cluster.world.runFor(millis(10_000));
+        }
+    }
+
     private static TestCluster foundedTwice() {
+        return foundedTwice(world -> {});
+    }
+
+    /** The cluster has moved off its seeds, which were emptied and have founded another out of its reach. */
+    private static TestCluster foundedTwice(Consumer<World> inBetween) {
         var cluster = new TestCluster(SEEDS);
         cluster.publicNodes = 6;
-        IntStream.range(0, 6).forEach(cluster::start);
-        cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
-        IntStream.range(0, 3).forEach(cluster::drain);
-        cluster.await(
-                s -> IntStream.range(0, 3).allMatch(node -> s.getNodes(node).getDrained()));
+        moveOffTheSeeds(cluster);
         SEEDS.forEach(seed -> cluster.world.node(seed).wipe());
         cluster.world.runFor(millis(10_000));
+        inBetween.accept(cluster.world);
         cluster.world.network().isolate(SEEDS);
         IntStream.range(0, 3).forEach(cluster::start);
         cluster.await(s -> s.getProblemsCount() == 0);
         return cluster;
+    }
+
+    private static void moveOffTheSeeds(TestCluster cluster) {
+        IntStream.range(0, 6).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
+        cluster.place(100, 10);
+        IntStream.range(0, 3).forEach(cluster::drain);
+        cluster.await(
+                s -> IntStream.range(0, 3).allMatch(node -> s.getNodes(node).getDrained()));
     }
 
     private static TestCluster withOneVoter() {
