@@ -344,6 +344,12 @@ final class Cluster {
                                                 shard -> shard.getReplicasList().contains(node.getName())));
     }
 
+    boolean isAloneOnOneOfTwoMachines(String name) {
+        List<String> others =
+                inService().stream().filter(node -> !node.equals(name)).toList();
+        return machinesOf(inService()) == 2 && machinesOf(others) == 1;
+    }
+
     /** All but the nodes that are drained, which keep neither copies nor votes. */
     private List<String> inService() {
         return status.getNodesList().stream()

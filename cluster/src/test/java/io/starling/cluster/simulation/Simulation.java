@@ -229,8 +229,10 @@ final class Simulation {
         String victim = victim();
         var drill = new LossDrill(cluster, inputs, history, List.of(victim), 2);
         await(() -> {}, drill::ready, drill::toString);
+        // No write may be acknowledged on one machine until the other's last node is removed.
+        long waitMillis = cluster.isAloneOnOneOfTwoMachines(victim) ? 8_000 : 0;
         faults.lose(victim);
-        drill.watch(millis(1_500), millis(cluster.names().size() == 3 ? 3_000 : 1_000));
+        drill.watch(millis(1_500), millis(waitMillis + (cluster.names().size() == 3 ? 3_000 : 1_000)));
         note("mend");
         awaitWhole();
     }
