@@ -150,6 +150,11 @@ public final class RegionIndex {
         return (long) objects() * IndexBytes.OBJECT + fleet.labels.bytes();
     }
 
+    /** The length of the longest set of tags and marks that a result may hold. */
+    public int longestLabelsBytes() {
+        return fleet.labels.longestBytes();
+    }
+
     public int queries() {
         return queries == null ? 0 : queries.table.subscribers();
     }

@@ -48,6 +48,20 @@ class RegionIndexTest {
         assertThat(region.subscribers.get(nearest).changes).isOne();
     }
 
+    @Test
+    void labelsAreLongOnlyWhileAResultMayHoldThem() {
+        region.put(Report.still(1, LON, LAT, 1, "free"), true);
+        int shortBytes = region.index.longestLabelsBytes();
+        region.put(Report.still(2, LON, LAT, 1, "t".repeat(128)), true);
+        region.settle(1);
+        assertThat(region.index.longestLabelsBytes()).isGreaterThan(128);
+
+        region.remove(2);
+        region.settle(2);
+        region.settle(3_000_000);
+        assertThat(region.index.longestLabelsBytes()).isEqualTo(shortBytes);
+    }
+
     /** So many labels show at once what would take millions of objects with the usual number. */
     @Test
     @Timeout(value = 40, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -5,6 +5,7 @@ import io.starling.api.Fields;
 import io.starling.index.store.ByteStrings;
 import io.starling.index.store.Prefetch;
 import io.starling.model.IndexBytes;
+import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
@@ -31,7 +32,7 @@ public final class LabelTable {
     private int[][] tagsBySet = {};
     private int[] generations = {};
     private long labels;
-    private int longSets;
+    private final Int2IntAVLTreeMap setsByLength = new Int2IntAVLTreeMap();
 
     private final Fields fields = new Fields();
     private final IntArrayList parsed = new IntArrayList();
@@ -57,7 +58,9 @@ public final class LabelTable {
                 tags.release(tag);
             }
             labels -= tagsBySet[set].length;
-            longSets -= sets.get(set).length > LONG_BYTES ? 1 : 0;
+            if (setsByLength.addTo(sets.get(set).length, -1) == 1) {
+                setsByLength.remove(sets.get(set).length);
+            }
             tagsBySet[set] = NO_TAGS;
         }
         sets.release(set);
@@ -101,7 +104,12 @@ public final class LabelTable {
 
     /** Whether any encoding is longer than a few hundred bytes. */
     public boolean areLong() {
-        return longSets > 0;
+        return longestBytes() > LONG_BYTES;
+    }
+
+    /** The length of the longest encoding in use. */
+    public int longestBytes() {
+        return setsByLength.isEmpty() ? 0 : setsByLength.lastIntKey();
     }
 
     /** Whether the sets are so many that it pays to fetch those of a batch together. */
@@ -159,6 +167,6 @@ public final class LabelTable {
         generations[set]++;
         tagsBySet[set] = parsed.toIntArray();
         labels += parsed.size();
-        longSets += encoded.length > LONG_BYTES ? 1 : 0;
+        setsByLength.addTo(encoded.length, 1);
     }
 }
