@@ -5,13 +5,15 @@
 **How it showed.** 4,000,000 objects with 64 tags each lost a mark at one snapshot. A bystander was stale for 24 s, and a
 host's watchdog stopped it after 16 s in one turn.
 
-**Cause.** For each of an object's new labels, `TagLists` searched the old ones.
+**Cause.** A host applied all rows of one snapshot in one turn. And for each of an object's new labels, `TagLists` searched the old ones.
 
-**Fix.** It flags the old ones first, so a change takes time in proportion to the labels. In the same case no node
-stopped, and the bystander was stale for 7.5 s, with all five nodes on four cores, and for 15 s while builds shared those.
+**Fix.** A region with over 1 MB of rows takes them in slices, each in a turn of its own, so the host reads its feeds, reports and
+watches its heap meanwhile. `TagLists` flags the old labels first, so a change takes time in proportion to the labels.
 
-**What is left.** All rows of one snapshot still go in one turn, since no answer is exact between them. So results are
-stale for that long, and a thread with several times as many such objects could still meet the watchdog.
+**Cost.** One look at each region's queue for each snapshot. In such a backlog, the slices of regions that stand by come before the results.
 
-**Tests.** `RegionIndexTest.aChangeOfLabelsTakesTimeInProportionToTheirNumber`, and
-`FeedTest.labelsThatChangeTogetherReachARegionInSlices`, expected to fail.
+**What is left.** No answer is exact between the rows of one snapshot, so results are stale while they are applied: for 11.6 s in
+that case, with all five nodes on three cores. That is a matter of speed.
+
+**Tests.** `FeedTest.labelsThatChangeTogetherReachARegionInSlices`, `HostMemoryTest.aHostTakesTurnsWithinALargeSnapshotAndItsAnswersStayExact`
+and `RegionIndexTest.aChangeOfLabelsTakesTimeInProportionToTheirNumber`. Each fails without its change.

@@ -22,6 +22,9 @@ public final class FeedReader {
     /** Merging any sooner would often leave two hosts with no snapshot in common until the next anchor. */
     private static final int BACKLOG_TO_MERGE = 4;
 
+    /** Each ledger node may fill a window with contents, and together they must leave a small heap its room. */
+    private static final int WINDOWS_QUEUED = 16;
+
     private final Env env;
     private final Runnable onLost;
     private final long mostQueuedBytes;
@@ -47,8 +50,12 @@ public final class FeedReader {
         this.env = env;
         this.mostQueuedBytes = mostQueuedBytes;
         this.onLost = onLost;
+        int windowBytes = (int) Math.min(Outbox.MOST_CONTENTS_WINDOW_BYTES, mostQueuedBytes / WINDOWS_QUEUED);
         inflow = new Inflow(
-                env, regions, shard -> loseAll("no copy of shard " + shard + " has the changes that they need"));
+                env,
+                regions,
+                windowBytes,
+                shard -> loseAll("no copy of shard " + shard + " has the changes that they need"));
     }
 
     public void onView(View view) {

@@ -29,6 +29,7 @@ import java.util.function.IntConsumer;
 final class Inflow {
     private final Env env;
     private final Long2ObjectMap<RegionFeed> regions;
+    private final int contentsWindowBytes;
     private final IntConsumer onForgotten;
     private final Sources sources = new Sources();
     private final Openings openings = new Openings();
@@ -41,9 +42,10 @@ final class Inflow {
     private boolean regionsChanged;
 
     /** @param onForgotten gets a shard of which no copy has the changes that the regions need */
-    Inflow(Env env, Long2ObjectMap<RegionFeed> regions, IntConsumer onForgotten) {
+    Inflow(Env env, Long2ObjectMap<RegionFeed> regions, int contentsWindowBytes, IntConsumer onForgotten) {
         this.env = env;
         this.regions = regions;
+        this.contentsWindowBytes = contentsWindowBytes;
         this.onForgotten = onForgotten;
     }
 
@@ -173,7 +175,7 @@ final class Inflow {
     }
 
     private FeedSubscribe.Builder wanted(long shards) {
-        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder();
+        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder().setContentsWindowBytes(contentsWindowBytes);
         Progress.tell(shards, through, wanted::addSince);
         regions.forEach((id, region) ->
                 wanted.addRegions(region.loaded.toWire().setId(id).setBounds(Boxes.toWire(region.box))));

@@ -22,6 +22,7 @@ final class LedgerSession {
 
     private final Env env;
     private final long number;
+    private final int contentsWindowBytes;
     private long everShards;
     private long takenShards;
     private long amendment;
@@ -42,6 +43,7 @@ final class LedgerSession {
         this.node = node;
         this.number = number;
         this.shards = shards;
+        contentsWindowBytes = wanted.getContentsWindowBytes();
         everShards = shards;
         takenShards = shards;
         confirmedNanos = env.nanos();
@@ -101,7 +103,7 @@ final class LedgerSession {
     void confirm(boolean contentsApplied, long nowNanos) {
         appliedContentsBytes = contentsApplied ? contentsBytes : appliedContentsBytes;
         if (bytes - confirmed.getBytes() >= Outbox.CONFIRMED_BYTES
-                || appliedContentsBytes - confirmed.getContentsBytes() >= Outbox.CONFIRMED_BYTES
+                || appliedContentsBytes - confirmed.getContentsBytes() >= contentsWindowBytes / 2
                 || nowNanos - confirmedNanos > KEEP_NANOS) {
             confirmed = FeedCount.newBuilder()
                     .setBytes(bytes)

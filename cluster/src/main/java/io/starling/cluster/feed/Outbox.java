@@ -20,12 +20,13 @@ final class Outbox {
     private static final int WINDOW_BYTES = 6 * CONFIRMED_BYTES;
 
     /** Contents must not bury the changes that the host's other regions wait for. */
-    private static final int CONTENTS_WINDOW_BYTES = 2 * CONFIRMED_BYTES;
+    static final int MOST_CONTENTS_WINDOW_BYTES = 2 * CONFIRMED_BYTES;
 
     private final Env env;
     private final Address host;
     private final long incarnation;
     private final long session;
+    private final int contentsWindowBytes;
     private final ArrayDeque<FeedData.Builder> waiting = new ArrayDeque<>();
     private FeedCount confirmed = FeedCount.getDefaultInstance();
     private long messages;
@@ -33,11 +34,12 @@ final class Outbox {
     private long bytes;
     private long contentsBytes;
 
-    Outbox(Env env, Address host, long incarnation, long session) {
+    Outbox(Env env, Address host, long incarnation, long session, int contentsWindowBytes) {
         this.env = env;
         this.host = host;
         this.incarnation = incarnation;
         this.session = session;
+        this.contentsWindowBytes = contentsWindowBytes;
     }
 
     static long contentsBytesOf(FeedData data) {
@@ -54,7 +56,7 @@ final class Outbox {
     }
 
     boolean hasRoomForContents() {
-        return !isFull() && contentsBytes - confirmed.getContentsBytes() < CONTENTS_WINDOW_BYTES;
+        return !isFull() && contentsBytes - confirmed.getContentsBytes() < contentsWindowBytes;
     }
 
     void onGathered(FeedRows contents) {

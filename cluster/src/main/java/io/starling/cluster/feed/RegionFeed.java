@@ -8,6 +8,9 @@ import io.starling.model.geo.Box;
 
 /** The rows that have arrived for one region and wait for their snapshot. Regions may apply theirs on different threads. */
 public final class RegionFeed {
+    /** Some 25,000 rows: milliseconds as a rule, and under a second if each brings the longest labels. */
+    private static final int SLICE_BYTES = 1 << 20;
+
     final Box box;
     final Loaded loaded = new Loaded();
 
@@ -50,6 +53,16 @@ public final class RegionFeed {
         return hasContents() ? 0 : contentsShare;
     }
 
+    /** Whether {@link #reach} would have more than a slice of rows to apply. */
+    public boolean isFarFrom(long snapshot) {
+        return isFilledBy(snapshot) && queue.bytesThrough(snapshot) > SLICE_BYTES;
+    }
+
+    /** Applies a slice of them. The region is then exact at no snapshot, until it has reached this one. */
+    public void approach(long snapshot, RegionSink sink) {
+        queue.apply(snapshot, SLICE_BYTES, sink);
+    }
+
     /** Makes the region exact at a snapshot that {@link FeedReader#next} has given. */
     public void reach(long snapshot, RegionSink sink) {
         Invariant.check(isFilledBy(snapshot), "A region that lacks objects cannot be exact");
@@ -73,7 +86,7 @@ public final class RegionFeed {
     }
 
     long bytes() {
-        return queue.bytes();
+        return queue.bytesThrough(Long.MAX_VALUE);
     }
 
     void lose() {

@@ -8,6 +8,11 @@ final class RowQueue {
     /** A steady feed needs no more. Those of a backlog are left to the collector. */
     private static final int KEPT_BUFFERS = 4;
 
+    /** Further rows of the same snapshot go into another buffer, so that no large one is copied to grow, or kept. */
+    private static final int FULL_BYTES = 256 << 10;
+
+    private static final byte[] NO_ID = {};
+
     private final ObjectState scratch = new ObjectState();
 
     /** Those in use, and after them the spare ones. */
@@ -44,6 +49,7 @@ final class RowQueue {
                 removeFirst();
             }
         }
+        scratch.idBytes = NO_ID; // It would keep a buffer from the collector.
     }
 
     void clear() {
@@ -52,31 +58,32 @@ final class RowQueue {
         }
     }
 
-    /** Where to add the rows of this snapshot. */
+    /** Where to add a piece of this snapshot's rows. */
     Buffer at(long snapshot) {
         int after = size;
         while (after > 0 && all[after - 1].snapshot > snapshot) {
             after--;
         }
-        return after > 0 && all[after - 1].snapshot == snapshot ? all[after - 1].rows : insert(after, snapshot).rows;
+        return after > 0 && all[after - 1].snapshot == snapshot && all[after - 1].rows.size < FULL_BYTES
+                ? all[after - 1].rows
+                : insert(after, snapshot).rows;
     }
 
     private void removeFirst() {
-        Bucket spent = all[0];
+        Bucket spent = all[0].rows.bytes.length > 2 * FULL_BYTES ? new Bucket() : all[0];
         spent.rows.clear();
         spent.read = 0;
         size--;
-        if (size > 0) {
-            System.arraycopy(all, 1, all, 0, size);
-            all[size] = spent;
-        } else if (all.length > KEPT_BUFFERS) {
+        System.arraycopy(all, 1, all, 0, size);
+        all[size] = spent;
+        if (size == 0 && all.length > KEPT_BUFFERS) {
             all = new Bucket[] {new Bucket()};
         }
     }
 
-    long bytes() {
+    long bytesThrough(long snapshot) {
         long bytes = 0;
-        for (int i = 0; i < size; i++) {
+        for (int i = 0; i < size && all[i].snapshot <= snapshot; i++) {
             bytes += all[i].unreadBytes();
         }
         return bytes;

@@ -67,7 +67,8 @@ final class Subscription {
         this.host = host;
         incarnation = message.getIncarnation();
         session = message.getSession();
-        outbox = new Outbox(env, host, incarnation, session);
+        outbox = new Outbox(
+                env, host, incarnation, session, message.getSubscribe().getContentsWindowBytes());
         heardNanos = env.nanos();
         want(message.getSubscribe());
     }

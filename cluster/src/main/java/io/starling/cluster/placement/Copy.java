@@ -65,6 +65,11 @@ final class Copy {
         return worker == null || (report != null && report.getLost());
     }
 
+    /** Whether it is lost because its host had no memory for it. */
+    boolean isUnfit() {
+        return report != null && report.hasUnfit();
+    }
+
     /** Whether it is known to be exact, on a host that answers. */
     boolean isReady() {
         return worker != null && !worker.host.silent() && report != null && report.getReady();

@@ -37,6 +37,7 @@ final class Cost {
     double copiesNeeded = -1;
 
     final Evidence tooLarge = new Evidence();
+    final Overflow overflow = new Overflow();
 
     /** The last sample that was looked at, while it is too large. */
     @Nullable

@@ -1,5 +1,6 @@
 package io.starling.cluster.placement;
 
+import io.starling.cluster.wire.RegionReport;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,10 +24,11 @@ final class Lifecycle {
         this.draft = draft;
     }
 
-    void advance() {
+    void advance(double seconds) {
         draft.bygone.forEach(this::dropRetired);
         for (Tile tile : draft.allTiles()) {
             dropRetired(tile);
+            noteUnfit(tile, seconds);
             dropFailed(tile);
         }
         draft.outgoing.entrySet().removeIf(redrawn -> switchOver(redrawn.getKey(), redrawn.getValue()));
@@ -38,9 +40,11 @@ final class Lifecycle {
         draft.allTiles().forEach(this::handOverShares);
     }
 
+    /** A box that fits no host is none, since the cluster must not wait for it. */
     boolean hasHoles() {
         return draft.tiles.isEmpty()
-                || draft.allTiles().stream().anyMatch(tile -> tile.redraws == null && !tile.isServed());
+                || draft.allTiles().stream()
+                        .anyMatch(tile -> tile.redraws == null && !tile.isServed() && !tile.fitsNoHost());
     }
 
     /** Whether the gateways have had the time to take their queries away, and have done so. */
@@ -57,6 +61,20 @@ final class Lifecycle {
             if (copy.isLost() || isVacated(copy) || copy.seconds > GIVE_UP_SECONDS) {
                 tile.retiring.remove(copy);
                 draft.drop(copy.id());
+            }
+        }
+    }
+
+    private static void noteUnfit(Tile tile, double seconds) {
+        tile.cost.overflow.pass(seconds);
+        for (Copy copy : tile.copies) {
+            if (copy.report != null && copy.isUnfit()) {
+                RegionReport.Unfit unfit = copy.report.getUnfit();
+                tile.cost.overflow.onGivenUp(copy.id());
+                tile.cost.known = true;
+                tile.cost.objects = unfit.getObjects();
+                tile.cost.bytes = (double) unfit.getBytes();
+                tile.unfitSample = unfit.hasSample() ? unfit.getSample() : tile.unfitSample;
             }
         }
     }

@@ -46,13 +46,14 @@ public final class Placement {
         plannedNanos = nowNanos;
         draft.begin(regions, lastRegion, hosts, nowNanos);
         if (!hosts.isEmpty()) {
-            lifecycle.advance();
+            lifecycle.advance(seconds);
             costs.measure(seconds);
             siting.survey(twins);
             budget.begin(ledgerThreads, costs.objects(), draft.tiles.size(), nowNanos);
             if (!twins) {
                 redundancy.shedTwins();
             }
+            redrawing.divideUnfit();
             redundancy.fillHoles();
             boolean whole = redundancy.restore();
             boolean mayLoad = whole && budget.allowsHotSpot(draft.workers);

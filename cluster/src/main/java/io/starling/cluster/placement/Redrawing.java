@@ -77,6 +77,23 @@ final class Redrawing {
         redundancy.fillHoles();
     }
 
+    /**
+     * Divides the boxes that are too large for a host's memory, whatever their work. A pile gets a box of its own spot,
+     * so that only the queries which need that spot go without answers.
+     */
+    void divideUnfit() {
+        for (Tile tile : List.copyOf(draft.tiles.values())) {
+            PlaceSample sample = tile.unfitSample;
+            if (sample != null && tile.redraws == null && !tile.isServed()) {
+                List<Drawing.Part> parts =
+                        Pile.in(sample).map(pile -> pile.cutOut(tile, sample)).orElseGet(() -> halve(tile, sample));
+                if (parts.size() > 1) {
+                    redraw(tile.path, parts);
+                }
+            }
+        }
+    }
+
     /** Draws fewer boxes where there have long been too many. */
     void join(double seconds) {
         Map<String, Double> before = tooFine;
@@ -166,6 +183,12 @@ final class Redrawing {
         }
     }
 
+    private List<Drawing.Part> halve(Tile tile, PlaceSample objects) {
+        Drawing drawing = new Drawing((tile.cost.ofObjects + tile.cost.ofServing) / 2, costs.boxesPerThread());
+        drawing.add(objects, tile.box, tile.cost);
+        return drawing.draw(tile.path, tile.box);
+    }
+
     private static int places(PlaceSample sample) {
         return sample.getObjectsCount() / 2 + sample.getWeightsCount();
     }
@@ -210,6 +233,10 @@ final class Redrawing {
         }
     }
 
+    private boolean fitsAnyHost(double bytes) {
+        return draft.workers.stream().anyMatch(worker -> bytes <= worker.host.roomBytes());
+    }
+
     /**
      * Adds the branches that are due, and returns the sum of this one's costs. The smallest go first, since they are
      * the cheapest, unless a larger one should be a single box.
@@ -234,7 +261,7 @@ final class Redrawing {
         sum.add(high, 1, 1);
         sum.known = low.known && high.known;
         double wanted = Math.min(sum.size() / costs.boxSize(), (sum.objects + sum.queries) / Drawing.LEAST_PLACES);
-        if (sum.known && tiles.size() > slack() * wanted) {
+        if (sum.known && tiles.size() > slack() * wanted && fitsAnyHost(sum.bytes / Math.max(1, wanted))) {
             double waited = before.getOrDefault(path, 0.0) + seconds;
             tooFine.put(path, waited);
             boolean one = Math.round(wanted) <= 1;

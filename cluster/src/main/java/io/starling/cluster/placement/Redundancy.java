@@ -38,7 +38,7 @@ final class Redundancy {
             draft.addTile(Box.GLOBE, "", new Cost());
         }
         List<Tile> holes = draft.tiles.values().stream()
-                .filter(tile -> !tile.any(copy -> !Lifecycle.hasFailed(copy)))
+                .filter(tile -> !tile.any(copy -> !Lifecycle.hasFailed(copy)) && !waits(tile))
                 .sorted(Comparator.comparingDouble(tile -> -tile.cost.ofCopy(1)))
                 .toList();
         long lost = holes.stream().filter(tile -> !tile.copies.isEmpty()).count();
@@ -57,10 +57,15 @@ final class Redundancy {
         for (Tile tile : holes.stream()
                 .sorted(Comparator.comparingInt(Redundancy::firstHost))
                 .toList()) {
-            if (!isSafe(tile)) {
+            if (!isSafe(tile) && !tile.fitsNoHost()) {
                 add(tile, 0, Worker::takes, false);
             }
         }
+    }
+
+    /** Its last record stays meanwhile. The gateways know nothing of one that never served. */
+    private static boolean waits(Tile hole) {
+        return hole.cost.overflow.rests() && hole.any(copy -> copy.isUnfit() && copy.builds() && copy.stays());
     }
 
     /** Ends the twins that are still loading. {@link #trim} would wait until they had filled their hosts. */
@@ -81,6 +86,7 @@ final class Redundancy {
     boolean restore() {
         List<Tile> wanting = draft.tiles.values().stream()
                 .filter(tile -> !isSafe(tile) || !tile.any(Copy::stays))
+                .filter(tile -> !tile.fitsNoHost() && !tile.cost.overflow.rests())
                 .sorted(Comparator.comparingInt(tile -> tile.lasting().size()))
                 .toList();
         boolean whole = true;
@@ -118,10 +124,12 @@ final class Redundancy {
 
     List<String> problems() {
         int unserved = 0;
+        int unfit = 0;
         int exposed = 0;
         for (Tile tile : draft.allTiles()) {
             if (tile.redraws == null && !tile.isServed()) {
                 unserved++;
+                unfit += tile.fitsNoHost() ? 1 : 0;
             } else if (tile.redraws == null && !siting.areSafe(holders(tile, Copy::serves))) {
                 exposed++;
             }
@@ -129,6 +137,10 @@ final class Redundancy {
         List<String> problems = new ArrayList<>();
         if (unserved > 0) {
             problems.add(unserved + " boxes of the map have no serving region.");
+        }
+        if (unfit > 0) {
+            problems.add("No host has had the memory for " + unfit + " of them. Add memory, or look for very many"
+                    + " objects that report one place.");
         }
         if (exposed > 0) {
             problems.add(exposed + " boxes of the map have no second region on another node, machine or zone yet.");

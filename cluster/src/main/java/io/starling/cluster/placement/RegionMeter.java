@@ -13,6 +13,8 @@ public final class RegionMeter {
     /** How long times are remembered, and how long a sample lasts while the region keeps its size. */
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final int UNFIT_PLACES = 512;
+
     private final RegionIndex index;
     private final RecentShare rows = new RecentShare(MEMORY_NANOS);
     private final RecentShare queries = new RecentShare(MEMORY_NANOS);
@@ -88,6 +90,19 @@ public final class RegionMeter {
         return report.build();
     }
 
+    /** What to say of it once it has been given up for lack of memory. */
+    public RegionReport.Unfit unfit(long hostBudgetBytes, long nowNanos) {
+        int objects = ready ? index.objects() : Math.max(index.objects(), expectedObjects);
+        long bytes = (long) ((double) index.bytes() * objects / Math.max(1, index.objects()));
+        RegionReport.Unfit.Builder unfit =
+                RegionReport.Unfit.newBuilder().setObjects(objects).setBytes(bytes);
+        if (bytes > hostBudgetBytes) {
+            unfit.setSample(PlaceSample.newBuilder()
+                    .addAllObjects(takeSample(UNFIT_PLACES, nowNanos).getObjectsList()));
+        }
+        return unfit.build();
+    }
+
     private void addTimes(RegionReport.Builder report, long nowNanos) {
         long spanNanos = nowNanos - reportedNanos;
         if (spanNanos > 0) {
@@ -105,22 +120,26 @@ public final class RegionMeter {
     private PlaceSample sample(long nowNanos) {
         int size = index.objects() + index.queries();
         if (sample == null || nowNanos - sample.getStamp() > MEMORY_NANOS || 8L * Math.abs(size - sampledSize) > size) {
-            PlaceSample.Builder places = PlaceSample.newBuilder().setStamp(nowNanos);
-            index.sample(placesWanted / 2, new PlaceSink() {
-                @Override
-                public void object(int lonE7, int latE7) {
-                    places.addObjects(lonE7).addObjects(latE7);
-                }
-
-                @Override
-                public void query(int lonE7, int latE7, double reachMeters, double weight) {
-                    places.addQueries(lonE7).addQueries(latE7);
-                    places.addReachMeters((float) reachMeters).addWeights((float) weight);
-                }
-            });
-            sample = places.build();
+            sample = takeSample(placesWanted, nowNanos);
             sampledSize = size;
         }
         return sample;
+    }
+
+    private PlaceSample takeSample(int most, long nowNanos) {
+        PlaceSample.Builder places = PlaceSample.newBuilder().setStamp(nowNanos);
+        index.sample(most / 2, new PlaceSink() {
+            @Override
+            public void object(int lonE7, int latE7) {
+                places.addObjects(lonE7).addObjects(latE7);
+            }
+
+            @Override
+            public void query(int lonE7, int latE7, double reachMeters, double weight) {
+                places.addQueries(lonE7).addQueries(latE7);
+                places.addReachMeters((float) reachMeters).addWeights((float) weight);
+            }
+        });
+        return places.build();
     }
 }

@@ -14,6 +14,8 @@ final class Siting {
     /** More than any level. */
     private static final double LAST_RESORT = 1e6;
 
+    private static final double ANY_ROOM_BYTES = 1e13;
+
     private final Draft draft;
     private boolean byNode;
     private boolean byMachine;
@@ -96,10 +98,13 @@ final class Siting {
         double bestScore = Double.POSITIVE_INFINITY;
         for (Worker worker : draft.workers) {
             // It is how full the host would be if the box's other host were lost.
-            double score = worker.levelWith(load + 2 * inCommon[worker.number])
-                    + (stuck[worker.number] || tile.failed.contains(worker) || !hasRoom(worker, tile.cost.bytes)
-                            ? LAST_RESORT
-                            : 0);
+            double level = worker.levelWith(load + 2 * inCommon[worker.number]);
+            // A box for which memory was short goes where there is most.
+            double score =
+                    (tile.cost.overflow.isRecent() ? -Math.min(1, roomBytes[worker.number] / ANY_ROOM_BYTES) : level)
+                            + (stuck[worker.number] || tile.failed.contains(worker) || !hasRoom(worker, tile.cost.bytes)
+                                    ? LAST_RESORT
+                                    : 0);
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))

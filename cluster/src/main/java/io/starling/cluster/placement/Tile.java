@@ -1,5 +1,6 @@
 package io.starling.cluster.placement;
 
+import io.starling.cluster.wire.PlaceSample;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,10 @@ final class Tile {
 
     /** The hosts on which a copy has just failed to load. */
     final List<Worker> failed = new ArrayList<>(0);
+
+    /** Some of its objects, if a host has just found it too large for all of its memory. */
+    @Nullable
+    PlaceSample unfitSample;
 
     /** While it waits to replace other boxes together with its neighbours, the path of all that is redrawn. */
     @Nullable
@@ -53,6 +58,11 @@ final class Tile {
 
     boolean isServed() {
         return any(copy -> copy.serves() && !copy.isLost());
+    }
+
+    /** Whether it has no answers because the hosts have no memory for it. */
+    boolean fitsNoHost() {
+        return !isServed() && cost.overflow.isRecent();
     }
 
     /** Whether no step is under way. */

@@ -10,6 +10,7 @@ import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import org.jspecify.annotations.Nullable;
 
 /** One region's index, with its feed and what it costs. It shares nothing with other regions. */
 final class HostedRegion implements RegionSink {
@@ -25,7 +26,7 @@ final class HostedRegion implements RegionSink {
     private boolean ready;
     private boolean newWork;
     private long beganNanos;
-    private int longestLabelsBytes;
+    private RegionReport.@Nullable Unfit unfit;
 
     HostedRegion(Env env, long id, Box box, RegionFeed feed, QueryRoom room) {
         this.env = env;
@@ -36,17 +37,20 @@ final class HostedRegion implements RegionSink {
         meter = new RegionMeter(index, env.nanos());
     }
 
-    /** What stands for it once its feed is lost, and holds no objects. */
-    HostedRegion emptied(QueryRoom room) {
-        return new HostedRegion(env, id, box, feed, room);
+    /**
+     * What stands for it once its feed is lost, and holds no objects.
+     *
+     * @param unfit null unless it was given up for lack of memory
+     */
+    HostedRegion emptied(QueryRoom room, RegionReport.@Nullable Unfit unfit) {
+        var empty = new HostedRegion(env, id, box, feed, room);
+        empty.unfit = unfit == null ? this.unfit : unfit;
+        return empty;
     }
 
     @Override
     public void put(ObjectState object) {
         index.put(object);
-        if (object.labels != null) {
-            longestLabelsBytes = Math.max(longestLabelsBytes, object.labels.size());
-        }
     }
 
     @Override
@@ -56,7 +60,7 @@ final class HostedRegion implements RegionSink {
 
     /** About the most that one of its objects can take in a result. */
     int longestMemberBytes() {
-        return BARE_MEMBER_BYTES + longestLabelsBytes;
+        return BARE_MEMBER_BYTES + index.longestLabelsBytes();
     }
 
     void begin() {
@@ -93,6 +97,16 @@ final class HostedRegion implements RegionSink {
         return true;
     }
 
+    boolean isFarFrom(long snapshot) {
+        return feed.isFarFrom(snapshot);
+    }
+
+    void approach(long snapshot) {
+        begin();
+        feed.approach(snapshot, this);
+        meter.onRows(env.nanos() - beganNanos);
+    }
+
     /** Settles at once, while the new rows are in the cache. */
     void reach(long snapshot, long searchNanos, PartialSink sink) {
         if (isReady()) {
@@ -120,6 +134,7 @@ final class HostedRegion implements RegionSink {
     }
 
     RegionReport report() {
-        return meter.report(id, feed.isLost(), env.nanos());
+        RegionReport report = meter.report(id, feed.isLost(), env.nanos());
+        return unfit == null ? report : report.toBuilder().setUnfit(unfit).build();
     }
 }

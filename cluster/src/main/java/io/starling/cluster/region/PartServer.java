@@ -49,6 +49,7 @@ final class PartServer {
 
     private final Env env;
     private final Long2ObjectMap<HostedRegion> regions;
+    private final Crew.Shift approaching;
     private final Crew.Shift answering;
     private final Crew.Shift standingBy;
     private final Crew.Shift searching;
@@ -59,6 +60,7 @@ final class PartServer {
     private final LongConsumer fed;
     private final LongConsumer indexed;
     private long snapshot;
+    private long approached;
     private float load;
     private long searchNanos;
     private long upkeepNanos;
@@ -69,6 +71,7 @@ final class PartServer {
         this.env = env;
         this.regions = regions;
         sessions = new GatewaySessions(env, heapBytes);
+        approaching = crew.newShift(sessions, (region, sink) -> region.approach(approached));
         answering = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
         standingBy = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
         searching = crew.newShift(sessions, (region, sink) -> region.settle(snapshot, searchNanos, sink));
@@ -93,6 +96,27 @@ final class PartServer {
     void onRegionClosed(HostedRegion region) {
         sessions.all().forEach(session -> session.onRegionClosed(region));
         region.index.dropQueries();
+    }
+
+    /**
+     * Applies a slice of the rows of each region that has too many for one turn, as when millions of marks expire
+     * together, and returns whether there was any. Nothing may then be served until the snapshot has been reached.
+     */
+    boolean approach(long next) {
+        for (HostedRegion region : regions.values()) {
+            if (region.isFarFrom(next)) {
+                approaching.add(region);
+            }
+        }
+        if (approaching.size() == 0) {
+            return false;
+        }
+        long beganNanos = env.nanos();
+        approached = next;
+        approaching.run();
+        strain.onWork(env.nanos() - beganNanos);
+        askForTurn();
+        return true;
     }
 
     /**

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,9 @@ public final class RegionHost implements Actor {
     private final long dataBudgetBytes;
     private long chargedBytes;
     private boolean reportDue;
+
+    /** The snapshot that the regions are on their way to, or 0. */
+    private long nextSnapshot;
 
     /**
      * @param threads how many may work on its regions at once
@@ -75,11 +79,14 @@ public final class RegionHost implements Actor {
     @Override
     public void onIdle() {
         boolean served = server.finishSnapshot();
-        long snapshot = feeds.next();
-        if (snapshot != 0) {
-            reportDue |= server.reach(snapshot);
-        } else if (!served) {
-            server.serve();
+        nextSnapshot = nextSnapshot == 0 ? feeds.next() : nextSnapshot;
+        if (nextSnapshot == 0) {
+            if (!served) {
+                server.serve();
+            }
+        } else if (!server.approach(nextSnapshot)) {
+            reportDue |= server.reach(nextSnapshot);
+            nextSnapshot = 0;
         }
         keepWithinHeap();
         feeds.endTurn();
@@ -143,7 +150,7 @@ public final class RegionHost implements Actor {
                     region.id,
                     region.index.objects());
             feeds.lose(region.id);
-            empty(region);
+            empty(region, region.meter.unfit(dataBudgetBytes, env.nanos()));
         }
     }
 
@@ -159,14 +166,14 @@ public final class RegionHost implements Actor {
     }
 
     private void onLost() {
-        List.copyOf(regions.values()).forEach(this::empty);
+        List.copyOf(regions.values()).forEach(region -> empty(region, null));
     }
 
     /** Its feed is lost. It stays, to say so, until a view no longer lists it. */
-    private void empty(HostedRegion region) {
+    private void empty(HostedRegion region, RegionReport.@Nullable Unfit unfit) {
         reportDue = true;
         server.onRegionClosed(region);
-        regions.put(region.id, region.emptied(server.sessions.room));
+        regions.put(region.id, region.emptied(server.sessions.room, unfit));
     }
 
     private void report() {

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FeedTest {
     private static final List<String> LEDGERS = List.of("a", "b", "c");
@@ -47,6 +46,8 @@ class FeedTest {
     private long lastId;
     private int checked;
     private int changesPerCut = 20;
+    private long mostQueuedBytes = 128 << 20;
+    private boolean loads = true;
     private int largestMessage;
     private long sentBytes;
 
@@ -371,10 +372,6 @@ class FeedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "crash-10: a host takes all the marks that expire at one snapshot in one turn, however many they are",
-            withExceptions = AssertionError.class)
     void labelsThatChangeTogetherReachARegionInSlices() {
         int objects = 100_000;
         startWithOneSource(objects);
@@ -390,6 +387,49 @@ class FeedTest {
         }
 
         assertThat(region.mostPutsAtOnce).isBetween(1, objects / 2);
+    }
+
+    @Test
+    void aSmallHostIsSentLittleThatItHasNotApplied() {
+        mostQueuedBytes = 8 << 20;
+        startWithoutChanges(4_000);
+        putAll(4_000, 0, key -> key);
+        loads = false;
+        onHost(() -> open(new Held(new Box(0, 0, 9, 9))));
+        cutFor(30);
+        assertThat(sentBytes).isBetween(1L << 20, 5L << 20);
+
+        loads = true;
+        cutFor(30);
+        assertThat(regions.get(lastId).ready).isTrue();
+    }
+
+    @Test
+    void aRegionKeepsNoLargeBufferOfRowsThatItHasApplied() {
+        var queue = new RowQueue();
+        var piece = new Buffer();
+        var object = new ObjectState();
+        object.idBytes = new byte[8];
+        object.idLength = object.idBytes.length;
+        object.labels = ByteString.copyFrom(new byte[1 << 20]);
+        Rows.write(piece, object, 1, Rows.HAS_ID | Rows.HAS_LABELS);
+        for (int i = 0; i < 8; i++) {
+            queue.at(1).add(piece.bytes, 0, piece.size);
+        }
+        List<ObjectState> given = new ArrayList<>();
+        queue.apply(1, Long.MAX_VALUE, new RegionSink() {
+            @Override
+            public void put(ObjectState row) {
+                assertThat(row.idBytes.length).as("the buffer of one piece").isLessThan(2 << 20);
+                given.add(row);
+            }
+
+            @Override
+            public void remove(int key) {}
+        });
+
+        assertThat(given).hasSize(8).allMatch(row -> row.idBytes.length == 0);
+        assertThat(queue.at(2).bytes.length).isLessThan(1 << 20);
     }
 
     private void startWithoutChanges(int keys) {
@@ -447,7 +487,7 @@ class FeedTest {
             });
         }
         world.node("host").boot().spawn(Address.FIRST_HOST, env -> {
-            reader = new FeedReader(env, 128 << 20, () -> regions.values().forEach(region -> region.lost = true));
+            reader = new FeedReader(env, mostQueuedBytes, () -> regions.values().forEach(region -> region.lost = true));
             return new Actor() {
                 @Override
                 public void onMessage(Address from, Envelope message) {
@@ -508,16 +548,14 @@ class FeedTest {
         for (long next = reader.next(); next != 0; next = reader.next()) {
             for (Held region : regions.values()) {
                 if (region.feed.isFilledBy(next)) {
-                    int before = region.puts;
-                    region.feed.reach(next, region);
-                    region.mostPutsAtOnce = Math.max(region.mostPutsAtOnce, region.puts - before);
+                    region.reach(next);
                     region.ready = true;
                 }
             }
             check(next);
         }
         for (Held region : regions.values()) {
-            while (!region.ready && region.feed.canLoad(announced)) {
+            while (loads && !region.ready && region.feed.canLoad(announced)) {
                 region.feed.load(announced, 10_000, region);
             }
         }
@@ -552,6 +590,19 @@ class FeedTest {
 
         Held(Box box) {
             this.box = box;
+        }
+
+        void reach(long snapshot) {
+            while (feed.isFarFrom(snapshot)) {
+                count(() -> feed.approach(snapshot, this));
+            }
+            count(() -> feed.reach(snapshot, this));
+        }
+
+        private void count(Runnable step) {
+            int before = puts;
+            step.run();
+            mostPutsAtOnce = Math.max(mostPutsAtOnce, puts - before);
         }
 
         @Override

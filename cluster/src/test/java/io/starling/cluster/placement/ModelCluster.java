@@ -40,6 +40,10 @@ final class ModelCluster {
         double noise;
         double capacity = 1;
         long budgetBytes = 1L << 40;
+
+        /** It gives up a region of more, for lack of memory. */
+        double mostObjects = Double.POSITIVE_INFINITY;
+
         double slowness = 1;
         Drain drain = Drain.NONE;
         boolean silent;
@@ -77,6 +81,7 @@ final class ModelCluster {
         double queryPart;
         double noise;
         PlaceSample sample;
+        RegionReport.Unfit unfit;
     }
 
     Traffic traffic;
@@ -96,6 +101,7 @@ final class ModelCluster {
     double seconds;
     double editedSeconds;
     int edits;
+    int unfitRegions;
     Round round;
 
     private final SplittableRandom random;
@@ -256,7 +262,9 @@ final class ModelCluster {
             } else {
                 assertThat(region.getPhaseValue())
                         .isGreaterThanOrEqualTo(before.getRegion().getPhaseValue());
-                assertThat(region.getPhase() != Region.Phase.SERVING || isReady(region))
+                assertThat(region.getPhase() != Region.Phase.SERVING
+                                || isReady(region)
+                                || held.get(region.getId()).unfit != null)
                         .isTrue();
             }
         }
@@ -271,8 +279,10 @@ final class ModelCluster {
         assertThat(tree.allMatch(cell -> true, leaf -> leaf.items().size() <= 1))
                 .isTrue();
         boolean holes = area(boxes) < area(Map.of(Box.GLOBE, List.of()));
-        assertThat(round.holes()).isEqualTo(holes);
-        assertThat(served && holes).as("an edit made a hole").isFalse();
+        if (unfitRegions == 0) {
+            assertThat(round.holes()).isEqualTo(holes);
+            assertThat(served && holes).as("an edit made a hole").isFalse();
+        }
     }
 
     private static long area(Map<Box, List<Region>> boxes) {
@@ -281,10 +291,12 @@ final class ModelCluster {
                 .sum();
     }
 
-    private boolean isReady(Region region) {
+    boolean isReady(Region region) {
         Held has = held.get(region.getId());
         double objects = traffic.in(Boxes.of(region.getBounds())).objects();
-        return has != null && (has.ready || (objects <= mostObjects && has.seconds > 0.3 + 2e-6 * objects));
+        return has != null
+                && has.unfit == null
+                && (has.ready || (objects <= mostObjects && has.seconds > 0.3 + 2e-6 * objects));
     }
 
     private void work() {
@@ -325,7 +337,19 @@ final class ModelCluster {
             }
             report.setSample(has.sample);
         }
-        if (has.lost) {
+        if (has.unfit == null && contents.objects() > member.mostObjects && has.seconds > 0.3) {
+            has.unfit = RegionReport.Unfit.newBuilder()
+                    .setObjects((int) contents.objects())
+                    .setBytes((long) (100 * contents.objects()))
+                    .setSample(traffic.sample(box, 512, nanos()).toBuilder()
+                            .clearQueries()
+                            .clearWeights())
+                    .build();
+            unfitRegions++;
+        }
+        if (has.unfit != null) {
+            return report.clearSample().setLost(true).setUnfit(has.unfit);
+        } else if (has.lost) {
             return report.setLost(true);
         } else if (!isReady(region)) {
             return report.setExpectedObjects((int) contents.objects());

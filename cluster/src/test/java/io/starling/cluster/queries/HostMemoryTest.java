@@ -136,6 +136,7 @@ final class HostMemoryTest {
         rig.town.lengthenTagsSouthWestOf(MIDDLE / 2);
         rig.world.runFor(millis(20));
         assertThat(rig.lostRegions).isOne();
+        assertThat(rig.unfit.getBytes()).isGreaterThan(1 << 20);
         assertThat(room.isShort()).isFalse();
         assertThat(subscriber.behindMicros("north-east")).isLessThan(25_000);
         assertThat(rig.world.runUntil(() -> rig.settled() && subscriber.allFresh(), millis(3000)))
@@ -160,6 +161,29 @@ final class HostMemoryTest {
         callers.ask(rig, nearest(0, 1));
         rig.world.runFor(millis(500));
         assertThat(callers.outcomes).containsExactly("answered");
+    }
+
+    @Test
+    void aHostTakesTurnsWithinALargeSnapshotAndItsAnswersStayExact() {
+        Rig rig = new Rig(6, 4_000);
+        CheckingSubscriber subscriber = watchMany(rig, true);
+        rig.town.uniqueTags = true;
+        rig.town.lengthenTags(4_000);
+        int[] mostGrowth = new int[1];
+        NodeRoom room = rig.world.node("h0").room();
+        long[] usedBytes = {room.usedBytes()};
+        rig.world.runUntil(
+                () -> {
+                    mostGrowth[0] = Math.max(mostGrowth[0], (int) (room.usedBytes() - usedBytes[0]));
+                    usedBytes[0] = room.usedBytes();
+                    return false;
+                },
+                millis(500));
+
+        assertThat(usedBytes[0]).isGreaterThan(16 << 20);
+        assertThat(mostGrowth[0]).isLessThan(4 << 20);
+        assertThat(rig.lostRegions).isZero();
+        assertThat(subscriber.allFresh()).isTrue();
     }
 
     @Test

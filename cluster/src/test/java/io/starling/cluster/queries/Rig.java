@@ -49,6 +49,10 @@ final class Rig {
     boolean shedding;
     int changesPerCut = 12;
     int lostRegions;
+
+    /** What the last lost region has said of its size. */
+    RegionReport.Unfit unfit = RegionReport.Unfit.getDefaultInstance();
+
     /** Lets the hosts' frames overtake the cuts. */
     long cutDelayNanos;
 
@@ -264,6 +268,7 @@ final class Rig {
         }
         if (report.getLost()) {
             lostRegions++;
+            unfit = report.getUnfit();
             lose(region);
             publishView();
         } else if (region.getPhase() == Phase.RETIRING
