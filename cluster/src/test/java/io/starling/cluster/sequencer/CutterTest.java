@@ -19,8 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+import org.junitpioneer.jupiter.params.IntRangeSource;
 
 /** Three voters, two gateways and three ledger nodes, in simulated time. */
 class CutterTest {
@@ -29,9 +30,9 @@ class CutterTest {
     private static final List<String> LEDGERS = List.of("x", "y", "z");
     private static final long ROUND_MS = 8;
 
-    private final World world = new World(1);
     private final Map<String, Node> nodes = new HashMap<>();
     private final Map<Long, Long> longestAckByCut = new HashMap<>();
+    private World world;
     private String leader;
     private long newestCut;
     private long seq;
@@ -40,7 +41,8 @@ class CutterTest {
     /** The most by which the proof of freshness has lagged at the gateway g. */
     private long longestUnprovedNanos;
 
-    CutterTest() {
+    private void found(long seed) {
+        world = new World(seed);
         world.network().delay(millis(1) / 10, millis(1) / 5);
         world.network().tap(this::observe);
         VOTERS.forEach(name -> start(name, Role.VOTER));
@@ -52,6 +54,7 @@ class CutterTest {
 
     @Test
     void aQuietClusterCutsAtOnce() {
+        found(1);
         for (int i = 0; i < 20; i++) {
             world.runFor(millis(37));
             write();
@@ -61,9 +64,10 @@ class CutterTest {
 
     /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. Such a disk
      * also spreads a round's batches over two syncs now and then, and what is ready then waits one more round. */
-    @ParameterizedTest(name = "syncs of {0} ms")
-    @ValueSource(ints = {1, 5, 9, 20})
-    void aBusyClusterCutsOnceARoundAndWaitsForNothingButItsDisks(int syncMs) {
+    @CartesianTest(name = "syncs of {0} ms, seed {1}")
+    void aBusyClusterCutsOnceARoundAndWaitsForNothingButItsDisks(
+            @Values(ints = {1, 5, 9, 20}) int syncMs, @IntRangeSource(from = 1, to = 12, closed = true) int seed) {
+        found(seed);
         LEDGERS.forEach(name -> world.node(name).laneDelay(millis(syncMs), millis(syncMs)));
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
         world.runFor(millis(1000));
@@ -75,12 +79,13 @@ class CutterTest {
         assertThat(longestAckByCut.values())
                 .hasSizeGreaterThan(50)
                 .filteredOn(nanos -> nanos >= usualNanos)
-                .hasSizeLessThanOrEqualTo(syncMs < ROUND_MS ? 0 : 2)
+                .hasSizeLessThanOrEqualTo(syncMs < ROUND_MS ? 0 : 1)
                 .allMatch(nanos -> nanos < usualNanos + millis(ROUND_MS));
     }
 
     @Test
     void aGatewayThatReachesNoLedgerNodeMakesNobodyStaleOnceItsClientsHaveLeft() {
+        found(1);
         keepWriting("g", Long.MAX_VALUE);
         keepWriting("h", world.nanos() + millis(1150));
         world.runFor(millis(1000));
@@ -92,6 +97,7 @@ class CutterTest {
 
     @Test
     void aLeaderWithATenthOfItsCpuMakesNobodyStaleAndHandsOver() {
+        found(1);
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
         world.runFor(millis(1000));
         String slow = leader;
@@ -112,6 +118,7 @@ class CutterTest {
 
     @Test
     void aLeaderWhoseSequencerAloneIsLateHandsOver() {
+        found(1);
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
         String slow = leader;
 
@@ -125,6 +132,7 @@ class CutterTest {
 
     @Test
     void aLeaderBehindASlowNetworkHandsOver() {
+        found(1);
         String slow = leader;
         for (String other : nodes.keySet()) {
             if (!other.equals(slow)) {
@@ -140,6 +148,7 @@ class CutterTest {
 
     @Test
     void aNetworkThatIsSlowForAllMovesNoLead() {
+        found(1);
         String first = leader;
         world.network().delay(millis(20), millis(25));
 
@@ -150,6 +159,7 @@ class CutterTest {
 
     @Test
     void theLeadGoesRoundEverMoreSlowlyIfLeadingMakesANodeSlow() {
+        found(1);
         int handOvers = 0;
         for (int i = 0; i < 4_000; i++) {
             String before = leader;
@@ -166,6 +176,7 @@ class CutterTest {
     /** The cutter must keep every step for them, so after a while it stops. */
     @Test
     void cutsResumeWhenTwoLedgerNodesReturnAfterLong() {
+        found(1);
         world.node("y").powerLoss();
         world.node("z").powerLoss();
         long before;
