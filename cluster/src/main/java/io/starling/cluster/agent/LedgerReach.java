@@ -2,10 +2,10 @@ package io.starling.cluster.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.env.Padding;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.MemberMessage;
@@ -33,6 +33,7 @@ final class LedgerReach {
     private final Map<String, Keeper> keepers = new TreeMap<>();
     private List<Shard> shards = List.of();
     private String told = "";
+    private long polledNanos;
 
     private static final class Keeper {
         /** When it last answered the leader. */
@@ -65,6 +66,7 @@ final class LedgerReach {
     }
 
     void onPoll(Poll poll) {
+        polledNanos = env.nanos();
         keepers.keySet().retainAll(poll.getKeeperAgesMap().keySet());
         poll.getKeeperAgesMap()
                 .forEach((node, ageNanos) ->
@@ -84,6 +86,10 @@ final class LedgerReach {
 
     private void tick() {
         long now = env.nanos();
+        if (now - polledNanos > Lease.TERM_NANOS) {
+            // Polls may be lost while the cuts get through, and then nothing excuses a keeper's silence.
+            keepers.values().forEach(keeper -> keeper.aliveNanos = now);
+        }
         String verdict = verdict(now);
         if (!verdict.equals(told)) {
             told = verdict;
@@ -108,7 +114,7 @@ final class LedgerReach {
      */
     private void send(String node, MemberMessage.Builder message) {
         if (platform.unreachable().contains(node)) {
-            message.setPadding(Padding.FULL_PACKET);
+            message.setPadding(ByteString.copyFrom(new byte[platform.packetBytes()]));
         }
         env.send(
                 new Address(node, Address.AGENT),

@@ -14,6 +14,11 @@ public interface Platform extends Spawner {
         return 1;
     }
 
+    /** A message of this size fills a packet on its networks. */
+    default int packetBytes() {
+        return 1500;
+    }
+
     /** The nodes to which a connection has failed in the last three seconds. May be called from any thread. */
     List<String> unreachable();
 

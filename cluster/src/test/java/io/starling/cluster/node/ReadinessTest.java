@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** A gateway that keeps refusing live writes is either unready and hangs up, or makes results stale. */
 class ReadinessTest {
@@ -130,13 +132,15 @@ class ReadinessTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aGatewayWhoseLinksDropLargeMessagesIsUnreadyUntilTheyAreMended(boolean bothWays) {
-        followers.stream().skip(1).forEach(other -> {
-            world.network().dropLarge(victim, other, 1400);
-            world.network().dropLarge(other, victim, bothWays ? 1400 : Long.MAX_VALUE);
-        });
+    @CartesianTest
+    void aGatewayWhoseLinksDropLargeMessagesIsUnreadyUntilTheyAreMended(
+            @Values(booleans = {false, true}) boolean bothWays, @Values(booleans = {false, true}) boolean toTheLeader) {
+        ALL.stream()
+                .filter(other -> !other.equals(victim) && (toTheLeader || !other.equals(leader)))
+                .forEach(other -> {
+                    world.network().dropLarge(victim, other, 1200);
+                    world.network().dropLarge(other, victim, bothWays ? 1200 : Long.MAX_VALUE);
+                });
         var request = WriteRequest.newBuilder();
         for (int car = 0; car < 500; car++) {
             request.addWrites(
@@ -146,6 +150,9 @@ class ReadinessTest {
             nodes.ports(victim).writes().write(request.build(), reply -> {});
             writeAtTheBystander();
             world.runFor(millis(100));
+            if (ms >= 2000) {
+                checkThatOnlyTheVictimSuffers();
+            }
         }
         for (int ms = 0; ms < 10_000; ms += 20) {
             checkThatOnlyTheVictimSuffers();
@@ -154,6 +161,17 @@ class ReadinessTest {
         world.network().heal();
         world.runFor(millis(2000));
         assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
+    }
+
+    /** The cuts are small, and a poll with a view is not. */
+    @Test
+    void aGatewayThatGetsCutsButNoPollsStillKnowsThatItReachesNoLedgerNode() {
+        world.network()
+                .tap((from, to, message) ->
+                        to.node().equals(victim) && message.getMember().hasPoll() ? null : message);
+        followers.stream().skip(1).forEach(other -> world.network().cut(victim, other));
+        write(Arrival.Kind.LIVE, 2000, () -> {});
+        write(Arrival.Kind.LIVE, 3000, () -> assertThat(unready(victim)).isPresent());
     }
 
     @Test

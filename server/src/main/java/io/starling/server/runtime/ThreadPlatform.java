@@ -8,6 +8,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
+import io.starling.server.net.Mtu;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -101,6 +102,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public int machineCores() {
         return Integer.getInteger("starling.machine.cores", cores);
+    }
+
+    @Override
+    public int packetBytes() {
+        return Mtu.bytes();
     }
 
     @Override

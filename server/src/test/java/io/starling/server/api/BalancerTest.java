@@ -19,6 +19,7 @@ import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.StarlingGrpc;
@@ -33,6 +34,7 @@ import io.starling.model.Limits;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.Arrays;
@@ -41,6 +43,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +55,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class BalancerTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n";
     private static final String CHUNK = Integer.toHexString(UPDATE.length()) + "\r\n" + UPDATE + "\r\n";
+
+    /** A loop looks at the clock a few times in each turn. */
+    private static final int LOOKS_OF_MANY_TURNS = 50;
 
     private final ScriptedPorts near = new ScriptedPorts();
     private final ScriptedPorts far = new ScriptedPorts();
@@ -76,6 +82,11 @@ class BalancerTest {
         ports.duty = new Duty(
                 leaving,
                 Arrays.stream(gateways).mapToObj(port -> "127.0.0.1:" + port).toList());
+    }
+
+    private void passMillis(long millis) {
+        near.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
+        far.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis));
     }
 
     private String get(String path) throws IOException {
@@ -126,6 +137,7 @@ class BalancerTest {
                 subscriber.frame(resultOf64Kb(++lines));
                 for (int i = 0; i < 100 && subscriber.backlogBytes() > 0; i++) {
                     Thread.sleep(5);
+                    node.get("/readyz"); // Both nodes have had turns, however slow the machine is.
                 }
             } while (subscriber.backlogBytes() == 0 && lines < 200);
 
@@ -201,17 +213,15 @@ class BalancerTest {
                 return near.nowNanos.get();
             };
             socket.getOutputStream().write(CHUNK.getBytes(ISO_8859_1));
-            near.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
-            long allowance = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
-            long vouched = far.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1)) - allowance;
-            while (far.intake.handedNanos() < vouched) {
+            passMillis(2 * Limits.STANDBY_WAIT_MS); // Too short for the node to hang up.
+            while (far.intake.handedNanos() < TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS)) {
                 Thread.onSpinWait();
             }
             resumed.countDown();
-            // On a slow machine the pause outlasts the link, and the node hangs up instead.
-            for (String line = ""; line != null && !line.contains("refused"); line = readOrNull(lines)) {
+            for (String line = ""; !line.contains("refused"); line = lines.readLine()) {
                 assertThat(line).doesNotContain("applied");
             }
+            assertThat(far.refusals.take()).contains("the node that passed them on");
             assertThat(far.writes).hasValue(1);
         }
     }
@@ -233,6 +243,7 @@ class BalancerTest {
 
     @Test
     void aLinkThatIsTooSlowForAnyWriteMakesTheNodeUnready() throws Exception {
+        near.clock = System::nanoTime;
         near.self = NodeStatus.newBuilder().setCaughtUp(true).build();
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
@@ -247,6 +258,7 @@ class BalancerTest {
 
     @Test
     void aNodeWhoseLargePacketsAreLostHangsUpOnTheWriterAndIsUnready() throws Exception {
+        near.clock = System::nanoTime;
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/readyz").contains("200 OK")) {}
@@ -254,12 +266,77 @@ class BalancerTest {
             try (Socket socket = node.connect()) {
                 socket.getOutputStream()
                         .write(Served.rawPost("/v1/write", UPDATE.repeat(50)).getBytes(ISO_8859_1));
-                socket.setSoTimeout(4000);
                 assertThat(catchThrowable(socket.getInputStream()::read)).isNull();
             }
             assertThat(get("/readyz")).contains("503");
             cable.largestBytes = Integer.MAX_VALUE;
             while (!get("/readyz").contains("200 OK")) {}
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "known-36: the first plain write at a node that stands by comes before its gateway leaves time for it",
+            withExceptions = AssertionError.class)
+    void theFirstWriteAtANodeThatStandsByApplies() throws Exception {
+        try (var cable = new Cable(gateway.port)) {
+            cable.cut();
+            standBy(near, false, cable.port());
+            try (Socket socket = node.connect()) {
+                BufferedReader lines = startWriting(socket);
+                cable.held.take();
+                passMillis(1);
+                cable.mend();
+                assertThat(firstOutcome(lines)).contains("applied");
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: a write that waits in a balancer makes no result stale",
+            withExceptions = AssertionError.class)
+    void aWriteThatWaitedInABalancerNeverAppliesBehindFreshResults() throws Exception {
+        try (var balancer = new Cable(gateway.port);
+                var socket = new Socket(InetAddress.getLoopbackAddress(), balancer.port())) {
+            balancer.cut();
+            BufferedReader lines = startWriting(socket);
+            balancer.held.take();
+            passMillis(1000);
+            while (far.intake.handedNanos() < far.nanos()) {
+                Thread.onSpinWait();
+            }
+            balancer.mend();
+            assertThat(firstOutcome(lines)).doesNotContain("applied");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: a reader who does not ping takes a line that has waited on its way for fresh",
+            withExceptions = AssertionError.class)
+    void progressThatWaitedInABalancerIsStale() throws Exception {
+        try (var balancer = new Cable(gateway.port);
+                var socket = new Socket(InetAddress.getLoopbackAddress(), balancer.port())) {
+            socket.getOutputStream().write(Served.rawPost("/v1/watch", "").getBytes(ISO_8859_1));
+            var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+            while (!lines.readLine().contains("\"stream\"")) {}
+            balancer.cut();
+            far.subscribers
+                    .take()
+                    .frame(WatchFrame.newBuilder()
+                            .setProgress(Progress.newBuilder().setSnapshot(1))
+                            .build()
+                            .toByteString());
+            balancer.held.take();
+            passMillis(1000);
+            balancer.mend();
+            assertThat(lines.lines()
+                            .filter(line -> line.contains("progress"))
+                            .findFirst()
+                            .orElseThrow())
+                    .contains("\"stale\":true");
         }
     }
 
@@ -305,23 +382,33 @@ class BalancerTest {
     /** Each write follows a quiet spell, which the node can tell from a pause only by its polls. */
     @Test
     void aShortPatienceIsEnoughThroughANodeThatStandsBy() throws Exception {
-        near.clock = System::nanoTime;
-        far.clock = System::nanoTime;
+        var looks = new AtomicInteger();
+        near.clock = () -> {
+            looks.incrementAndGet();
+            return near.nowNanos.get();
+        };
         BlockingQueue<Arrival.Kind> kinds = new LinkedBlockingQueue<>();
-        far.onWrite = (seq, arrival) -> kinds.add(arrival.kind());
+        far.onArrival = arrival -> kinds.add(arrival.kind());
         standBy(near, false, gateway.port);
         var headers = new Metadata();
         headers.put(WriteHeaders.PATIENCE_MS, String.valueOf(Limits.LEAST_PATIENCE_MS));
         var call = StarlingGrpc.newBlockingV2Stub(node.grpc())
                 .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
                 .write();
-        for (int inARow = 0; inARow < 8; ) {
-            Thread.sleep(Limits.LEAST_PATIENCE_MS * 3L / 2);
+        call.write(WriteRequest.getDefaultInstance());
+        call.read();
+        kinds.clear();
+        for (int i = 0; i < 8; i++) {
+            passMillis(Limits.LEAST_PATIENCE_MS * 3 / 2);
+            for (looks.set(0); looks.get() < LOOKS_OF_MANY_TURNS; ) {
+                Thread.sleep(1);
+            }
+            gateway.get("/readyz"); // Its loop has polled too.
             call.write(WriteRequest.newBuilder()
                     .addWrites(Write.getDefaultInstance())
                     .build());
             call.read();
-            inARow = kinds.poll() == Arrival.Kind.LIVE ? inARow + 1 : 0;
+            assertThat(kinds.take()).isEqualTo(Arrival.Kind.LIVE);
         }
         assertThat(near.writes).hasValue(0);
     }
@@ -331,6 +418,13 @@ class BalancerTest {
         socket.getOutputStream()
                 .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + CHUNK).getBytes(ISO_8859_1));
         return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+    }
+
+    private static String firstOutcome(BufferedReader lines) {
+        return lines.lines()
+                .filter(line -> line.contains("outcome"))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static String readOrNull(BufferedReader lines) throws IOException {
@@ -347,6 +441,8 @@ class BalancerTest {
             standBy(near, false, cable.port());
             try (var reader = node.watch("")) {
                 cable.cut();
+                cable.held.take();
+                passMillis(500);
                 assertThatThrownBy(reader::line).isInstanceOf(IOException.class);
             }
             assertThat(node.raw(Served.rawPost("/v1/write", UPDATE))).contains("\"refused\"");

@@ -1,21 +1,21 @@
 package io.starling.server.api.standby;
 
-import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.starling.cluster.env.Padding;
+import io.netty.util.concurrent.EventExecutor;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
-import io.starling.server.api.intake.Loops;
+import io.starling.server.net.Mtu;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class GatewayLink {
 
     private static final long ASK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** The first question is padded, and one this often while there are callers, whose packets may be large. */
+    /** The first question fills a packet, and so does one this often while there are callers, whose packets may be large. */
     private static final long PAD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** A stamp is as old as the poll before it, and a caller's patience may be this short. */
@@ -65,12 +65,17 @@ public final class GatewayLink {
         }
     }
 
+    /**
+     * What a link needs of its node.
+     *
+     * @param clock the clock of arrivals
+     * @param pollAll has every loop poll, by which it can tell a quiet spell from a pause
+     */
+    record Home(AdminPort admin, Supplier<Grants> grants, EventExecutor loop, LongSupplier clock, Runnable pollAll) {}
+
     final String address;
     final long id = new SecureRandom().nextLong();
-    private final Supplier<Grants> grants;
-    private @Nullable Grants told;
-    private final AdminPort admin;
-    private final Loops loops;
+    private final Home home;
     private final Runnable onUp;
     private final Runnable onOver;
 
@@ -78,13 +83,13 @@ public final class GatewayLink {
     private final Map<Channel, Channel> carried = new ConcurrentHashMap<>();
 
     private @Nullable Channel channel;
-    private long heardNanos = System.nanoTime();
-    private long usedNanos = heardNanos;
-    private long quickNanos = heardNanos;
+    private @Nullable Grants told;
+    private long heardNanos;
+    private long usedNanos;
+    private long quickNanos;
     private long askedNanos;
     private long paddedNanos;
-    private ByteString padding = ByteString.EMPTY;
-    private boolean asking = true;
+    private int paddingBytes;
     private boolean toldLeaving;
     private boolean answered;
     private volatile boolean slow;
@@ -93,14 +98,15 @@ public final class GatewayLink {
     private boolean up;
     private volatile boolean over;
 
-    GatewayLink(String address, AdminPort admin, Supplier<Grants> grants, Loops loops, Runnable onUp, Runnable onOver) {
-        this.grants = grants;
+    GatewayLink(String address, Home home, Runnable onUp, Runnable onOver) {
         this.address = address;
-        this.admin = admin;
-        this.loops = loops;
+        this.home = home;
         this.onUp = onUp;
         this.onOver = onOver;
-        loops.acceptor().schedule(this::tick, ASK_NANOS, TimeUnit.NANOSECONDS);
+        heardNanos = nanos();
+        usedNanos = heardNanos;
+        quickNanos = heardNanos;
+        home.loop.schedule(this::tick, ASK_NANOS, TimeUnit.NANOSECONDS);
     }
 
     void onConnected(@Nullable Channel gateway) {
@@ -112,11 +118,11 @@ public final class GatewayLink {
         gateway.pipeline().addLast(new ByteToMessageDecoder() {
             @Override
             protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-                if (in.readableBytes() >= 2 * Long.BYTES + padding.size()) {
+                if (in.readableBytes() >= 2 * Long.BYTES + paddingBytes) {
                     long theirNanos = in.readLong();
                     long theirCluster = in.readLong();
-                    in.skipBytes(padding.size());
-                    onAnswer(theirNanos, theirCluster);
+                    in.skipBytes(paddingBytes);
+                    onAnswer(gateway, theirNanos, theirCluster);
                 }
             }
 
@@ -133,17 +139,16 @@ public final class GatewayLink {
 
     /** The gateway has the present grants by the time that it answers. */
     private void ask(Channel gateway) {
-        Grants now = grants.get();
+        Grants now = home.grants.get();
         if (!now.equals(told)) {
             told = now;
             gateway.write(LinkMessages.grants(id, now));
         }
-        asking = true;
-        askedNanos = System.nanoTime();
+        askedNanos = nanos();
         boolean padded = !answered || (!carried.isEmpty() && askedNanos - paddedNanos >= PAD_NANOS);
         paddedNanos = padded ? askedNanos : paddedNanos;
-        padding = padded ? Padding.FULL_PACKET : ByteString.EMPTY;
-        gateway.writeAndFlush(LinkMessages.question(padding));
+        paddingBytes = padded ? Mtu.bytes() : 0;
+        gateway.writeAndFlush(LinkMessages.question(paddingBytes));
     }
 
     boolean isUp() {
@@ -156,12 +161,12 @@ public final class GatewayLink {
 
     /** Whether callers should go to another node. Any thread may ask. */
     boolean isLeaving() {
-        return slow || admin.duty().leaving();
+        return slow || home.admin.duty().leaving();
     }
 
     /** A caller is about to use it. */
     void keep() {
-        usedNanos = System.nanoTime();
+        usedNanos = nanos();
     }
 
     /** It has been used, so the next caller's first write should find the allowance made. Any thread may call. */
@@ -183,31 +188,30 @@ public final class GatewayLink {
         return best.leastAt(nanos);
     }
 
-    private void onAnswer(long theirNanos, long theirCluster) {
-        if (theirCluster != admin.cluster()) {
+    private void onAnswer(Channel gateway, long theirNanos, long theirCluster) {
+        if (theirCluster != home.admin.cluster()) {
             end();
             return;
         }
-        heardNanos = System.nanoTime();
-        asking = false;
+        heardNanos = nanos();
+        home.loop.schedule(() -> ask(gateway), ASK_NANOS - (heardNanos - askedNanos), TimeUnit.NANOSECONDS);
         boolean quick = heardNanos - askedNanos <= QUICK_NANOS;
         quickNanos = quick ? heardNanos : quickNanos;
-        long nowNanos = loops.nanos();
-        if (!up || theirNanos >= best.leastAt(nowNanos)) {
-            best = new Reading(theirNanos, nowNanos);
+        if (!up || theirNanos >= best.leastAt(heardNanos)) {
+            best = new Reading(theirNanos, heardNanos);
         }
         slow = !quick && (slow || !up || heardNanos - quickNanos > SLOW_NANOS);
         boolean mayBeCold = !quick && !answered;
         answered = true;
         if (!up && !mayBeCold) {
             up = true;
-            loops.pollAll(); // Or the next callers' stamps would be older than the allowance.
+            home.pollAll.run(); // Or the next callers' stamps would be older than the allowance.
             onUp.run();
         }
     }
 
     private void tick() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = nanos();
         usedNanos = carried.isEmpty() ? usedNanos : nowNanos;
         if (over
                 || nowNanos - heardNanos > (up ? SILENCE_NANOS : FIRST_SILENCE_NANOS)
@@ -216,15 +220,16 @@ public final class GatewayLink {
             end();
             return;
         }
-        if (!asking && channel != null && nowNanos - askedNanos >= ASK_NANOS) {
-            ask(channel);
-        }
         if (toldLeaving != isLeaving()) {
             toldLeaving = !toldLeaving;
             carried.keySet().forEach(gateway -> gateway.writeAndFlush(Unpooled.EMPTY_BUFFER));
         }
-        loops.pollAll();
-        loops.acceptor().schedule(this::tick, carried.isEmpty() ? ASK_NANOS : POLL_NANOS, TimeUnit.NANOSECONDS);
+        home.pollAll.run();
+        home.loop.schedule(this::tick, carried.isEmpty() ? ASK_NANOS : POLL_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    private long nanos() {
+        return home.clock.getAsLong();
     }
 
     private void end() {

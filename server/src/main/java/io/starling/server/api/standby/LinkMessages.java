@@ -1,7 +1,6 @@
 package io.starling.server.api.standby;
 
 import com.google.common.base.Splitter;
-import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.starling.server.api.guard.Grants;
@@ -23,9 +22,8 @@ final class LinkMessages {
 
     private LinkMessages() {}
 
-    static ByteBuf question(ByteString padding) {
-        return Unpooled.wrappedBuffer(
-                Unpooled.copyInt(padding.size()), Unpooled.wrappedBuffer(padding.asReadOnlyByteBuffer()));
+    static ByteBuf question(int paddingBytes) {
+        return Unpooled.buffer().writeInt(paddingBytes).writeZero(paddingBytes);
     }
 
     /** Grants end in a word, and padding in a zero. */

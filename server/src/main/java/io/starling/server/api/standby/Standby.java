@@ -37,10 +37,9 @@ public final class Standby {
     private static final AttributeKey<Boolean> FOUND_GATEWAY = AttributeKey.valueOf("foundGateway");
 
     private final AdminPort admin;
-    private final Supplier<Grants> grants;
     private final @Nullable SslContext tls;
     private final Executor resolver;
-    private final Loops loops;
+    private final GatewayLink.Home ofLinks;
     private final EventLoop home;
 
     // Only the home loop touches these.
@@ -100,12 +99,11 @@ public final class Standby {
     }
 
     public Standby(AdminPort admin, Supplier<Grants> grants, @Nullable SslContext tls, Executor resolver, Loops loops) {
-        this.grants = grants;
         this.admin = admin;
         this.tls = tls;
         this.resolver = resolver;
-        this.loops = loops;
         home = loops.acceptor();
+        ofLinks = new GatewayLink.Home(admin, grants, home, loops::nanos, loops::pollAll);
     }
 
     public boolean isOn() {
@@ -176,9 +174,7 @@ public final class Standby {
         if (link == null || link.isOver() || !gateways.contains(link.address)) {
             var opened = new GatewayLink(
                     gateways.get(turn++ % gateways.size()),
-                    admin,
-                    grants,
-                    loops,
+                    ofLinks,
                     this::serveWaiting,
                     () -> home.schedule(this::serveWaiting, RETRY_MS, TimeUnit.MILLISECONDS));
             link = opened;
