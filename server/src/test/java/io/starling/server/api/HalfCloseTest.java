@@ -8,7 +8,6 @@ import io.starling.server.net.Certificates;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -78,29 +77,26 @@ class HalfCloseTest {
         return new Served(ports.ports(), Access.open(), tls, 64 << 20, 100);
     }
 
+    /** No request is answered before the node has read all that it will, so the last waits until the alert has come. */
     private long repliesTo(Served served, String... requests) throws Exception {
         try (Socket socket = served.connect(tls)) {
+            socket.setTcpNoDelay(true);
             socket.getOutputStream().write(String.join("", requests).getBytes(ISO_8859_1));
             socket.shutdownOutput();
-            Runnable first = acknowledgements.take();
-            if (hangsUp(socket)) {
-                return 0;
+            for (int i = 0; i < requests.length; i++) {
+                Runnable acknowledge = acknowledgements.take();
+                awaitTurns(served);
+                acknowledge.run();
             }
-            cluster.acknowledger = Runnable::run;
-            first.run();
             return applied(socket);
         }
     }
 
-    /** Nothing shows that the alert has arrived, unless the node hangs up for it. */
-    private static boolean hangsUp(Socket socket) throws IOException {
-        int patienceMs = socket.getSoTimeout();
-        socket.setSoTimeout(3000);
-        try {
-            return socket.getInputStream().read() < 0;
-        } catch (SocketTimeoutException stillOpen) {
-            socket.setSoTimeout(patienceMs);
-            return false;
+    /** A few connections share one loop, which takes several turns for another's handshake and request. */
+    private void awaitTurns(Served served) throws IOException {
+        try (Socket other = served.connect(tls)) {
+            other.getOutputStream().write("GET /readyz HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+            other.getInputStream().readAllBytes();
         }
     }
 
