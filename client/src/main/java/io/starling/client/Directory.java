@@ -254,7 +254,11 @@ final class Directory {
                 .forEach(gateway -> Objects.requireNonNull(gateway.askLink).tick());
         boolean anyAnswers = inUse.stream().anyMatch(gateway -> gateway.answering);
         for (Gateway gateway : known.values()) {
-            boolean wanted = gateway.advertised || pinned || !anyAnswers || inUse.contains(gateway);
+            boolean wanted = gateway.advertised
+                    || pinned
+                    || !anyAnswers
+                    || inUse.contains(gateway)
+                    || (gateway.given && !identity.isConfirmed());
             if (wanted && !gateway.answering && backoff.allows(gateway.address, now)) {
                 probe(gateway);
             }

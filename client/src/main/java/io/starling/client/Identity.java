@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Settles which cluster a client is for, by what its given addresses say. Another cluster may run at a lost node's
  * address. At the start they must agree. Later a cluster is taken for the successor once most of them lead to it.
+ * A choice that rests on half of them or fewer is only a guess, and holds only while no other cluster is named.
  */
 final class Identity {
     /** No node is of this cluster, so a call that names it has no effect. */
@@ -26,6 +27,7 @@ final class Identity {
     private final Map<String, String> named = new HashMap<>();
 
     private @Nullable String settled;
+    private boolean confirmed;
     private long firstAnswerNanos;
 
     Identity(List<String> given) {
@@ -37,9 +39,7 @@ final class Identity {
         asked.add(address);
         firstAnswerNanos = named.isEmpty() ? now : firstAnswerNanos;
         named.compute(address, (same, before) -> cluster);
-        if (settled != null
-                && cluster != null
-                && 2 * named.values().stream().filter(cluster::equals).count() > given.size()) {
+        if (settled != null && cluster != null && isNamedByMost(cluster)) {
             settled = cluster;
         }
         tick(now);
@@ -51,10 +51,16 @@ final class Identity {
                 && (allHaveReplied() || now - firstAnswerNanos >= GRACE_NANOS)) {
             settled = named.values().iterator().next();
         }
+        confirmed |= settled != null && isNamedByMost(settled);
+    }
+
+    /** Until then the addresses that have been silent must be asked on. */
+    boolean isConfirmed() {
+        return confirmed;
     }
 
     boolean isOurs(String cluster) {
-        return cluster.equals(settled);
+        return cluster.equals(settled) && !isDisputed();
     }
 
     /** Whether a little more waiting would tell nothing new. */
@@ -68,15 +74,23 @@ final class Identity {
 
     /** The cluster that calls should name, or empty for any. */
     String meant() {
-        return settled != null ? settled : given.size() == 1 ? "" : UNSETTLED;
+        return settled != null && !isDisputed() ? settled : given.size() == 1 ? "" : UNSETTLED;
     }
 
     /** Why no cluster can be chosen, or null. */
     @Nullable
     String conflict() {
-        return settled == null && Set.copyOf(named.values()).size() > 1
+        return isDisputed() || (settled == null && Set.copyOf(named.values()).size() > 1)
                 ? "The servers are of different clusters: " + new TreeMap<>(named) + ". Give only those of one"
                 : null;
+    }
+
+    private boolean isDisputed() {
+        return settled != null && !confirmed && !named.values().stream().allMatch(settled::equals);
+    }
+
+    private boolean isNamedByMost(String cluster) {
+        return 2 * named.values().stream().filter(cluster::equals).count() > given.size();
     }
 
     private boolean allHaveReplied() {

@@ -8,9 +8,11 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.CallHeaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 
 /**
  * A two-way call of encoded messages, on a connection of its own. Giving it up drops the connection too, so the next
@@ -52,6 +54,7 @@ abstract class Link {
     private final ManagedChannel channel;
     private final ClientCall<InputStream, Incoming> call;
     private byte[] spare = NO_BYTES;
+    private String cluster = "";
     private boolean heard;
     private long heardNanos;
     private long deliveringUntilNanos;
@@ -104,7 +107,9 @@ abstract class Link {
                 end(status);
             }
         };
-        call.start(listener, headers());
+        Metadata headers = headers();
+        cluster = Objects.requireNonNullElse(headers.get(CallHeaders.CLUSTER), "");
+        call.start(listener, headers);
         call.request(1);
     }
 
@@ -119,6 +124,12 @@ abstract class Link {
             ended = true;
             channel.shutdownNow();
             onEnd(status);
+        }
+    }
+
+    final void endIfClusterWasLeft() {
+        if (!cluster.isEmpty() && !cluster.equals(loop.clusterId)) {
+            end(Status.UNAVAILABLE.withDescription("It is of a cluster that this client has left"));
         }
     }
 
@@ -151,6 +162,7 @@ abstract class Link {
     }
 
     private void receive(Incoming message) {
+        endIfClusterWasLeft();
         if (ended) {
             return;
         }

@@ -164,6 +164,7 @@ final class WriteLinks {
         long now = loop.now();
         List<String> wanted = directory.addresses();
         repeats.earn(REPEATS_PER_TICK);
+        List.copyOf(links).forEach(Link::endIfClusterWasLeft);
         Loop.guarded(() -> behind = isBehind.getAsBoolean());
         for (String gateway : wanted) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {

@@ -59,6 +59,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** Takes everything and says nothing, as a paused process does. */
     volatile boolean silent;
 
+    /** It fails every new call. */
+    volatile boolean down;
+
     volatile BiConsumer<WriteRequest, StreamObserver<WriteReply>> onWrite =
             (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED));
     volatile Consumer<StreamObserver<Answer>> onQuery = answers -> answers.onError(Status.UNAVAILABLE.asException());
@@ -236,7 +239,10 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         public <Q, A> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
             String meant = headers.get(CallHeaders.CLUSTER);
-            if (meant != null && !meant.equals(status.getClusterId())) {
+            if (down) {
+                call.close(Status.UNAVAILABLE, new Metadata());
+                return new ServerCall.Listener<>() {};
+            } else if (meant != null && !meant.equals(status.getClusterId())) {
                 callsForAnotherCluster.incrementAndGet();
                 call.close(Status.UNAVAILABLE.withDescription("another cluster"), new Metadata());
                 return new ServerCall.Listener<>() {};

@@ -23,6 +23,22 @@ class UnevenGatewaysTest extends TwoGateways {
     private static final Query NEAREST = Queries.nearest(13.4, 52.5, 5).build();
 
     @Test
+    void leavesAStrangerThatWasTheOnlyOneToAnswerAtTheStart() {
+        first.down = true;
+        second.status = ScriptedGateway.cluster("stranger", second.node());
+        StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
+        time.await(client.write(CAR));
+
+        first.down = false;
+        time.advance(10_000);
+
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
+        second.status = first.status;
+        time.advance(10_000);
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void doesNothingWhileTheAddressesAreOfDifferentClusters() {
         second.status = ScriptedGateway.cluster("stranger", second.node());
         StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
