@@ -23,11 +23,9 @@ admin requests (`StrangersTest.thoseWhoAskWhetherTheNodeHasSettledShareOneReques
 
 **Cost.** Such connections read 16 KiB at a time, and pipelined requests on them give way to other work. Not measured.
 
-**What is left.** A connection may hold the time for 50 ms before it has shown a token, since its first request may be a
-write. A flood of new connections or TLS handshakes that fills the gateway's cores cannot be told from writers who
-reconnect, so it may still make results stale. With three nodes and the flood on four cores, 1,500 callers who kept reconnecting
-made 18 of a bystander's 313 progress lines stale. Six floods of other kinds, with no token or a read token, made 0 to 7 stale.
+**Later tries** got past this with [many light callers](bug-new-port-1-many-light-callers.md),
+[gzip](bug-new-port-3-gzip-on-the-loop.md) and [first reads](bug-new-guards-5-first-read-is-not-paced.md). The last says what is left.
 
-**Tests.** In `IntakeTest`: `pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused`, `aCallerWhoMayNotWriteIsNoWriter`
-and `aFloodOfOtherCallsGivesWayToWrites`. On real processes the four scripts of the find show no stale line, and an overload of
+**Tests.** In `IntakeTest`: `pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused` and `aCallerWhoMayNotWriteIsNoWriter`.
+`FloodTest.oneConnectionsFloodGivesWay`. On real processes the four scripts of the find show no stale line, and an overload of
 allowed writes still makes results stale.

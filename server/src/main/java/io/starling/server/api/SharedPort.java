@@ -56,6 +56,7 @@ final class SharedPort {
     private final Runnable whileCalled;
     private final Access access;
     private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
+    private final Strangers strangers = new Strangers();
     private int tokensVersion;
     private volatile boolean ticking;
     private boolean accepted;
@@ -114,6 +115,14 @@ final class SharedPort {
         }
     }
 
+    private boolean findsPlace(Connection connection) {
+        boolean found = connections.size() <= mostConnections || strangers.endOldest();
+        if (found && !access.isOpen()) {
+            strangers.add(connection);
+        }
+        return found;
+    }
+
     void hangUp() {
         connections.close();
     }
@@ -143,8 +152,9 @@ final class SharedPort {
                 EventLoop acceptor = connection.parent().eventLoop();
                 acceptor.execute(() -> onCalled(acceptor));
             }
-            surplus = connections.size() > mostConnections;
+            surplus = passedHere ? surplus : !findsPlace(connection);
             if (tls != null && !passedHere) {
+                connection.expectHandshake();
                 context.pipeline().addBefore(context.name(), null, new Goodbye());
                 context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
@@ -264,6 +274,7 @@ final class SharedPort {
             }
             var inside = new FirstBytes(connection);
             inside.passedHere = true;
+            inside.surplus = surplus;
             inside.mayBeNode = false;
             context.pipeline().addLast(StampedBytes.decoder(connection), inside);
             context.pipeline().remove(this);

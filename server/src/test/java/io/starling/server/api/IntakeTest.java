@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.MetadataUtils;
 import io.starling.api.WriteHeaders;
-import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
@@ -36,8 +34,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -213,56 +209,6 @@ class IntakeTest {
 
             assertThat(timeAfterPolls(served)).isEqualTo(SECOND);
         }
-    }
-
-    /** Each lookup takes the loop a millisecond, and they all wait in the socket when the write comes. */
-    @Test
-    void aFloodOfOtherCallsGivesWayToWrites() throws Exception {
-        try (var served = new Served(cluster.ports())) {
-            var flooder = StarlingGrpc.newFutureStub(served.grpc());
-            var lookup = GetRequest.newBuilder().setId("x".repeat(64)).build();
-            flooder.get(lookup).get();
-            var stopper = call(served, "false", null);
-            CountDownLatch resume = stopLoop(stopper);
-            var longestLag = new AtomicLong();
-            cluster.onGet = () -> spend(SECOND / 1000, longestLag);
-            var answers = Stream.generate(() -> flooder.get(lookup)).limit(5000).toList();
-            Thread.sleep(500);
-
-            resume.countDown();
-
-            Futures.allAsList(answers).get();
-            assertThat(longestLag).hasValueLessThan(SECOND);
-        }
-    }
-
-    /** Each lookup takes the loop 100 ms, as a compressed message may. Every connection has its credit. */
-    @Test
-    void manyConnectionsThatEachAskLittleGiveWayToo() throws Exception {
-        try (var served = new Served(cluster.ports())) {
-            var lookup = GetRequest.newBuilder().setId("x").build();
-            var callers = Stream.generate(() -> StarlingGrpc.newFutureStub(served.grpc()))
-                    .limit(25)
-                    .toList();
-            Futures.allAsList(callers.stream().map(caller -> caller.get(lookup)).toList())
-                    .get();
-            CountDownLatch resume = stopLoop(call(served, "false", null));
-            var longestLag = new AtomicLong();
-            cluster.onGet = () -> spend(SECOND / 10, longestLag);
-            var answers = callers.stream().map(caller -> caller.get(lookup)).toList();
-            Thread.sleep(500);
-
-            resume.countDown();
-
-            Futures.allAsList(answers).get();
-            assertThat(longestLag).hasValueLessThan(SECOND);
-        }
-    }
-
-    /** Chores go by the real clock, so a fiftieth of it passes there too. */
-    private void spend(long nanos, AtomicLong longestLag) {
-        Uninterruptibles.sleepUninterruptibly(nanos / 50, TimeUnit.NANOSECONDS);
-        longestLag.accumulateAndGet(cluster.nowNanos.addAndGet(nanos) - cluster.intake.handedNanos(), Math::max);
     }
 
     private static String pipelined(String path, String header) {

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -28,6 +29,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** Without a live writer. One may be about to start behind a burst of other traffic. */
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** For one that waits behind others' traffic, in line or on its way to a flooded loop. It may bring writes. */
+    static final long FLOOD_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private static final int CROWD_TASKS = 8;
 
     /** The earliest at which it may have been made. */
@@ -45,12 +49,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean reading = true;
     private final Pace pace;
     private boolean paced = true;
-    private boolean stranger = true;
+    private volatile boolean stranger = true;
     private boolean givingWay;
-
-    /** Its first read, which is short, never waits: a plain request shows its role in it. */
-    private boolean hasTurn = true;
-
+    private boolean hasTurn;
+    private boolean crowdedOut;
     private boolean blocked;
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
@@ -66,7 +68,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         stranger = false;
     }
 
-    /** Whether no request on it has shown a role. */
+    /** Whether no request on it has shown a role. Any thread may ask. */
     public boolean isStranger() {
         return stranger;
     }
@@ -74,6 +76,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** For one whose bytes may be writes, or which is another node's. */
     public void endPacing() {
         paced = false;
+    }
+
+    /** Its first bytes will ask for a TLS handshake, which is more work than their number says. */
+    public void expectHandshake() {
+        pace.setAwaitsHandshake(true);
     }
 
     public boolean isPaced() {
@@ -146,9 +153,14 @@ public final class Connection extends NioSocketChannel implements Backlog {
         loop().addChore(chore);
     }
 
+    /** Counts its loop's turns. */
+    public long turn() {
+        return loop().turn();
+    }
+
     /** Whether many tasks wait at its loop, as when a crowd connects. */
     public boolean isCrowded() {
-        return loop().pendingTasks() > CROWD_TASKS;
+        return loop().waitingWork() > CROWD_TASKS;
     }
 
     /** Reads nothing until a chore has run. Nobody waits for it meanwhile, so the live writes that came by then are refused. */
@@ -157,6 +169,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         postChore(() -> {
             if (isOpen()) {
                 passedOverNanos = loop().clock.getAsLong();
+                crowdedOut = false;
                 config().setAutoRead(true);
                 chore.run();
             }
@@ -183,6 +196,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         // Before its first poll it has had no chance to show a writer.
         boolean impatient = firstTurn < loop().turn() && polledNanos - sinceNanos > patienceNanos();
         if (impatient || sinceNanos < passedOverNanos) {
+            crowdedOut = sinceNanos < passedOverNanos ? crowdedOut : waitsForOthers();
             passedOverNanos = polledNanos;
             return OptionalLong.of(polledNanos);
         }
@@ -207,7 +221,8 @@ public final class Connection extends NioSocketChannel implements Backlog {
     protected int doReadBytes(ByteBuf into) throws Exception {
         queue.doubt();
         long nowNanos = loop().clock.getAsLong();
-        loop().onRead(nowNanos, paced);
+        loop().onRead(nowNanos, this);
+        int mostBytes = hasTurn ? pace.turnBytes() : Pace.READ_BYTES;
         if (paced && givesWay(nowNanos)) {
             return 0;
         }
@@ -217,7 +232,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
                 stamps.onRead();
             }
         }
-        int room = paced ? Math.min(Pace.READ_BYTES, into.writableBytes()) : into.writableBytes();
+        int room = paced ? Math.min(mostBytes, into.writableBytes()) : into.writableBytes();
         unsafe().recvBufAllocHandle().attemptedBytesRead(room);
         int count = into.writeBytes(javaChannel(), room);
         pace.onRead(count);
@@ -229,16 +244,17 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return count;
     }
 
-    /** If so, it is out of the polls, and a chore makes its next read. */
-    private boolean givesWay(long nowNanos) {
+    /** If so, it is out of the polls, and waits in line for its next read. */
+    private boolean givesWay(long nowNanos) throws IOException {
         if (!stranger) {
             pace.earn(nowNanos);
         }
         if (!givingWay && !hasTurn && loop().isOverrun(!pace.isAhead())) {
+            int waitingBytes = javaChannel().socket().getInputStream().available();
             givingWay = true;
             clearReadPending();
             track(this);
-            postChore(this::takeTurn);
+            loop().waitInLine(pace.workBytes(waitingBytes), this::takeTurn);
         }
         hasTurn = false;
         return givingWay;
@@ -255,6 +271,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     @Override
     protected void doWrite(ChannelOutboundBuffer unsent) throws Exception {
+        pace.setAwaitsHandshake(false);
         super.doWrite(unsent);
         blocked = !unsent.isEmpty();
         if (blocked) {
@@ -281,6 +298,17 @@ public final class Connection extends NioSocketChannel implements Backlog {
                 || (wasDelayedElsewhere() && passedOverNanos != openedNanos && earliestNanos() < passedOverNanos);
     }
 
+    /** Nobody has waited for it until now. */
+    void crowdOut(long nowNanos) {
+        passedOverNanos = nowNanos;
+        crowdedOut = true;
+    }
+
+    /** Whether it was last passed over for others' traffic, and not for its own. */
+    boolean wasCrowdedOut() {
+        return crowdedOut;
+    }
+
     Set<Writer> liveWriters() {
         return liveWriters;
     }
@@ -300,6 +328,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
                 .filter(writer -> !(blocked && writer.isWhole()))
                 .mapToLong(Writer::patienceNanos)
                 .max()
-                .orElse(LEAST_PATIENCE_NANOS);
+                .orElse(waitsForOthers() ? FLOOD_PATIENCE_NANOS : LEAST_PATIENCE_NANOS);
+    }
+
+    private boolean waitsForOthers() {
+        return givingWay && !pace.isAhead();
     }
 }

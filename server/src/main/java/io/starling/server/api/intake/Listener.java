@@ -4,8 +4,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         final Loop reader;
         private volatile @Nullable Connection connection;
 
+        /** By its loop, which takes it in time, or by the listener, which passes it over. */
+        private final AtomicBoolean decided = new AtomicBoolean();
+
         Handover(SocketChannel socket, long openedNanos, Loop reader) {
             this.socket = socket;
             this.openedNanos = openedNanos;
@@ -34,6 +39,9 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         @SuppressWarnings("FutureReturnValueIgnored") // A failure closes it.
         public void run() {
             var made = new Connection(Listener.this, socket, openedNanos);
+            if (decided.getAndSet(true)) {
+                made.crowdOut(reader.clock.getAsLong());
+            }
             connection = made;
             setUp.accept(made);
             reader.register(made);
@@ -81,8 +89,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
             }
             var handover = new Handover(socket, queue.emptyNanos(), readers.get());
             handingOver.add(handover);
-            handover.reader.onConnected();
-            handover.reader.execute(handover);
+            handover.reader.addNewcomer(handover);
         }
         return 0;
     }
@@ -96,12 +103,23 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         if (!queue.isKeptEmpty()) {
             loop.hurry();
         }
-        while (!handingOver.isEmpty() && handingOver.element().isAnsweredFor()) {
-            handingOver.remove();
-        }
+        forgetSettled(polledNanos);
         if (!handingOver.isEmpty()) {
             return OptionalLong.of(handingOver.element().openedNanos);
         }
         return queue.isKeptEmpty() || !isOpen() ? OptionalLong.empty() : OptionalLong.of(queue.emptyNanos());
+    }
+
+    /** Forgets the oldest as far as their loops answer for them, and passes over those that have waited out a flood. */
+    private void forgetSettled(long polledNanos) {
+        for (Iterator<Handover> each = handingOver.iterator(); each.hasNext(); ) {
+            Handover next = each.next();
+            boolean late = polledNanos - next.openedNanos > Connection.FLOOD_PATIENCE_NANOS;
+            if (next.isAnsweredFor() || (late && next.reader.isFlooded() && !next.decided.getAndSet(true))) {
+                each.remove();
+            } else if (!late) {
+                return;
+            }
+        }
     }
 }

@@ -32,11 +32,14 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Chores give way to the sockets and the tasks after this long. */
     private static final long MOST_CHORE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** In one turn, for reading connections that have brought no writes. Those that send much then go on as chores. */
+    /** In one turn, for reading connections that have brought no writes. Those that send much then wait in line. */
     private static final long MOST_PACED_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** After this much, so do those that send little, since there may be thousands. */
     private static final long MOST_CREDITED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** In one turn, for those that wait in line. */
+    private static final long MOST_LINE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** An answer that is younger than this is not worth a wake-up. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
@@ -51,6 +54,8 @@ final class Loop extends SingleThreadIoEventLoop {
     final Allowance allowance;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
     private final Queue<Runnable> chores = PlatformDependent.newMpscQueue();
+    private final Queue<Runnable> newcomers = PlatformDependent.newMpscQueue();
+    private final Line line = new Line();
     private final AtomicInteger connections = new AtomicInteger();
     private long turn;
     private long roundEndNanos;
@@ -59,7 +64,8 @@ final class Loop extends SingleThreadIoEventLoop {
     private boolean hurried;
     private long pacedNanos;
     private long lastReadNanos;
-    private boolean lastReadPaced;
+    private @Nullable Connection lastReader;
+    private boolean servingLine;
     private volatile long beatNanos;
     private volatile @Nullable Thread resting;
     private long polledNanos;
@@ -67,6 +73,7 @@ final class Loop extends SingleThreadIoEventLoop {
     private volatile long handedNanos;
     private volatile long answeredTurn;
     private volatile boolean pollWanted;
+    private volatile boolean flooded;
 
     Loop(
             IoEventLoopGroup parent,
@@ -135,9 +142,16 @@ final class Loop extends SingleThreadIoEventLoop {
         backlogs.add(backlog);
     }
 
-    /** The accepting loop calls this before it hands a connection over. */
-    void onConnected() {
+    /** The accepting loop hands a connection over. The tasks of older ones do not queue behind a crowd of these. */
+    void addNewcomer(Runnable setUp) {
         connections.incrementAndGet();
+        newcomers.add(setUp);
+        wake();
+    }
+
+    /** The tasks and the new connections that wait. */
+    int waitingWork() {
+        return pendingTasks() + newcomers.size();
     }
 
     void onClosed() {
@@ -154,17 +168,43 @@ final class Loop extends SingleThreadIoEventLoop {
         beatNanos = nanos;
     }
 
-    /** Call it before each read. What has passed since the last one was spent on that one's bytes. */
-    void onRead(long nowNanos, boolean paced) {
+    /** Call it before each read. */
+    void onRead(long nowNanos, Connection reader) {
         reads++;
-        pacedNanos += lastReadPaced ? nowNanos - lastReadNanos : 0;
+        endRead(nowNanos);
+        lastReader = reader;
+    }
+
+    /** What has passed since the last read was spent on its bytes. One that showed a writer counts against no share. */
+    private void endRead(long nowNanos) {
+        pacedNanos += lastReader != null && lastReader.isPaced() ? nowNanos - lastReadNanos : 0;
         lastReadNanos = nowNanos;
-        lastReadPaced = paced;
+        lastReader = null;
+    }
+
+    void waitInLine(int bytes, Runnable read) {
+        line.add(bytes, read);
+    }
+
+    private void serveLine() {
+        endRead(clock.getAsLong());
+        servingLine = true;
+        for (long mostNanos = pacedNanos + MOST_LINE_NANOS; pacedNanos < mostNanos && !line.isEmpty(); ) {
+            safeExecute(line.remove());
+            endRead(clock.getAsLong());
+        }
+        servingLine = false;
+        flooded = !line.isEmpty();
+    }
+
+    /** Whether its last turn left reads in line. Any thread may ask. */
+    boolean isFlooded() {
+        return flooded;
     }
 
     /** Whether connections without writes have had their share of this turn, as one with or without credit sees it. */
     boolean isOverrun(boolean credited) {
-        return pacedNanos > (credited ? MOST_CREDITED_NANOS : MOST_PACED_NANOS);
+        return servingLine || pacedNanos > (credited ? MOST_CREDITED_NANOS : MOST_PACED_NANOS);
     }
 
     /** More waits than one turn has moved, so a rest would slow the flow. None begins in this round. */
@@ -211,10 +251,10 @@ final class Loop extends SingleThreadIoEventLoop {
         rest();
         turn++;
         pacedNanos = 0;
-        lastReadPaced = false;
         boolean wanted = pollWanted;
         long startNanos = clock.getAsLong();
         int events = super.runIo();
+        serveLine();
         if (events < FULL_POLL) {
             if (wanted) {
                 pollWanted = false;
@@ -232,19 +272,22 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Netty lets a poll sleep only when this is false. */
     @Override
     protected boolean hasTasks() {
-        return pollWanted || !chores.isEmpty() || super.hasTasks();
+        return pollWanted || !chores.isEmpty() || !newcomers.isEmpty() || !line.isEmpty() || super.hasTasks();
     }
 
     @Override
     protected boolean runAllTasks(long timeoutNanos) {
         boolean ran = super.runAllTasks(Math.min(timeoutNanos, MOST_TASK_NANOS));
-        long endNanos = System.nanoTime() + MOST_CHORE_NANOS;
-        for (Runnable chore = chores.poll();
-                chore != null;
-                chore = System.nanoTime() < endNanos ? chores.poll() : null) {
-            safeExecute(chore);
-        }
+        runFor(MOST_TASK_NANOS, newcomers);
+        runFor(MOST_CHORE_NANOS, chores);
         return ran;
+    }
+
+    private void runFor(long nanos, Queue<Runnable> work) {
+        long endNanos = clock.getAsLong() + nanos;
+        for (Runnable next = work.poll(); next != null; next = clock.getAsLong() < endNanos ? work.poll() : null) {
+            safeExecute(next);
+        }
     }
 
     private long oldestWait(long startNanos) {

@@ -61,7 +61,7 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     }
 
     private Loop loopForNext() {
-        return loops.get(0).connections() < FEW_CONNECTIONS
+        return loops.get(0).connections() < FEW_CONNECTIONS && loops.stream().noneMatch(Loop::isFlooded)
                 ? loops.get(0)
                 : Collections.min(loops.subList(1, loops.size()), Comparator.comparingInt(Loop::connections));
     }

@@ -73,7 +73,7 @@ public final class Writer {
             return Arrival.Kind.OVERDUE;
         }
         if (connection.isPassedOver()) {
-            return Arrival.Kind.OBSTRUCTED;
+            return connection.wasCrowdedOut() ? Arrival.Kind.OVERDUE : Arrival.Kind.OBSTRUCTED;
         }
         return connection.wasDelayedElsewhere() ? Arrival.Kind.DELAYED : Arrival.Kind.LIVE;
     }

@@ -1,0 +1,97 @@
+package io.starling.server.api.intake;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.starling.cluster.port.Arrival;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A crowd connects and sends while the loop stands still. To take one of them then costs it 100 ms, and a read 30 ms. */
+@Timeout(60)
+class ListenerTest {
+    private static final int CROWD = 30;
+    private static final int BYTES_EACH = 48 << 10;
+
+    private final AtomicLong nowNanos = new AtomicLong();
+    private final Loops loops = new Loops(1, nowNanos::get);
+    private final AtomicLong longestLagNanos = new AtomicLong();
+    private final Semaphore readBytes = new Semaphore(0);
+    private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+
+    @Test
+    void aFloodOfNewConnectionsHoldsLittleTimeBackAndAWriteAtItsEndIsRefused() throws Exception {
+        serveCrowd(CROWD - 1);
+
+        assertThat(longestLagNanos).hasValueLessThan(MILLISECONDS.toNanos(1000));
+        assertThat(arrivals).isNotEmpty().allMatch(arrival -> arrival.kind() == Arrival.Kind.OVERDUE);
+    }
+
+    @Test
+    void aCrowdOfWritersIsWaitedFor() throws Exception {
+        serveCrowd(0);
+
+        assertThat(longestLagNanos).hasValueGreaterThan(MILLISECONDS.toNanos(CROWD * 100));
+        assertThat(arrivals).containsOnly(Arrival.live(0));
+    }
+
+    /** Those after the first so many bring writes. */
+    private void serveCrowd(int strangers) throws Exception {
+        var resume = new CountDownLatch(1);
+        try (Closer sockets = Closer.create()) {
+            var address = (InetSocketAddress) new ServerBootstrap()
+                    .group(loops.acceptor(), loops)
+                    .channelFactory(loops.listeners(() -> Uninterruptibles.awaitUninterruptibly(resume), this::setUp))
+                    .childHandler(new ChannelInboundHandlerAdapter())
+                    .bind(InetAddress.getLoopbackAddress(), 0)
+                    .sync()
+                    .channel()
+                    .localAddress();
+            for (int i = 0; i < CROWD; i++) {
+                String bytes = (i < strangers ? "s" : "w").repeat(BYTES_EACH);
+                sockets.register(new Socket(address.getAddress(), address.getPort()))
+                        .getOutputStream()
+                        .write(bytes.getBytes(US_ASCII));
+            }
+            resume.countDown();
+            readBytes.acquire(CROWD * BYTES_EACH);
+        } finally {
+            resume.countDown();
+            loops.shutdownGracefully(0, 1000, MILLISECONDS).sync();
+        }
+    }
+
+    private void setUp(Connection connection) {
+        spend(100);
+        connection.pipeline().addLast(new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                if (bytes.getByte(0) == 'w') {
+                    arrivals.add(new Writer(connection, true, Writer.ENDLESS_PATIENCE).arrival());
+                }
+                spend(30);
+                readBytes.release(bytes.readableBytes());
+            }
+        });
+    }
+
+    private void spend(int ms) {
+        longestLagNanos.accumulateAndGet(nowNanos.addAndGet(MILLISECONDS.toNanos(ms)) - loops.handedNanos(), Math::max);
+    }
+}
