@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
 
-    /** Connections on which no request has shown a role may take one in this many of the buffers. */
-    private static final int STRANGERS_ONE_IN = 4;
-
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
@@ -96,7 +93,7 @@ public final class ApiServer implements AutoCloseable {
                 setup.meters()
                         .counter("callers_evicted_total", "Calls that were ended to free the buffers that they held."));
         memory.drawOn(room);
-        Budget strangers = memory.part(STRANGERS_ONE_IN);
+        var shares = Holdings.Shares.of(memory);
         DoubleConsumer fullness =
                 setup.meters().gauge("caller_buffers_ratio", "The share of the buffers for callers that is in use.");
         GrpcService grpc = new GrpcService(ports, setup.access(), memory, workers);
@@ -112,7 +109,7 @@ public final class ApiServer implements AutoCloseable {
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
                 .channelFactory(loops.listeners(() -> port.onCalled(loops.acceptor()), connection -> {
-                    Holdings.install(connection, strangers, memory);
+                    Holdings.install(connection, shares);
                     port.setUp(connection);
                 }))
                 .bossEventLoopGroup(loops.acceptor())

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.server.api.guard.Budget;
@@ -13,14 +15,13 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who pays when the callers' buffers, of 1 MiB, are short. The clock moves only when a test moves it. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -28,6 +29,7 @@ class ShortBuffersTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}";
 
     private final ScriptedPorts cluster = new ScriptedPorts();
+    private final Closer callers = Closer.create();
     private Served served;
 
     @BeforeEach
@@ -36,7 +38,8 @@ class ShortBuffersTest {
     }
 
     @AfterEach
-    void stop() {
+    void stop() throws IOException {
+        callers.close();
         served.close();
     }
 
@@ -133,37 +136,64 @@ class ShortBuffersTest {
                 .hasMessageStartingWith("UNAVAILABLE");
     }
 
-    @Test
-    void aConnectionOfManyIdleCallsIsEnded() throws Exception {
-        checkThatIdleCallsAreEnded(1, 100);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "guards-4: idle calls are never ended if each connection has only some",
-            withExceptions = AssertionError.class)
-    void idleCallsOnManyConnectionsAreEnded() throws Exception {
-        checkThatIdleCallsAreEnded(5, 20);
-    }
-
-    private void checkThatIdleCallsAreEnded(int connections, int callsEach) throws Exception {
+    @ParameterizedTest
+    @CsvSource({"1, 100", "5, 20"})
+    void callsThatBringNoRequestAreEndedInAShortage(int connections, int callsEach) throws Exception {
         try (var bystander = served.watch("")) {
-            var subscriber = cluster.subscribers.take();
-            var idle = Stream.generate(() -> StarlingGrpc.newBlockingV2Stub(served.grpc()))
-                    .limit(connections)
-                    .flatMap(stub -> Stream.generate(stub::ask).limit(callsEach))
-                    .toList();
-
-            subscriber.hold(600 << 10);
-            for (int i = 0; i < 500 && evictions() == 0; i++) {
-                cluster.nowNanos.addAndGet(Budget.GRACE_NANOS);
-                subscriber.hold(1);
-                Thread.sleep(10);
+            for (int i = 0; i < connections; i++) {
+                open(0, callsEach);
             }
 
-            assertThatThrownBy(() -> idle.get(0).read(5, TimeUnit.SECONDS)).hasMessageStartingWith("UNAVAILABLE");
+            runShort(600 << 10);
+
+            assertThat(evictions()).isEqualTo(connections);
             assertThat(bystander.send("").statusCode()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void aProxysLastingCallsOutliveAShortage() throws Exception {
+        try (var bystander = served.watch("")) {
+            RawGrpc proxy = open(100, 5);
+
+            runShort(600 << 10);
+
+            assertThat(evictions()).isZero();
+            proxy.sync();
+            assertThat(bystander.send("").statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void lastingCallsLeaveRoomForOthers() throws Exception {
+        for (int i = 0; i < 15; i++) {
+            open(40 - i, 0);
+        }
+
+        assertThat(served.post("/v1/write", UPDATE + " ".repeat(100_000)).body())
+                .contains("applied");
+    }
+
+    /** Returns once its calls have been counted. */
+    private RawGrpc open(int withRequest, int without) throws Exception {
+        RawGrpc caller = callers.register(new RawGrpc(served));
+        for (int i = 0; i < withRequest; i++) {
+            caller.call("Watch", WatchRequest.getDefaultInstance());
+        }
+        for (int i = 0; i < without; i++) {
+            caller.open("Query");
+        }
+        caller.sync();
+        caller.sync();
+        return caller;
+    }
+
+    /** The first stream holds this much for a second. */
+    private void runShort(long bytes) throws InterruptedException {
+        var subscriber = cluster.subscribers.take();
+        subscriber.hold(bytes);
+        cluster.nowNanos.addAndGet(Budget.GRACE_NANOS);
+        subscriber.hold(1);
     }
 
     private double evictions() {

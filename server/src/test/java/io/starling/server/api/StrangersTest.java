@@ -2,8 +2,10 @@ package io.starling.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Closer;
 import io.grpc.Status;
 import io.grpc.health.v1.HealthCheckRequest;
 import io.grpc.health.v1.HealthGrpc;
@@ -24,19 +26,22 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What callers can make a node hold before a request's role is known. All the buffers have 512 KiB. */
 @Timeout(Served.PATIENCE_SECONDS)
 class StrangersTest {
+    private static final int CONNECTIONS = 100;
     private static final String READER = "Authorization: Bearer reader-0123456789\r\n";
 
     private final ScriptedPorts cluster = new ScriptedPorts();
+    private Access access;
     private Served served;
 
     @BeforeEach
     void start(@TempDir Path folder) throws IOException {
-        var access = Access.fromFile(Files.writeString(folder.resolve("tokens"), "read reader-0123456789"));
-        served = new Served(cluster.ports(), access, null, 512 << 10, 100);
+        access = Access.fromFile(Files.writeString(folder.resolve("tokens"), "read reader-0123456789"));
+        served = new Served(cluster.ports(), access, null, 512 << 10, CONNECTIONS);
     }
 
     @AfterEach
@@ -94,6 +99,51 @@ class StrangersTest {
     }
 
     @Test
+    void aCallerWhoOnlyKeepsItsConnectionAliveMayDoSoForEver() throws Exception {
+        try (var caller = new RawGrpc(served)) {
+            assertThatCode(() -> {
+                        for (int i = 0; i < 4000; i++) {
+                            caller.pong().sync();
+                        }
+                    })
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void atTheLimitOfConnectionsTheOldestWithoutARoleMakesWay() throws Exception {
+        try (var sockets = Closer.create()) {
+            Socket reader = sockets.register(served.connect());
+            Served.openWebSocket(reader, READER);
+            Socket oldest = sockets.register(served.connect());
+            for (int i = 2; i < CONNECTIONS; i++) {
+                sockets.register(new RawGrpc(served)).sync();
+            }
+
+            assertThat(served.raw("GET /v1/status HTTP/1.0\r\n" + READER + "\r\n"))
+                    .contains("200 OK");
+
+            assertHungUpOn(oldest);
+            assertThat(cluster.streamClosed.getCount()).isOne();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hole-1: one token can take all of a node's connections",
+            withExceptions = AssertionError.class)
+    void oneTokenLeavesConnectionsForOthers() throws Exception {
+        try (var full = new Served(cluster.ports(), access, null, 512 << 10, 2);
+                Socket first = full.connect();
+                Socket second = full.connect()) {
+            Served.openWebSocket(first, READER);
+            Served.openWebSocket(second, READER);
+
+            assertThat(full.raw("GET /readyz HTTP/1.0\r\n\r\n")).contains("200 OK");
+        }
+    }
+
+    @Test
     void aCompressedHealthRequestHasTheSameSmallLimit() {
         var request = HealthCheckRequest.newBuilder().setService("x".repeat(1 << 20));
         var health = HealthGrpc.newBlockingStub(served.grpc()).withCompression("gzip");
@@ -131,8 +181,12 @@ class StrangersTest {
             first.getOutputStream().write("GET /settledz HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
             Runnable answer = asked.take();
             second.getOutputStream().write("GET /settledz HTTP/1.0\r\n\r\n".getBytes(ISO_8859_1));
+            // The one loop serves these in the order of their turns.
+            for (int i = 0; i < 2; i++) {
+                assertThat(served.raw("GET /settledz-not HTTP/1.0\r\n\r\n")).contains("404");
+            }
 
-            assertThat(asked.poll(300, TimeUnit.MILLISECONDS)).isNull();
+            assertThat(asked).isEmpty();
 
             cluster.leader = Runnable::run;
             answer.run();

@@ -35,7 +35,9 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
     private volatile Consumer<String> onFull = reason -> {};
     private long heldBytes;
     private final AtomicLong keptBytes = new AtomicLong();
-    private final long headerBytes;
+    private long headerBytes;
+    private @Nullable Http2Load load;
+    private boolean asked;
     private volatile @Nullable Holdings holdings;
     private volatile boolean onlySmall;
 
@@ -65,8 +67,9 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
 
     @Override
     public void serverCallStarted(ServerCallInfo<?, ?> call) {
-        holdings = Holdings.of(Objects.requireNonNull(call.getAttributes().get(GrpcService.CONNECTION)));
-        keep(headerBytes + Strings.nullToEmpty(call.getAuthority()).length());
+        load = Http2Load.of(Objects.requireNonNull(call.getAttributes().get(GrpcService.CONNECTION)));
+        headerBytes += Strings.nullToEmpty(call.getAuthority()).length();
+        load.onStarted(headerBytes);
     }
 
     @Override
@@ -114,6 +117,10 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
 
     @Override
     public void inboundMessageRead(int number, long wireBytes, long uncompressedBytes) {
+        if (load != null && !asked) {
+            asked = true;
+            load.onAsked(headerBytes);
+        }
         memory.give(onlySmall ? 0 : heldBytes);
         heldBytes = 0;
         begunNanos = Budget.NOT_WAITING;
@@ -134,5 +141,9 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
         memory.close();
         keep(-keptBytes.get());
         holdings = null;
+        if (load != null) {
+            load.onClosed(headerBytes, asked);
+            load = null;
+        }
     }
 }

@@ -147,13 +147,17 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
                 checked(() -> take(incoming.message().get()));
             }
         };
-        int bytes = incoming.deferredBytes();
-        if (bytes == 0) {
+        int bytes = incoming.bytes();
+        Parsing parsing = Parsing.of(connection(), workers);
+        // The next message comes only when this one's taking has asked for it, so they stay in order.
+        if (parsing.admits(incoming)) {
             taking.run();
+        } else if (incoming.packed() || bytes <= Parsing.SMALL_BYTES) {
+            deferredMessages++;
+            parsing.queue(bytes, this::isClosed, taking, this::onDeferredTaken);
         } else if (!memory.take(bytes)) {
             fail(Status.RESOURCE_EXHAUSTED, memory.refusal());
         } else {
-            // The next message comes only when this one's taking has asked for it, so they stay in order.
             deferredMessages++;
             workers.execute(() -> {
                 workers.parse(bytes, taking);

@@ -103,6 +103,7 @@ public final class GrpcService {
     }
 
     public Server build(ServerBuilder<?> builder) {
+        builder.decompressorRegistry(Packed.REGISTRY);
         builder.addServices(services).addStreamTracerFactory(new ServerStreamTracer.Factory() {
             @Override
             public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {

@@ -18,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -25,9 +26,6 @@ import java.util.function.Supplier;
  * heap, so the entries of a large message are counted first.
  */
 final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T>> {
-    /** The most that is parsed, checked and prepared on the event loop, which takes about a millisecond. */
-    private static final int SMALL_BYTES = 64 << 10;
-
     private final boolean mayDefer;
     private final Reader<T> reader;
     private final Descriptor type;
@@ -39,11 +37,16 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
     /**
      * A request, which gives its message or throws {@link BadInput}.
      *
-     * @param deferredBytes its size if it is yet to be parsed, which is work for a worker; else 0
+     * @param bytes what it holds until it is parsed, or 0 if it must be taken at once
+     * @param sizeUpTo gives its unpacked size, or any number over its argument if it is larger than that
      */
-    record Incoming<T>(Supplier<T> message, int deferredBytes) {}
+    record Incoming<T>(Supplier<T> message, int bytes, boolean packed, IntUnaryOperator sizeUpTo) {
+        static <T> Incoming<T> atOnce(Supplier<T> message) {
+            return new Incoming<>(message, 0, false, most -> 0);
+        }
+    }
 
-    /** @param mayDefer whether a large message is left unparsed */
+    /** @param mayDefer whether a message may be taken off the event loop */
     Guarded(MethodDescriptor<?, ?> method, Reader<T> reader, boolean mayDefer) {
         this.mayDefer = mayDefer;
         this.reader = reader;
@@ -60,28 +63,42 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
     @Override
     public Incoming<T> parse(InputStream stream) {
         try {
-            // A compressed message does not know its length, and says that one byte is available.
-            int length = stream.available();
-            if (length > 1 && length <= (mayDefer ? SMALL_BYTES : 2 * Limits.MESSAGE_ENTRIES)) {
+            boolean packed = Packed.is(stream);
+            if (!packed && stream.available() <= (mayDefer ? Parsing.TINY_BYTES : 2 * Limits.MESSAGE_ENTRIES)) {
                 T message = reader.read(stream);
-                return new Incoming<>(() -> message, 0);
+                return Incoming.atOnce(() -> message);
             }
             byte[] bytes = stream.readAllBytes();
-            return new Incoming<>(
-                    () -> countAndParse(bytes), mayDefer && bytes.length > SMALL_BYTES ? bytes.length : 0);
+            Supplier<T> message = () -> countAndParse(bytes, packed);
+            return mayDefer
+                    ? new Incoming<>(message, bytes.length, packed, most -> sizeUpTo(most, bytes, packed))
+                    : Incoming.atOnce(message);
         } catch (IOException | Cursor.Broken | StatusRuntimeException | BadInput broken) {
             RuntimeException failure = broken instanceof BadInput bad ? bad : failure(broken);
-            return new Incoming<>(
-                    () -> {
-                        throw failure;
-                    },
-                    0);
+            return Incoming.atOnce(() -> {
+                throw failure;
+            });
         }
     }
 
-    private T countAndParse(byte[] bytes) {
+    private static int sizeUpTo(int mostBytes, byte[] bytes, boolean packed) {
         try {
-            if (entries(CodedInputStream.newInstance(bytes), type) > Limits.MESSAGE_ENTRIES) {
+            return packed && bytes.length <= mostBytes ? Packed.unpack(bytes, mostBytes).length : bytes.length;
+        } catch (IOException broken) {
+            return mostBytes; // Its parsing gets no further, and tells the caller.
+        }
+    }
+
+    private T countAndParse(byte[] sent, boolean packed) {
+        try {
+            byte[] bytes = packed ? Packed.unpack(sent, Limits.MESSAGE_BYTES) : sent;
+            if (bytes.length > Limits.MESSAGE_BYTES) {
+                throw Status.RESOURCE_EXHAUSTED
+                        .withDescription("the message unpacks to over the limit of " + Limits.MESSAGE_BYTES + " bytes")
+                        .asRuntimeException();
+            }
+            if (bytes.length > Parsing.SMALL_BYTES
+                    && entries(CodedInputStream.newInstance(bytes), type) > Limits.MESSAGE_ENTRIES) {
                 throw new BadInput("the message is over the limit of " + Limits.MESSAGE_ENTRIES
                         + " strings and nested messages; send it as several");
             }
@@ -94,7 +111,7 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
     private RuntimeException failure(Exception broken) {
         if (broken instanceof StatusRuntimeException tooLarge
                 && tooLarge.getStatus().getCode() == Status.Code.RESOURCE_EXHAUSTED) {
-            return tooLarge; // The size of a compressed message shows only while it is read.
+            return tooLarge;
         }
         Throwable cause = broken.getCause() == null ? broken : broken.getCause();
         return new BadInput("the message is no valid " + type.getName() + ": " + cause.getMessage());

@@ -5,6 +5,7 @@ import com.google.common.net.PercentEscaper;
 import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Drainable;
+import io.grpc.KnownLength;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -78,6 +79,13 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         this.method = method;
         this.arrivals = arrivals;
         context = arrivals.filterContext(base).withCancellation();
+    }
+
+    /** A message that is not {@link Packed}. */
+    private static final class Plain extends ByteBufInputStream implements KnownLength {
+        Plain(ByteBuf message) {
+            super(message);
+        }
     }
 
     /** Takes the request and all that follows it. */
@@ -164,7 +172,7 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
             if (compressed) {
                 close(Status.UNIMPLEMENTED.withDescription("compressed messages need HTTP/2"), new Metadata());
             } else {
-                Q message = method.getMethodDescriptor().parseRequest(new ByteBufInputStream(unread.readSlice(length)));
+                Q message = method.getMethodDescriptor().parseRequest(new Plain(unread.readSlice(length)));
                 context.run(() -> listener.onMessage(message));
             }
         }

@@ -30,21 +30,22 @@ final class OpenCalls implements ServerInterceptor {
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        var listener = new Listener<>(call, next.startCall(call, headers));
-        Arrivals.OF_CALL
-                .get()
-                .allowOnlySmall(
-                        Holdings.of(GrpcService.connectionOf(call)),
-                        reason -> listener.refuse(Status.RESOURCE_EXHAUSTED.withDescription(reason)));
+        Arrivals arrivals = Arrivals.OF_CALL.get();
+        var listener = new Listener<>(call, arrivals, next.startCall(call, headers));
+        arrivals.allowOnlySmall(
+                Holdings.of(GrpcService.connectionOf(call)),
+                reason -> listener.refuse(Status.RESOURCE_EXHAUSTED.withDescription(reason)));
         return listener;
     }
 
     private static final class Listener<Q> extends ForwardingServerCallListener.SimpleForwardingServerCallListener<Q> {
         private final ServerCall<Q, ?> call;
+        private final Arrivals arrivals;
         private boolean refused;
 
-        Listener(ServerCall<Q, ?> call, ServerCall.Listener<Q> service) {
+        Listener(ServerCall<Q, ?> call, Arrivals arrivals, ServerCall.Listener<Q> service) {
             super(service);
+            this.arrivals = arrivals;
             this.call = call;
         }
 
@@ -53,6 +54,10 @@ final class OpenCalls implements ServerInterceptor {
         public void onMessage(Q message) {
             try {
                 byte[] bytes = ((InputStream) message).readNBytes(MOST_BYTES + 1);
+                if (Packed.is((InputStream) message) && bytes.length <= MOST_BYTES) {
+                    bytes = Packed.unpack(bytes, MOST_BYTES);
+                    arrivals.inboundUncompressedSize(bytes.length);
+                }
                 if (bytes.length > MOST_BYTES) {
                     refuse(Status.RESOURCE_EXHAUSTED.withDescription(TOO_LARGE));
                 } else if (!refused) {

@@ -85,6 +85,9 @@ public final class Budget {
     }
 
     private long limitNow() {
+        if (whole != null) {
+            return (long) ((double) limitBytes / whole.limitBytes * whole.limitNow());
+        }
         return room != null && room.isShort() ? limitBytes / 4 : limitBytes;
     }
 

@@ -17,13 +17,14 @@ import java.util.concurrent.atomic.AtomicLong;
  * Counts what a connection holds beside its calls' own accounts, from its first byte. It stands first in the pipeline.
  *
  * <p>Until a request on it has shown a role, it draws on the strangers' share of the buffers, and every byte that it has
- * read counts until its protocol is done with it. To free the bytes is to end the connection.
+ * read counts until its protocol is done with it. After that its lasting calls draw on a share of their own, so that they
+ * can neither fill the buffers nor be ended for what others hold. To free the bytes is to end the connection.
  */
 public final class Holdings extends ChannelInboundHandlerAdapter implements Budget.Holder {
     /** A handshake and an ordinary request fit into this, so they get in whatever others hold. */
     public static final int FREE_BYTES = 8 << 10;
 
-    /** A caller with a role who holds less goes on even when others have used up the room. */
+    /** A caller with a role who holds less goes on even when others have used up the room. More counts as waiting. */
     private static final int MODEST_BYTES = 256 << 10;
 
     private static final int RECOUNT_MS = 500;
@@ -35,31 +36,58 @@ public final class Holdings extends ChannelInboundHandlerAdapter implements Budg
 
         /** Whether, at the last count, some of it waited for the caller to send or to read. */
         boolean awaitsCaller();
+
+        /** How much of the last count was for calls that may stay open for as long as their caller likes. */
+        default long lastingBytes() {
+            return 0;
+        }
+    }
+
+    /** All the callers' buffers, and the parts of them that connections draw on. */
+    public record Shares(Budget callers, Budget strangers, Budget lastingCalls) {
+        public static Shares of(Budget callers) {
+            return new Shares(callers, callers.part(4), callers.part(2));
+        }
+    }
+
+    private final class Lasting implements Budget.Holder {
+        @Override
+        public long waitingSince() {
+            return Budget.NOT_WAITING;
+        }
+
+        @Override
+        public void evict(String reason) {
+            Holdings.this.evict(reason);
+        }
     }
 
     private final Connection connection;
     private final Budget callers;
     private final List<Gauge> gauges = new ArrayList<>(2);
     private final AtomicLong addedBytes = new AtomicLong();
+    private final Budget.Account lastingAccount;
     private Budget.Account account;
     private boolean stranger = true;
     private boolean slicesReads;
     private long readBytes;
     private long lastReadBytes;
     private long countedBytes;
+    private long countedLastingBytes;
     private boolean reading;
     private boolean recountDue;
     private volatile long waitingSince = Budget.NOT_WAITING;
 
-    private Holdings(Connection connection, Budget strangers, Budget callers) {
+    private Holdings(Connection connection, Shares shares) {
         this.connection = connection;
-        this.callers = callers;
-        account = strangers.open(this);
+        callers = shares.callers;
+        account = shares.strangers.open(this);
+        lastingAccount = shares.lastingCalls.open(new Lasting());
     }
 
     /** Call it before any other handler is added. */
-    public static void install(Connection connection, Budget strangers, Budget callers) {
-        var holdings = new Holdings(connection, strangers, callers);
+    public static void install(Connection connection, Shares shares) {
+        var holdings = new Holdings(connection, shares);
         connection.attr(KEY).set(holdings);
         connection.pipeline().addLast(holdings);
     }
@@ -121,6 +149,7 @@ public final class Holdings extends ChannelInboundHandlerAdapter implements Budg
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         account.close();
+        lastingAccount.close();
         context.fireChannelInactive();
     }
 
@@ -136,13 +165,17 @@ public final class Holdings extends ChannelInboundHandlerAdapter implements Budg
         }
         long bytes = stranger ? readBytes + unsentBytes(connection) : 0;
         boolean waits = bytes > 0;
+        long lastingBytes = 0;
         for (Gauge gauge : gauges) {
             bytes += gauge.heldBytes();
             waits |= gauge.awaitsCaller();
+            lastingBytes += stranger ? 0 : gauge.lastingBytes();
         }
-        bytes += addedBytes.get();
-        // Open calls hold their bytes until the caller ends them.
-        charge(Math.max(0, bytes - FREE_BYTES), waits || bytes > MODEST_BYTES);
+        bytes = Math.max(0, bytes + addedBytes.get() - FREE_BYTES);
+        lastingBytes = Math.min(lastingBytes, bytes);
+        lastingAccount.add(lastingBytes - countedLastingBytes);
+        countedLastingBytes = lastingBytes;
+        charge(bytes - lastingBytes, waits || bytes - lastingBytes > MODEST_BYTES);
     }
 
     private void charge(long bytes, boolean waits) {
@@ -155,7 +188,7 @@ public final class Holdings extends ChannelInboundHandlerAdapter implements Budg
         }
         if (more != 0 && !account.add(more) && (stranger || bytes > MODEST_BYTES)) {
             connection.abortAfter(0);
-        } else if (bytes > 0) {
+        } else if (bytes + countedLastingBytes > 0) {
             recountSoon(RECOUNT_MS);
         }
     }

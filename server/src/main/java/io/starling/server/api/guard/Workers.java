@@ -24,6 +24,7 @@ public final class Workers implements Executor, AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
 
     private final Semaphore heavyTurns;
+    private final Semaphore onlyTurn = new Semaphore(1, true);
 
     /** @param heavyAtOnce how many large inputs may be parsed at a time */
     public Workers(int heavyAtOnce) {
@@ -41,11 +42,20 @@ public final class Workers implements Executor, AutoCloseable {
             parsing.run();
             return;
         }
-        heavyTurns.acquireUninterruptibly();
+        runInTurn(heavyTurns, parsing);
+    }
+
+    /** The same for an input that cost its caller little to send. All those together get one core. */
+    public void parseAlone(Runnable parsing) {
+        runInTurn(onlyTurn, parsing);
+    }
+
+    private static void runInTurn(Semaphore turns, Runnable parsing) {
+        turns.acquireUninterruptibly();
         try {
             parsing.run();
         } finally {
-            heavyTurns.release();
+            turns.release();
         }
     }
 

@@ -1,4 +1,4 @@
-# Many callers who each send little make results stale
+# port-1: many callers who each send little make results stale
 
 **Found by** an independent try of the fix of hole-1, run by a model.
 
@@ -13,7 +13,9 @@ unpacked to 16 MB.
 On three cores the first, cold burst then made 13 of 81 lines stale and the next three none. The gzipped queries made 8 of 214
 stale, against 80 of 212.
 
-**Cost.** In such a burst a subscriber's pings at that node wait in line too, and a first write under TLS may be refused. gzip is
-still unpacked on the loop, one message a turn.
+[guards-5](bug-new-guards-5-first-read-is-not-paced.md) then closed the gap of the first read, and lets short reads go first.
+[port-3](bug-new-port-3-gzip-on-the-loop.md) has the rest of the gzip.
 
-**Test.** `IntakeTest.manyConnectionsThatEachAskLittleGiveWayToo`.
+**Cost.** In such a burst every connection without writes may wait in line.
+
+**Test.** `FloodTest.manyConnectionsThatEachAskLittleGiveWayToo`.

@@ -1,4 +1,4 @@
-# gRPC over HTTP/1.1 loses the cluster's id
+# port-4: gRPC over HTTP/1.1 loses the cluster's id
 
 **Found by** an independent try of the fixes to the public port, run by a model.
 
