@@ -43,7 +43,7 @@ public final class Agent implements Actor {
     private final VotersFile votersFile;
     private final Leadership leadership;
     private final AdminCalls admin;
-    private final LedgerReach reach;
+    private final Reach reach;
 
     private Poll poll = Poll.getDefaultInstance();
     private long view;
@@ -74,7 +74,7 @@ public final class Agent implements Actor {
         votersFile = new VotersFile(env);
         leadership = new Leadership(env, settings.seeds(), votersFile.voters());
         admin = new AdminCalls(env, leadership, reports::describe);
-        reach = new LedgerReach(env, platform);
+        reach = new Reach(env, platform);
         if (settings.gateway()) {
             reach.start();
         }

@@ -10,6 +10,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.members.Witnesses;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
@@ -38,6 +39,7 @@ final class Term {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(50);
     private static final long STATUS_NANOS = MILLISECONDS.toNanos(100);
     private static final long LOST_POLL_NANOS = MILLISECONDS.toNanos(5_000);
+    private static final long NEVER_NANOS = MILLISECONDS.toNanos(3_600_000);
     /** The status takes a tenth of the thread's time at most. */
     private static final int REST_PER_STATUS = 10;
 
@@ -58,6 +60,7 @@ final class Term {
     private final Set<Caller> drainsProposed = new LinkedHashSet<>();
 
     private CutNews news;
+    private List<String> witnesses;
     private OptionalLong majorityNanos = OptionalLong.empty();
     private boolean changing;
     private boolean hurried;
@@ -89,6 +92,7 @@ final class Term {
         news = elected.getNews();
         roll = new Roll(configuration, env.random(), id, now);
         roll.onReconfigured(now);
+        witnesses = Witnesses.among(configuration.members());
         lostDueNanos = now + LOST_POLL_NANOS;
         time = new ClusterTime(roll, news, now);
         views = new Views(configuration);
@@ -110,6 +114,7 @@ final class Term {
             configuration.apply(next.getChange());
             soleVoter.onReconfigured(next);
             roll.onReconfigured(env.nanos());
+            witnesses = Witnesses.among(configuration.members());
             views.update().forEach(node -> roll.hurry(node, env.nanos()));
             changing = false;
             hurried = true;
@@ -272,18 +277,19 @@ final class Term {
                                     .setIncarnation(contact.node().getPeer().getIncarnation())));
             NodeRecord member = configuration.member(node);
             if (member != null && Configuration.isGateway(member)) {
-                addKeeperAges(poll);
+                addAges(poll);
             }
             send(node, MemberMessage.newBuilder().setPoll(poll));
         }
     }
 
-    private void addKeeperAges(Poll.Builder poll) {
-        for (String keeper : configuration.keepers()) {
-            roll.of(keeper)
-                    .filter(Contact::hasAnswered)
-                    .ifPresent(contact -> poll.putKeeperAges(keeper, env.nanos() - contact.answeredNanos()));
-        }
+    private void addAges(Poll.Builder poll) {
+        configuration.keepers().forEach(node -> ageOf(node).ifPresent(age -> poll.putKeeperAges(node, age)));
+        witnesses.forEach(node -> poll.putWitnessAges(node, ageOf(node).orElse(NEVER_NANOS)));
+    }
+
+    private Optional<Long> ageOf(String node) {
+        return roll.of(node).filter(Contact::hasAnswered).map(contact -> env.nanos() - contact.answeredNanos());
     }
 
     private void tell(Advice.Builder advice) {

@@ -13,16 +13,17 @@ import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Tells a gateway when it can commit no write because of its own links: for some shard it does not reach two copies,
- * though the leader does. It asks the ledger nodes' agents, so a ledger that is merely late does not count.
+ * Tells a gateway when its own links cut it off: it does not reach most members, or two copies of some shard, though the
+ * leader does. It asks the other nodes' agents, so a ledger or a host that is merely late does not count.
  */
-final class LedgerReach {
+final class Reach {
     private static final long PING_NANOS = MILLISECONDS.toNanos(150);
 
     /** Pings are counted, and not time, so that a pause of this node loses nobody. */
@@ -30,12 +31,13 @@ final class LedgerReach {
 
     private final Env env;
     private final Platform platform;
-    private final Map<String, Keeper> keepers = new TreeMap<>();
+    private final Map<String, Peer> peers = new TreeMap<>();
     private List<Shard> shards = List.of();
+    private List<Peer> witnesses = List.of();
     private String told = "";
     private long polledNanos;
 
-    private static final class Keeper {
+    private static final class Peer {
         /** When it last answered the leader. */
         long aliveNanos;
 
@@ -46,13 +48,17 @@ final class LedgerReach {
             return nowNanos - aliveNanos < Lease.TERM_NANOS;
         }
 
+        boolean isSilent() {
+            return unanswered >= MOST_UNANSWERED;
+        }
+
         /** One that has died is out of everybody's reach, so it must have run since it fell silent here. */
         boolean isOutOfReach() {
-            return unanswered >= MOST_UNANSWERED && aliveNanos - firstUnansweredNanos > PING_NANOS;
+            return isSilent() && aliveNanos - firstUnansweredNanos > PING_NANOS;
         }
     }
 
-    LedgerReach(Env env, Platform platform) {
+    Reach(Env env, Platform platform) {
         this.env = env;
         this.platform = platform;
     }
@@ -67,10 +73,12 @@ final class LedgerReach {
 
     void onPoll(Poll poll) {
         polledNanos = env.nanos();
-        keepers.keySet().retainAll(poll.getKeeperAgesMap().keySet());
-        poll.getKeeperAgesMap()
-                .forEach((node, ageNanos) ->
-                        keepers.computeIfAbsent(node, unused -> new Keeper()).aliveNanos = env.nanos() - ageNanos);
+        Map<String, Long> ages = new HashMap<>(poll.getKeeperAgesMap());
+        ages.putAll(poll.getWitnessAgesMap());
+        peers.keySet().retainAll(ages.keySet());
+        ages.forEach((node, ageNanos) ->
+                peers.computeIfAbsent(node, unused -> new Peer()).aliveNanos = polledNanos - ageNanos);
+        witnesses = poll.getWitnessAgesMap().keySet().stream().map(this::peer).toList();
     }
 
     void onPing(Address from) {
@@ -78,17 +86,17 @@ final class LedgerReach {
     }
 
     void onPong(String from) {
-        Keeper keeper = keepers.get(from);
-        if (keeper != null) {
-            keeper.unanswered = 0;
+        Peer peer = peers.get(from);
+        if (peer != null) {
+            peer.unanswered = 0;
         }
     }
 
     private void tick() {
         long now = env.nanos();
         if (now - polledNanos > Lease.TERM_NANOS) {
-            // Polls may be lost while the cuts get through, and then nothing excuses a keeper's silence.
-            keepers.values().forEach(keeper -> keeper.aliveNanos = now);
+            // Polls may be lost while the cuts get through, and then nothing excuses a peer's silence.
+            peers.values().forEach(peer -> peer.aliveNanos = now);
         }
         String verdict = verdict(now);
         if (!verdict.equals(told)) {
@@ -99,11 +107,11 @@ final class LedgerReach {
                             .setReport(Report.newBuilder().setCutOff(verdict))
                             .build());
         }
-        keepers.forEach((node, keeper) -> {
-            if (keeper.unanswered == 0) {
-                keeper.firstUnansweredNanos = now;
+        peers.forEach((node, peer) -> {
+            if (peer.unanswered == 0) {
+                peer.firstUnansweredNanos = now;
             }
-            keeper.unanswered = Math.min(keeper.unanswered + 1, MOST_UNANSWERED);
+            peer.unanswered = Math.min(peer.unanswered + 1, MOST_UNANSWERED);
             send(node, MemberMessage.newBuilder().setPing(true));
         });
     }
@@ -122,24 +130,27 @@ final class LedgerReach {
     }
 
     private String verdict(long nowNanos) {
-        if (keepers.values().stream().noneMatch(Keeper::isOutOfReach)) {
+        if (peers.values().stream().noneMatch(Peer::isOutOfReach)) {
             return "";
         }
         for (Shard shard : shards) {
             List<String> alive = shard.getReplicasList().stream()
-                    .filter(node -> keepers.containsKey(node) && keeper(node).isAlive(nowNanos))
+                    .filter(node -> peers.containsKey(node) && peer(node).isAlive(nowNanos))
                     .toList();
             List<String> lost =
-                    alive.stream().filter(node -> keeper(node).isOutOfReach()).toList();
+                    alive.stream().filter(node -> peer(node).isOutOfReach()).toList();
             if (alive.size() >= 2 && alive.size() - lost.size() < 2) {
                 return "The node is cut off from " + String.join(" and ", lost)
                         + ", so it reaches no majority of some shard's copies. Try another node.";
             }
         }
-        return "";
+        return witnesses.stream().anyMatch(Peer::isOutOfReach)
+                        && witnesses.stream().filter(Peer::isSilent).count() > witnesses.size() / 2
+                ? "The node is cut off from most nodes of its cluster. Try another node."
+                : "";
     }
 
-    private Keeper keeper(String node) {
-        return Objects.requireNonNull(keepers.get(node));
+    private Peer peer(String node) {
+        return Objects.requireNonNull(peers.get(node));
     }
 }
