@@ -11,4 +11,4 @@ how to give more memory. It still reads the whole file into memory, so 2 GB of s
 
 **Cost.** A file may take a quarter of the heap at most.
 
-**Test.** `TracesTest.aFileThatDoesNotFitInMemoryIsRefused`.
+**Test.** `TracesTest.aFileThatDoesNotFitInMemoryIsRefused`. Both of its cases fail with the limits of `Room` taken out.

@@ -7,7 +7,7 @@
 | How it showed | Fix |
 |---|---|
 | A stray quote swallowed the rows up to the next | A value that spans whole rows stops the reading. A note of several lines is still read. |
-| A short row put a car on another continent | It is a bad line. So is a last coordinate that has lost two decimals, with no line break after it. |
+| A short row put a car on another continent | It is a bad line if no line break follows it, or if it ends in a coordinate that has lost two decimals. So is such a coordinate at the very end of a file. |
 | A second header with other columns was skipped | It stops the reading, even with `--skip-bad-lines`. |
 | The date was ignored beside a time with no colon | A pattern spans both. A count from midnight is a bad line. |
 | A file from new to old ended on the older of two equal times | The file's direction decides. |
@@ -18,6 +18,7 @@
 
 A file that is cut inside its last value, if that is no coordinate, cannot be told from a whole one.
 
-**Cost.** Files whose rows leave out empty values at their ends, or that have zone names and no `--zone`, are now refused.
+**Cost.** Files that have zone names and no `--zone` are now refused. At first every short row was refused too, which broke files that
+leave out empty last values. They are read again, so a row that lacks a cell in its middle is caught only by its values.
 
-**Tests.** `TracesTest`, from `damageThatSpoilsOtherRowsCannotBeSkipped` on, and `QueryOptionsTest`. One old case had a short row, and now has its last tab.
+**Tests.** `TracesTest`, from `damageThatSpoilsOtherRowsCannotBeSkipped` on, and `QueryOptionsTest`, which fails with 0.4.0's `QueryOptions`.

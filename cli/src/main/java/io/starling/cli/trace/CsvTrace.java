@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,8 @@ final class CsvTrace {
     private final Consumer<String> notes;
     private final Room room;
 
-    /** Of the file's last column, if that is a coordinate: the fewest decimals of those so far that have any. */
-    private int leastDecimals = Integer.MAX_VALUE;
+    /** For each coordinate, the fewest decimals of those so far that have any. */
+    private final Map<Column, Integer> leastDecimals = new EnumMap<>(Column.class);
 
     private long lastLine;
 
@@ -74,12 +75,7 @@ final class CsvTrace {
     }
 
     private static void checkWidth(Header header, CSVRecord row) {
-        if (row.size() < header.width()) {
-            throw BadInput.of(
-                    "it has %d values, but the header has %d. Is it cut off? Give every column a value, if only an"
-                            + " empty one",
-                    row.size(), header.width());
-        } else if (!row.stream().skip(header.names().size()).allMatch(String::isBlank)) {
+        if (!row.stream().skip(header.names().size()).allMatch(String::isBlank)) {
             throw BadInput.of(
                     "it has %d values, but the header has %d. Put quotes round a value with %s in it",
                     row.size(),
@@ -88,20 +84,35 @@ final class CsvTrace {
         }
     }
 
-    /** A file that ends within its last cell has all its values. Only a coordinate's decimals can show that. */
-    private void checkNotCut(Header header, CSVRecord row, boolean mayBeCut) {
-        Column last = header.place(Column.LON) == row.size() - 1 ? Column.LON : Column.LAT;
-        String text = header.cell(row, last);
-        if (header.place(last) != row.size() - 1 || !Cells.isNumber(text)) {
-            return;
+    /**
+     * A row may leave out the empty values at its end, unless the file ends there too. Only a coordinate's decimals can
+     * show a cut within the last value, or that one before it is missing.
+     */
+    private void checkNotCut(Header header, CSVRecord row, boolean endsFile) {
+        boolean isShort = row.size() < header.width();
+        boolean seemsCut = false;
+        Map<Column, Integer> decimals = new EnumMap<>(Column.class);
+        for (Column column : List.of(Column.LAT, Column.LON)) {
+            String text = header.cell(row, column);
+            int count = Cells.isNumber(text) ? Cells.decimals(text) : -1;
+            seemsCut |= count >= 0
+                    && header.place(column) == row.size() - 1
+                    && count + 1 < leastDecimals.getOrDefault(column, 0);
+            if (count > 0) {
+                decimals.put(column, count);
+            }
         }
-        int decimals = Cells.decimals(text);
-        if (mayBeCut && leastDecimals != Integer.MAX_VALUE && decimals + 1 < leastDecimals) {
+        if (isShort && (endsFile || seemsCut)) {
+            throw BadInput.of(
+                    "it has %d values, but the header has %d. Is it cut off? Give every column a value, if only an"
+                            + " empty one",
+                    row.size(), header.width());
+        } else if (endsFile && seemsCut) {
             throw BadInput.of(
                     "the file ends at %s, which seems cut off. If it is whole, end it with a line break",
-                    BadInput.quote(text));
+                    BadInput.quote(Cells.trim(row.get(row.size() - 1))));
         }
-        leastDecimals = decimals == 0 ? leastDecimals : Math.min(leastDecimals, decimals);
+        decimals.forEach((column, count) -> leastDecimals.merge(column, count, Math::min));
     }
 
     private Step.Fix fix(
