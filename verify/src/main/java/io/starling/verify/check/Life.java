@@ -177,7 +177,8 @@ final class Life {
     }
 
     /**
-     * The Java client may have sent it several times, and those attempts may apply before and after the one that it tells of.
+     * The Java client may have sent a renewal several times, and those attempts may apply before and after the one that it
+     * tells of. It gives a release a key, which the history lacks, so that applies once.
      *
      * @param overtaken whether its reply came only after the next write was sent
      */
@@ -187,7 +188,8 @@ final class Life {
             return;
         }
         boolean open = overtaken || mark.count(Outcome.UNKNOWN) > 0;
-        boolean repeated = mark.first.source().equals(Event.CLIENT);
+        boolean repeated =
+                mark.first.source().equals(Event.CLIENT) && mark.write.getMark().getRenew();
         boolean doubted = (open || repeated) && doubtKeyless(mark, times);
         if (!open) {
             replayMark(mark, List.of(mark), doubted && mark.write.getMark().getRenew(), times);

@@ -42,6 +42,14 @@ final class Script {
         return write(write, WriteReply.newBuilder().addOutcomes(outcome).addSnapshots(snapshot));
     }
 
+    /** The last exchange was the Java client's. */
+    Script byClient() {
+        Event last = events.remove(events.size() - 1);
+        events.add(new Event(
+                last.kind(), Event.CLIENT, last.sent(), last.got(), last.got(), last.request(), last.reply(), ""));
+        return this;
+    }
+
     Script superseded(Write.Builder write, long epoch, long seq) {
         var stored = WriteDetail.newBuilder().setEpoch(epoch).setSeq(seq);
         return write(

@@ -268,6 +268,19 @@ class VerdictTest {
                                         35)
                                 .query(nearest(1), 35, A)),
                 new Case(
+                        "the client's release shows before the snapshot that it was told",
+                        WRONG_MEMBER,
+                        (s, bad) -> held(s).query(
+                                        nearest(1),
+                                        33,
+                                        bad
+                                                ? A
+                                                : A.toBuilder()
+                                                        .addMarks("claimed")
+                                                        .build())
+                                .write(Writes.releaseHeld("a", "claimed", "1/0").toBuilder(), APPLIED, 35)
+                                .byClient()),
+                new Case(
                         "a conflict has the wrong reason",
                         WRONG_OUTCOME,
                         (s, bad) -> held(s).conflict(hold("1/1"), 35, bad ? FILTER : HOLDER)),
