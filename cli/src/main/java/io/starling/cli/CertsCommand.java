@@ -1,5 +1,7 @@
 package io.starling.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.starling.server.net.Certificates;
 import io.starling.server.net.Secrets;
 import java.io.IOException;
@@ -59,7 +61,7 @@ final class CertsCommand implements Callable<Integer> {
     private static void writeUnlessPresent(Path file, String tokens) throws IOException {
         if (!Files.exists(file)) {
             Secrets.write(file, tokens);
-        } else if (!Files.readString(file).equals(tokens)) {
+        } else if (!Files.readString(file, ISO_8859_1).equals(tokens)) {
             System.out.printf("Kept %s, which differs from the .token files. Delete it to have it made anew.%n", file);
         }
     }
@@ -85,8 +87,13 @@ final class CertsCommand implements Callable<Integer> {
             if (!Files.exists(file)) {
                 Secrets.write(file, Secrets.newToken() + "\n");
             }
+            String token = Files.readString(file, ISO_8859_1).strip();
+            if (!token.matches("[!-~]+")) {
+                throw new IllegalArgumentException(file
+                        + " must hold one token in printable ASCII. Mend it, or delete it to have a new one made.");
+            }
             lines.append(role.equals("write") ? "read,write" : role).append(' ');
-            lines.append(Files.readString(file).strip()).append('\n');
+            lines.append(token).append('\n');
         }
         return lines.toString();
     }

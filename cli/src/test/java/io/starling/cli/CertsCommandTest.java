@@ -1,5 +1,6 @@
 package io.starling.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +24,25 @@ class CertsCommandTest {
         certs("a-1.example.com");
 
         assertThat(tokens).hasContent("read a-new-token-0123456789");
+    }
+
+    @Test
+    void aRenewalKeepsTokensWithACommentInLatin1() throws Exception {
+        certs("a");
+        String edited = "# For the café\nread a-new-token-0123456789";
+        Path tokens = Files.writeString(folder.resolve("a/tokens"), edited, ISO_8859_1);
+
+        certs("a");
+
+        assertThat(tokens).usingCharset(ISO_8859_1).hasContent(edited);
+    }
+
+    @Test
+    void aTokenThatNoNodeWouldTakeIsNamedBeforeAnyNodeGetsIt() throws Exception {
+        Files.writeString(folder.resolve("write.token"), "clé-0123456789-0123456789", ISO_8859_1);
+
+        assertThatThrownBy(() -> certs("a")).hasMessageContainingAll("write.token", "ASCII");
+        assertThat(folder.resolve("a")).doesNotExist();
     }
 
     @ParameterizedTest

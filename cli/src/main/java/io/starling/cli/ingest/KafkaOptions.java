@@ -2,6 +2,9 @@ package io.starling.cli.ingest;
 
 import io.starling.model.BadInput;
 import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,9 +120,13 @@ public final class KafkaOptions {
     private Map<String, Object> settings() throws IOException {
         var properties = new Properties();
         if (config != null) {
-            try (var reader = Files.newBufferedReader(config)) {
-                properties.load(reader);
+            String text;
+            try {
+                text = Files.readString(config);
+            } catch (CharacterCodingException notUtf8) {
+                text = Files.readString(config, StandardCharsets.ISO_8859_1); // As Kafka's own tools read it.
             }
+            properties.load(new StringReader(text));
         }
         Map<String, Object> settings = new HashMap<>();
         properties.stringPropertyNames().forEach(name -> settings.put(name, properties.getProperty(name)));

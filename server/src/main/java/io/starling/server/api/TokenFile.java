@@ -6,6 +6,7 @@ import io.starling.model.BadInput;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Role;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -41,7 +42,7 @@ final class TokenFile {
     /** Throws {@link BadInput} for a bad line. */
     TokenFile(Path file) throws IOException {
         this.file = file;
-        taken = Files.readAllLines(file);
+        taken = read(file);
         seen = taken;
         grants = parse(taken);
     }
@@ -69,7 +70,7 @@ final class TokenFile {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only this method writes it.
     private synchronized void look() {
         try {
-            List<String> lines = Files.readAllLines(file);
+            List<String> lines = read(file);
             boolean settled = lines.equals(seen)
                     || Files.getLastModifiedTime(file).toMillis() < System.currentTimeMillis() - PERIOD_MS;
             seen = lines;
@@ -89,6 +90,13 @@ final class TokenFile {
                 LOG.warn("Keeping the earlier tokens, since their file cannot be used: {}", complaint);
             }
         }
+    }
+
+    /** A comment may be in any encoding. */
+    private static List<String> read(Path file) throws IOException {
+        return new String(Files.readAllBytes(file), StandardCharsets.UTF_8)
+                .lines()
+                .toList();
     }
 
     private Map<String, Set<Role>> parse(List<String> lines) {

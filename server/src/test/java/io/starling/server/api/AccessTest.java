@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -160,6 +161,13 @@ class AccessTest {
         call.sendMessage(request);
         call.halfClose();
         return closed.get().getCode();
+    }
+
+    @Test
+    void aCommentAmongTheTokensMayBeInLatin1(@TempDir Path scratch) throws Exception {
+        Path file = Files.writeString(scratch.resolve("tokens"), "# Café\nread secret-0123456789", ISO_8859_1);
+
+        assertThat(new TokenFile(file).roles()).hasSize(1);
     }
 
     @Test
