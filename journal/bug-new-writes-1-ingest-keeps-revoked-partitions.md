@@ -11,4 +11,5 @@ partitions again, and counted and committed them from then on.
 
 **Cost.** None.
 
-**Test.** `IngestFaultsIT.forgetsThePartitionsThatItGivesUpUnderTheNewerProtocol`.
+**Tests.** `ReaderTest.aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt`. With a real broker the bug needs luck:
+`IngestFaultsIT.forgetsThePartitionsThatItGivesUpUnderTheNewerProtocol`.

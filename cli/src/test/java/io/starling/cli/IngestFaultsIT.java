@@ -6,6 +6,7 @@ import com.google.common.base.Preconditions;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
@@ -108,7 +109,6 @@ class IngestFaultsIT extends EndToEnd {
         sendCars(1, 100);
         until(first, () -> count() == 300);
         Thread.sleep(2000); // A partition that it took for its own is behind by now.
-
         until(first, () -> !isStale() && committed() == 300);
     }
 
@@ -134,11 +134,48 @@ class IngestFaultsIT extends EndToEnd {
         Process running = starling.start(ingest);
         until(running, () -> committed() == 100);
 
-        admin.createPartitions(Map.of("fixes", NewPartitions.increaseTo(2)))
-                .all()
-                .get();
+        addPartition(1);
         sendCars(1, 100);
         until(running, () -> committed() == 200);
+
+        assertThat(count()).isEqualTo(200);
+    }
+
+    @Test
+    void readsAnAddedPartitionWholeThoughANewGroupStartsAtTheEnd() throws Exception {
+        upWithTopic(1);
+        Files.writeString(
+                folder.resolve("client.properties"), "# Café\nauto.offset.reset=latest", StandardCharsets.ISO_8859_1);
+        sendCars(0, 100);
+        starling.run(ingest + " --until-caught-up");
+        assertThat(count()).isZero();
+
+        addPartition(1);
+        sendCars(1, 100);
+        starling.run(ingest + " --until-caught-up");
+        assertThat(count()).isEqualTo(100);
+
+        Process running = starling.start(ingest);
+        sendCars(0, 100);
+        until(running, () -> committed() == 300);
+        signal("STOP", running);
+        addPartition(2);
+        sendCars(2, 100);
+        signal("CONT", running);
+        until(running, () -> committed() == 400);
+        assertThat(count()).isEqualTo(300);
+    }
+
+    @Test
+    void readsAMirrorWholeAlsoWhereNoOffsetWasCopied() throws Exception {
+        upWithTopic(2);
+        Files.writeString(folder.resolve("client.properties"), "auto.offset.reset=latest");
+        sendCars(0, 100);
+        sendCars(1, 100);
+        var copied = new OffsetAndMetadata(60, "topic-id:" + Uuid.randomUuid() + " first-partitions:2 leader-epoch:7");
+        admin.alterConsumerGroupOffsets("starling", Map.of(FIXES, copied)).all().get();
+
+        starling.run(ingest + " --until-caught-up");
 
         assertThat(count()).isEqualTo(200);
     }
@@ -196,6 +233,33 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     @Test
+    void recordsThatWaitBehindAnOpenTransactionCountAsABacklog() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        var settings = new HashMap<>(broker.settings());
+        settings.putAll(Map.of("transactional.id", "stalled", "transaction.timeout.ms", 600_000));
+        try (var stalled = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            stalled.initTransactions();
+            stalled.beginTransaction();
+            stalled.send(new ProducerRecord<>("fixes", "van", "never committed"))
+                    .get();
+            sendCars(0, 100);
+            Process running = starling.start(ingest + " --until-caught-up");
+            until(running, () -> committed() == 100);
+
+            // Long enough for the word of its start to lapse, and for it to have stopped if it saw no backlog.
+            for (int looks = 0; looks < 40; looks++) {
+                until(running, this::isStale);
+                Thread.sleep(50);
+            }
+            stalled.abortTransaction();
+
+            assertThat(running.waitFor()).as(starling.output()).isZero();
+            assertThat(count()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void waitsForTheClusterAndSetsLargeCompressedRecordsAside() throws Exception {
         createTopic(1);
         starling.environment.put("STARLING_JAVA_OPTS", "-Xmx160m -Xmn40m");
@@ -233,6 +297,28 @@ class IngestFaultsIT extends EndToEnd {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "limit-5: nothing marks results stale while no process reads a topic that has a backlog",
+            withExceptions = AssertionError.class)
+    void resultsAreStaleWhileNoProcessOfTheGroupRuns() throws Exception {
+        createTopic(1);
+        sendCars(0, 100);
+        for (String command :
+                List.of("up --nodes 1 --dir cluster --port " + starling.port, ingest + " --until-caught-up")) {
+            Preconditions.checkState(starling.start(command).waitFor() == 0, starling.output());
+        }
+        sendCars(0, 100);
+        Thread.sleep(1000);
+
+        boolean stale = true;
+        for (int looks = 0; stale && looks < 600; looks++) {
+            stale = isStale();
+            Thread.sleep(50);
+        }
+        assertThat(stale).isTrue();
+    }
+
     private void upWithTopic(int partitions) throws Exception {
         starling.run("up --nodes 1 --dir cluster --port " + starling.port);
         createTopic(partitions);
@@ -244,6 +330,21 @@ class IngestFaultsIT extends EndToEnd {
                 .get();
         // The broker learns of it a moment later.
         while (admin.listTopics().listings().get().stream().noneMatch(topic -> id.equals(topic.topicId()))) {
+            Thread.sleep(10);
+        }
+    }
+
+    private void addPartition(int number) throws Exception {
+        admin.createPartitions(Map.of("fixes", NewPartitions.increaseTo(number + 1)))
+                .all()
+                .get();
+        while (admin.describeTopics(List.of("fixes"))
+                        .allTopicNames()
+                        .get()
+                        .get("fixes")
+                        .partitions()
+                        .size()
+                <= number) {
             Thread.sleep(10);
         }
     }

@@ -38,6 +38,9 @@ final class KafkaBroker implements AutoCloseable {
                 log.cleaner.dedupe.buffer.size=2000000
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
+                transaction.state.log.replication.factor=1
+                transaction.state.log.min.isr=1
+                transaction.state.log.num.partitions=1
                 group.initial.rebalance.delay.ms=0
                 """.formatted(
                                 address, port + 1, folder.resolve("kafka"), farPort - 1, farPort))

@@ -67,7 +67,7 @@ public final class Ingest {
         try (Consumer<byte[], byte[]> consumer = kafka.consumer(keys, values);
                 Producer<byte[], byte[]> producer = kafka.producer();
                 Topics topics = kafka.topics();
-                Survey survey = new Survey(kafka, lag)) {
+                Survey survey = new Survey(kafka::topics, lag)) {
             for (String topic : kafka.topics) {
                 if (consumer.partitionsFor(topic, BROKERS_PATIENCE).isEmpty()) {
                     throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows for each partition the last moment at which it had no record that is not done by now. That takes only its end
@@ -19,9 +20,12 @@ public final class Lag {
     /** Another process's work shows only in its commits. It speaks for itself unless it is dead or frozen. */
     static final long OTHERS_NANOS = MILLISECONDS.toNanos(1_500);
 
+    /** Half a round trip only estimates a question's way to the brokers, so no more than this is believed. */
+    private static final long LONGEST_WAY_NANOS = MILLISECONDS.toNanos(50);
+
     private static final int MOST_ENDS = 100;
 
-    private record End(long offset, long askedNanos) {}
+    private record End(long offset, long atNanos) {}
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
@@ -34,12 +38,14 @@ public final class Lag {
 
         void advance() {
             while (!ends.isEmpty() && ends.element().offset <= done) {
-                caughtUpNanos = ends.remove().askedNanos;
+                caughtUpNanos = ends.remove().atNanos;
             }
         }
     }
 
     private final Map<TopicPartition, Partition> partitions = new HashMap<>();
+    private long wayNanos = LONGEST_WAY_NANOS;
+    private @Nullable Long newestAskedNanos;
 
     /** Also true while the brokers do not say where the partitions end. */
     public synchronized boolean isBehind(long nowNanos) {
@@ -68,13 +74,19 @@ public final class Lag {
         return partitions.values().stream().allMatch(each -> each.own);
     }
 
-    synchronized void onEnds(Map<TopicPartition, Long> ends, long askedNanos) {
+    /** Answers may come out of order. */
+    synchronized void onEnds(Map<TopicPartition, Long> ends, long askedNanos, long answeredNanos) {
+        if (ends.isEmpty() || (newestAskedNanos != null && askedNanos - newestAskedNanos < 0)) {
+            return;
+        }
+        newestAskedNanos = askedNanos;
+        wayNanos = Math.min(wayNanos, (answeredNanos - askedNanos) / 2);
         partitions.forEach((name, partition) -> {
             Long end = ends.get(name);
             if (end != null) {
                 partition.firstEnd = Math.min(partition.firstEnd, end);
                 partition.ends.removeIf(earlier -> earlier.offset >= end);
-                partition.ends.add(new End(end, askedNanos));
+                partition.ends.add(new End(end, askedNanos + wayNanos));
                 partition.advance();
                 if (partition.ends.size() > MOST_ENDS) {
                     partition.ends.remove();

@@ -2,7 +2,6 @@ package io.starling.cli.ingest;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
-import com.google.common.primitives.Ints;
 import io.starling.cli.ingest.Topics.Layout;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,6 +11,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.logging.Logger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -27,6 +28,7 @@ final class Partitions {
     private static final Logger LOG = Logger.getLogger(Partitions.class.getName());
 
     private static final String EPOCH = " leader-epoch:";
+    private static final String FIRST_WIDTH = " first-partitions:";
 
     private final Topics topics;
     private final String group;
@@ -36,6 +38,12 @@ final class Partitions {
 
     /** The id that each topic had when it was first seen. */
     private final Map<String, String> firstIds = new HashMap<>();
+
+    /**
+     * By a topic's id, how many partitions it had when the group began with it, or 0 if it was made again. All records of
+     * the others came later, so none may be skipped. The commits pass it on.
+     */
+    private final Map<String, Integer> firstWidths = new HashMap<>();
 
     /** @param start where a partition without a committed offset starts, or null if that is an error */
     Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag) {
@@ -59,14 +67,18 @@ final class Partitions {
                 each -> new OffsetAndMetadata(
                         each.offset(),
                         each.metadata()
+                                + FIRST_WIDTH
+                                + firstWidths.get(each.metadata())
                                 + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse("")));
     }
 
     private static Optional<Integer> epochOf(OffsetAndMetadata offset) {
-        int at = offset.metadata().indexOf(EPOCH);
-        return at < 0
-                ? offset.leaderEpoch()
-                : Optional.ofNullable(Ints.tryParse(offset.metadata().substring(at + EPOCH.length())));
+        return numberAfter(EPOCH, offset).or(offset::leaderEpoch);
+    }
+
+    private static Optional<Integer> numberAfter(String label, OffsetAndMetadata offset) {
+        Matcher number = Pattern.compile(label + "(\\d{1,9})\\b").matcher(offset.metadata());
+        return number.find() ? Optional.of(Integer.valueOf(number.group(1))) : Optional.empty();
     }
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> next) {
@@ -91,16 +103,18 @@ final class Partitions {
 
     /** Finds where each of these goes on. No record may be under way. */
     void place(Set<TopicPartition> assigned, Layout layout) {
-        layout.ids().forEach(firstIds::putIfAbsent);
         Set<TopicPartition> existing = Sets.intersection(assigned, layout.partitions());
         Map<TopicPartition, OffsetAndMetadata> committed =
                 done.keySet().containsAll(existing) ? Map.of() : topics.committed();
+        learnFirstWidths(layout, committed);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
             String id = layout.ids().get(partition.topic());
             OffsetAndMetadata known = done.getOrDefault(partition, committed.get(partition));
-            if (known == null ? !firstIds.containsValue(id) : layout.isOfAnotherTopic(partition, known)) {
-                LOG.warning(partition + " is of a topic that was made again, and is read from its start.");
+            int firstWidth = Objects.requireNonNull(firstWidths.get(id));
+            if (known == null ? partition.partition() >= firstWidth : layout.isOfAnotherTopic(partition, known)) {
+                String why = firstWidth == 0 ? " is of a topic that was made again" : " was added";
+                LOG.warning(partition + why + ", and is read from its start.");
                 done.put(partition, new OffsetAndMetadata(0, id));
             } else if (known == null) {
                 fresh.add(partition);
@@ -117,6 +131,20 @@ final class Partitions {
             });
         }
         publish();
+    }
+
+    private void learnFirstWidths(Layout layout, Map<TopicPartition, OffsetAndMetadata> committed) {
+        layout.ids().forEach((topic, id) -> {
+            boolean remade = !firstIds.computeIfAbsent(topic, first -> id).equals(id);
+            firstWidths.merge(id, remade ? 0 : layout.width(topic), Math::min);
+        });
+        committed.forEach((partition, offset) -> {
+            String id = layout.ids().get(partition.topic());
+            if (id != null && offset != null) {
+                (layout.isOfAnotherTopic(partition, offset) ? Optional.of(0) : numberAfter(FIRST_WIDTH, offset))
+                        .ifPresent(width -> firstWidths.merge(id, width, Math::min));
+            }
+        });
     }
 
     /**

@@ -1,9 +1,11 @@
 package io.starling.cli.ingest;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cli.ingest.Topics.Layout;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -25,6 +26,10 @@ final class Survey implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger(Survey.class.getName());
 
     private static final long ENDS_EVERY_MS = 50;
+
+    /** So many questions for the ends may be under way, which keeps their pace up to a round trip of 150 ms. */
+    private static final int ENDS_AT_ONCE = 3;
+
     private static final long LAYOUT_EVERY_MS = 100;
     private static final long COMMITS_EVERY_MS = 200;
 
@@ -36,30 +41,33 @@ final class Survey implements AutoCloseable {
     private record Known(Layout layout, long askedNanos, long untilNanos) {}
 
     // A connection carries one question at a time, so with distant brokers they would hold each other up.
-    private final Topics forEnds;
+    private final List<Topics> forEnds = new ArrayList<>();
     private final Topics forLayout;
     private final Topics forCommits;
 
     private final Lag lag;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            3,
+            ENDS_AT_ONCE + 2,
             new ThreadFactoryBuilder()
                     .setDaemon(true)
                     .setNameFormat("survey-%d")
                     .build());
     private volatile Known known = new Known(new Layout(Map.of(), Set.of()), System.nanoTime(), System.nanoTime());
 
-    Survey(KafkaOptions kafka, Lag lag) throws IOException {
+    Survey(Topics.Source brokers, Lag lag) throws IOException {
         this.lag = lag;
-        forEnds = kafka.topics();
-        forLayout = kafka.topics();
-        forCommits = kafka.topics();
+        while (forEnds.size() < ENDS_AT_ONCE) {
+            forEnds.add(brokers.open());
+        }
+        forLayout = brokers.open();
+        forCommits = brokers.open();
     }
 
     void start() {
-        repeat(this::askEnds, ENDS_EVERY_MS);
-        repeat(this::askLayout, LAYOUT_EVERY_MS);
-        repeat(this::askCommits, COMMITS_EVERY_MS);
+        RateLimiter ends = every(ENDS_EVERY_MS);
+        forEnds.forEach(topics -> repeat(() -> askEnds(topics), ends));
+        repeat(this::askLayout, every(LAYOUT_EVERY_MS));
+        repeat(this::askCommits, every(COMMITS_EVERY_MS));
     }
 
     /** One that holds for the records that were just fetched. It waits only if the brokers are slower than of late. */
@@ -85,12 +93,14 @@ final class Survey implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdown();
-        List.of(forEnds, forLayout, forCommits).forEach(Topics::close);
+        forEnds.forEach(Topics::close);
+        List.of(forLayout, forCommits).forEach(Topics::close);
     }
 
-    private void askEnds() {
+    private void askEnds(Topics topics) {
         long askedNanos = System.nanoTime();
-        lag.onEnds(forEnds.offsets(known.layout.partitions(), OffsetSpec.latest()), askedNanos);
+        Map<TopicPartition, Long> ends = topics.ends(known.layout.partitions());
+        lag.onEnds(ends, askedNanos, System.nanoTime());
     }
 
     private void askCommits() {
@@ -105,15 +115,19 @@ final class Survey implements AutoCloseable {
         }
     }
 
-    private void repeat(Runnable question, long everyMs) {
+    /** One that warms up saves no turns for a burst, as a plain one would. */
+    private static RateLimiter every(long millis) {
+        return RateLimiter.create(1000.0 / millis, Duration.ofMillis(1));
+    }
+
+    private void repeat(Runnable question, RateLimiter pace) {
         Runnable guarded = () -> {
-            long dueNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(everyMs);
+            pace.acquire();
             try {
                 question.run();
             } catch (KafkaException failure) {
                 LOG.log(Level.FINE, "The brokers did not say how far behind this is", failure);
             }
-            Uninterruptibles.sleepUninterruptibly(dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         };
         var unused = threads.scheduleWithFixedDelay(guarded, 0, 1, TimeUnit.MILLISECONDS);
     }

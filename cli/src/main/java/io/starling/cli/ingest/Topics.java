@@ -1,6 +1,7 @@
 package io.starling.cli.ingest;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,11 +27,22 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * Asks the brokers what a consumer cannot tell. Any thread may call. A call that gets no answer throws a
  * {@code RetriableException}.
  */
-final class Topics implements AutoCloseable {
+class Topics implements AutoCloseable {
+    /** Each has connections of its own. */
+    interface Source {
+        Topics open() throws IOException;
+    }
+
     private static final int PATIENCE_MS = 3_000;
 
     /** The topics that exist. A topic that is deleted and made again gets another id. */
     record Layout(Map<String, String> ids, Set<TopicPartition> partitions) {
+        int width(String topic) {
+            return (int) partitions.stream()
+                    .filter(each -> each.topic().equals(topic))
+                    .count();
+        }
+
         /** An offset that was committed by another program names no id. */
         boolean isOfAnotherTopic(TopicPartition partition, OffsetAndMetadata offset) {
             return offset.metadata().startsWith(ID_PREFIX)
@@ -67,11 +79,20 @@ final class Topics implements AutoCloseable {
         return layout;
     }
 
+    /** They count the records that wait behind an open transaction too, which a consumer cannot have yet. */
+    Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
+        return offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    }
+
     Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
+        return offsets(partitions, which, isolation);
+    }
+
+    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         partitions.forEach(partition -> asked.put(partition, which));
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        await(admin.listOffsets(asked, new ListOffsetsOptions(isolation).timeoutMs(PATIENCE_MS))
+        await(admin.listOffsets(asked, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
                         .all())
                 .forEach((partition, info) -> offsets.put(partition, info.offset()));
         return offsets;

@@ -21,9 +21,9 @@ class LagTest {
     void isBehindFromItsStartUntilItHasDoneWhatWasThereAMomentAgo() {
         lag.onOwn(Map.of(FIXES, 0L));
         assertThat(lag.isBehind(0)).isTrue();
-        lag.onEnds(Map.of(FIXES, 1000L), 0);
-        lag.onEnds(Map.of(FIXES, 1010L), 900 * MILLI);
-        lag.onEnds(Map.of(FIXES, 1020L), 1000 * MILLI);
+        lag.onEnds(Map.of(FIXES, 1000L), 0, 0);
+        lag.onEnds(Map.of(FIXES, 1010L), 900 * MILLI, 900 * MILLI);
+        lag.onEnds(Map.of(FIXES, 1020L), 1000 * MILLI, 1000 * MILLI);
 
         lag.onOwn(Map.of(FIXES, 1000L));
         assertThat(lag.isBehind(1000 * MILLI)).isTrue();
@@ -34,15 +34,38 @@ class LagTest {
     @Test
     void aQuietPartitionIsBehindOnlyOnceTheBrokersAreSilent() {
         lag.onOwn(Map.of(FIXES, 7L));
-        lag.onEnds(Map.of(FIXES, 7L), 5000 * MILLI);
+        lag.onEnds(Map.of(FIXES, 7L), 5000 * MILLI, 5000 * MILLI);
 
         assertThat(lag.isBehind(5100 * MILLI)).isFalse();
         assertThat(lag.isBehind(5000 * MILLI + Lag.OWN_NANOS)).isTrue();
     }
 
     @Test
+    void aQuestionsWayToDistantBrokersIsNoLagUpToABound() {
+        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onEnds(Map.of(FIXES, 7L), 1000 * MILLI, 1200 * MILLI);
+        assertThat(lag.isBehind(1349 * MILLI)).isFalse();
+        assertThat(lag.isBehind(1350 * MILLI)).isTrue();
+
+        lag.onEnds(Map.of(FIXES, 7L), 2000 * MILLI, 2020 * MILLI);
+        lag.onEnds(Map.of(FIXES, 7L), 3000 * MILLI, 3200 * MILLI);
+        assertThat(lag.isBehind(3310 * MILLI))
+                .as("a slow answer is no longer way")
+                .isTrue();
+    }
+
+    @Test
+    void anAnswerThatWasOvertakenTakesNothingBack() {
+        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onEnds(Map.of(FIXES, 7L), 1000 * MILLI, 1000 * MILLI);
+        lag.onEnds(Map.of(FIXES, 6L), 500 * MILLI, 1010 * MILLI);
+
+        assertThat(lag.isBehind(1200 * MILLI)).isFalse();
+    }
+
+    @Test
     void anotherProcessIsJudgedByItsCommits() {
-        lag.onEnds(Map.of(FIXES, 7L), 0);
+        lag.onEnds(Map.of(FIXES, 7L), 0, 0);
         lag.onCommitted(Map.of(FIXES, 6L));
         assertThat(lag.isBehind(1000 * MILLI)).isFalse();
         assertThat(lag.isBehind(Lag.OTHERS_NANOS)).isTrue();

@@ -1,0 +1,87 @@
+package io.starling.cli.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The reader and its survey, with brokers and a consumer that do what the test says. */
+@Timeout(60)
+class ReaderTest {
+    private static final TopicPartition KEPT = new TopicPartition("fixes", 0);
+    private static final TopicPartition GIVEN_UP = new TopicPartition("fixes", 1);
+
+    private final Lag lag = new Lag();
+    private final CountDownLatch questionsForEnds = new CountDownLatch(3);
+
+    @Test
+    void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
+        var consumer = new MockConsumer<byte[], byte[]>("none");
+        var partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag);
+        var reader = new Reader(consumer, List.of(), new Survey(Brokers::new, lag), partitions);
+        reader.subscribe(List.of("fixes"), () -> {});
+        consumer.rebalance(List.of(KEPT, GIVEN_UP));
+        reader.poll(Duration.ZERO);
+        assertThat(partitions.done()).containsOnlyKeys(KEPT, GIVEN_UP);
+
+        reader.onPartitionsRevoked(List.of(GIVEN_UP));
+        reader.poll(Duration.ZERO);
+
+        assertThat(partitions.done()).containsOnlyKeys(KEPT);
+    }
+
+    @Test
+    void asksForTheEndsAgainWhileAnswersAreOnTheirWay() throws Exception {
+        try (var survey = new Survey(Brokers::new, lag)) {
+            survey.start();
+
+            assertThat(Uninterruptibles.awaitUninterruptibly(questionsForEnds, Duration.ofSeconds(30)))
+                    .isTrue();
+        }
+    }
+
+    /** One connection, which carries one question at a time. No end is told before three have been asked for. */
+    private final class Brokers extends Topics {
+        Brokers() {
+            super(null, List.of("fixes"), "group", IsolationLevel.READ_COMMITTED);
+        }
+
+        @Override
+        Layout layout() {
+            return new Layout(Map.of("fixes", "topic-id:1"), Set.of(KEPT, GIVEN_UP));
+        }
+
+        @Override
+        synchronized Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
+            questionsForEnds.countDown();
+            Uninterruptibles.awaitUninterruptibly(questionsForEnds);
+            return Map.of();
+        }
+
+        @Override
+        Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
+            return new HashMap<>(Maps.asMap(partitions, partition -> 0L));
+        }
+
+        @Override
+        Map<TopicPartition, OffsetAndMetadata> committed() {
+            return Map.of();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
