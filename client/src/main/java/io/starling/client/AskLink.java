@@ -62,7 +62,9 @@ final class AskLink extends Link {
     }
 
     void tick() {
-        if (!unanswered.isEmpty() && loop.awakeNanosSince(Math.max(heardNanos(), owedSinceNanos)) >= PATIENCE_NANOS) {
+        if (keepsToCluster()
+                && !unanswered.isEmpty()
+                && loop.awakeNanosSince(Math.max(heardNanos(), owedSinceNanos)) >= PATIENCE_NANOS) {
             end(Status.UNAVAILABLE.withDescription("It has stopped answering"));
         }
     }

@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import java.lang.System.Logger.Level;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -40,6 +41,10 @@ final class Identity {
         firstAnswerNanos = named.isEmpty() ? now : firstAnswerNanos;
         named.compute(address, (same, before) -> cluster);
         if (settled != null && cluster != null && isNamedByMost(cluster)) {
+            if (!settled.equals(cluster)) {
+                Loop.LOG.log(
+                        Level.WARNING, "The servers now lead to the cluster {0}, so {1} is left", cluster, settled);
+            }
             settled = cluster;
         }
         tick(now);

@@ -127,10 +127,19 @@ abstract class Link {
         }
     }
 
-    final void endIfClusterWasLeft() {
-        if (!cluster.isEmpty() && !cluster.equals(loop.clusterId)) {
-            end(Status.UNAVAILABLE.withDescription("It is of a cluster that this client has left"));
+    /** The cluster that it was opened for. Until the client knows one, that is empty, and then it is the first. */
+    final String cluster() {
+        cluster = cluster.isEmpty() ? loop.clusterId : cluster;
+        return cluster;
+    }
+
+    /** Ends the link if the client has gone over to another cluster. A node checks that only when a call starts. */
+    final boolean keepsToCluster() {
+        String meant = loop.clusterId;
+        if (!cluster().equals(meant) && !meant.isEmpty()) {
+            end(Status.UNAVAILABLE.withDescription("The client has gone over to another cluster"));
         }
+        return !ended;
     }
 
     final boolean hasEnded() {
@@ -162,8 +171,7 @@ abstract class Link {
     }
 
     private void receive(Incoming message) {
-        endIfClusterWasLeft();
-        if (ended) {
+        if (!keepsToCluster()) {
             return;
         }
         heard = true;

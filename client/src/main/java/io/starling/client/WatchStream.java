@@ -136,6 +136,7 @@ final class WatchStream extends Link {
 
     void onFed(StandingQuery query) {
         watcher.onServed(query);
+        query.registration.fedBy = cluster();
         feeding++;
         fed.set(query.registration.number);
         onTold(query);
@@ -164,7 +165,7 @@ final class WatchStream extends Link {
             if (registration.stream == this) {
                 registration.queued = false;
                 if (query.askedVersion > registration.sentVersion) {
-                    Sent sent = watcher.addWatch(query, outgoing);
+                    Sent sent = watcher.addWatch(query, cluster(), outgoing);
                     registration.sentVersion = sent.version;
                     withoutReceipt.add(sent);
                     sendIfFull();

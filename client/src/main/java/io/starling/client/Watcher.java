@@ -118,11 +118,12 @@ final class Watcher {
         }
     }
 
-    /** Appends the query's newest definition. An area whose result is held goes on from that. */
-    WatchStream.Sent addWatch(StandingQuery query, WatchOps target) {
+    /** Appends the query's newest definition. An area whose result is held goes on from that, in its cluster. */
+    WatchStream.Sent addWatch(StandingQuery query, String cluster, WatchOps target) {
         synchronized (inbox) {
             boolean area = query.askedArea;
-            boolean based = area && query.shownVersion == query.askedVersion;
+            boolean based =
+                    area && query.shownVersion == query.askedVersion && query.registration.fedBy.equals(cluster);
             target.addWatch(query.request, based ? query.shown.exactAt : 0);
             return new WatchStream.Sent(
                     query, query.registration.stay, query.askedVersion, area && !query.moves, based);
@@ -276,6 +277,7 @@ final class Watcher {
         long now = loop.now();
         List<String> wanted = directory.addresses();
         takeIn();
+        List.copyOf(streams).forEach(Link::keepsToCluster);
         standings.review(queryCount);
         for (WatchStream stream : List.copyOf(streams)) {
             if (stream.queries.isEmpty() && !wanted.contains(stream.gateway)) {

@@ -6,14 +6,12 @@ import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteReply;
-import io.starling.api.v1.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +33,6 @@ final class WriteLinks {
 
     /** A gateway answers every request well within this, if only with "unknown". */
     private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
-
-    /** A gateway keeps the word that the sender is behind for several times as long. */
-    private static final long BEHIND_EVERY_NANOS = 50 * Loop.MILLI;
-
-    private static final byte[] BEHIND =
-            WriteRequest.newBuilder().setBehind(true).build().toByteArray();
 
     private static final int MAX_UNANSWERED = 256;
 
@@ -110,8 +102,7 @@ final class WriteLinks {
     /** Until this age a write may be repeated in haste. Nobody waits for writes that are not live. */
     private final long hasteNanos;
 
-    private final BooleanSupplier isBehind;
-    private boolean behind;
+    private final @Nullable BehindLinks behindLinks;
     private long answeredBytes;
     private long lastNumber;
     private int turn;
@@ -124,7 +115,7 @@ final class WriteLinks {
         backoff = new Backoff(loop);
         probation = new Probation(loop);
         done = new Front(loop);
-        isBehind = Objects.requireNonNullElse(options.behind, () -> false);
+        behindLinks = options.behind == null ? null : new BehindLinks(loop, directory, options.behind);
         hasteNanos = options.live ? options.retryFor.toNanos() - ALONE_NANOS : 0;
     }
 
@@ -164,8 +155,10 @@ final class WriteLinks {
         long now = loop.now();
         List<String> wanted = directory.addresses();
         repeats.earn(REPEATS_PER_TICK);
-        List.copyOf(links).forEach(Link::endIfClusterWasLeft);
-        Loop.guarded(() -> behind = isBehind.getAsBoolean());
+        if (behindLinks != null) {
+            behindLinks.tick();
+        }
+        List.copyOf(links).forEach(Link::keepsToCluster);
         for (String gateway : wanted) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
                 var link = new WriteLink(gateway);
@@ -183,6 +176,9 @@ final class WriteLinks {
 
     void close() {
         List.copyOf(links).forEach(link -> link.end(Status.CANCELLED.withDescription("The client was closed")));
+        if (behindLinks != null) {
+            behindLinks.close();
+        }
     }
 
     private final class WriteLink extends Link {
@@ -190,7 +186,6 @@ final class WriteLinks {
         private long newestNumber;
         private boolean beating;
         private long owedSinceNanos;
-        private long nextBehindNanos;
 
         WriteLink(String gateway) {
             super(WriteLinks.this.loop, gateway, StarlingGrpc.getWriteMethod());
@@ -211,8 +206,7 @@ final class WriteLinks {
         void beat(long now) {
             expectReply(now);
             beating = true;
-            nextBehindNanos = behind ? now + BEHIND_EVERY_NANOS : now;
-            send(behind ? Slices.of(BEHIND) : new Slices());
+            send(new Slices());
         }
 
         /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
@@ -247,7 +241,7 @@ final class WriteLinks {
             } else if ((owes() && loop.awakeNanosSince(quietSinceNanos()) >= patience)
                     || (oldest != null && loop.awakeNanosSince(oldest.sentNanos) >= REPLY_NANOS)) {
                 end(Status.DEADLINE_EXCEEDED);
-            } else if (behind ? now >= nextBehindNanos : isHeartbeatDue(now)) {
+            } else if (isHeartbeatDue(now)) {
                 beat(now);
             }
         }

@@ -76,6 +76,12 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** Each answers one call for the status that came while it was silent. */
     final Queue<Runnable> unansweredStatus = new ConcurrentLinkedQueue<>();
 
+    /** For each open two-way call, the cluster that this gateway was of when the call began. */
+    final List<String> openStreamsFor = new CopyOnWriteArrayList<>();
+
+    /** The write calls that have carried the word that the sender is behind, once for each time. */
+    final List<StreamObserver<WriteReply>> saidBehind = new CopyOnWriteArrayList<>();
+
     final AtomicInteger callsForAnotherCluster = new AtomicInteger();
 
     private final Server server;
@@ -157,6 +163,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> replies) {
         return reader(replies, () -> {}, request -> {
+            if (request.getBehind()) {
+                saidBehind.add(replies);
+            }
             if (request.getWritesCount() > 0) {
                 onWrite.accept(request, replies);
             } else if (!silent) {
@@ -181,8 +190,13 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         server.shutdownNow();
     }
 
-    private static <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
-        ((ServerCallStreamObserver<?>) out).setOnCancelHandler(onEnd);
+    private <T> StreamObserver<T> reader(StreamObserver<?> out, Runnable onEnd, Consumer<T> onMessage) {
+        String cluster = status.getClusterId();
+        openStreamsFor.add(cluster);
+        ((ServerCallStreamObserver<?>) out).setOnCancelHandler(() -> {
+            openStreamsFor.remove(cluster);
+            onEnd.run();
+        });
         return new StreamObserver<>() {
             @Override
             public void onNext(T message) {

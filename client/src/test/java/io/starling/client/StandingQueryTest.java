@@ -468,6 +468,20 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void anAreaStartsAnewInAnotherCluster() {
+        query.replace(Queries.circle(13.4, 52.5, 100).build());
+        pass(50);
+        streamOf(home).send(accepted(2, snapshot, reset("a")));
+
+        both.forEach(gateway -> gateway.status = ScriptedGateway.cluster("restored", first.node(), second.node()));
+        pass(2500);
+
+        assertThat(both.stream().flatMap(gateway -> streamOf(gateway).watches.stream()))
+                .singleElement()
+                .matches(watch -> watch.getVersion() == 2 && watch.getSince() == 0);
+    }
+
+    @Test
     void anAreaThatEndsEveryStreamFails() {
         query.replace(Queries.circle(13.4, 52.5, 1e6).build());
         for (ScriptedGateway gateway : List.of(home, spare)) {

@@ -53,6 +53,25 @@ class UnevenGatewaysTest extends TwoGateways {
         assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
     }
 
+    /** As when a balancer is reloaded: the calls that are open stay with the first cluster. */
+    @Test
+    void endsItsOpenStreamsWhenItGoesOverToAnotherCluster() {
+        first.status = ScriptedGateway.cluster("old", first.node());
+        StarlingClient client = connect(options(first).pinned(true).behind(() -> false));
+        time.await(client.write(CAR));
+        time.await(client.query(NEAREST));
+        client.watch("zone", AREA, (query, changes) -> {});
+        time.advance(100);
+        assertThat(first.openStreamsFor).hasSize(4);
+
+        first.status = ScriptedGateway.cluster("restored", first.node());
+        time.advance(1000);
+        time.await(client.write(CAR));
+        time.await(client.query(NEAREST));
+
+        assertThat(first.openStreamsFor).hasSize(4).containsOnly("restored");
+    }
+
     @Test
     void startsWithoutAnAddressThatIsSilent() {
         second.silent = true;

@@ -1,0 +1,34 @@
+package io.starling.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.stub.StreamObserver;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteReply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class BehindTest extends TwoGateways {
+    @Test
+    void theWordThatASenderIsBehindNeverWaitsAmongItsWrites() {
+        List<StreamObserver<WriteReply>> carriers = new ArrayList<>();
+        first.onWrite = (request, replies) -> {
+            carriers.add(replies);
+            replies.onNext(ScriptedGateway.reply(request, Outcome.APPLIED));
+        };
+        var behind = new AtomicBoolean();
+        StarlingClient client = connect(options(first).pinned(true).behind(behind::get));
+        time.await(client.write(Writes.update("car", 1, 13.4, 52.5).build()));
+        time.advance(10_000);
+        assertThat(first.saidBehind).isEmpty();
+
+        behind.set(true);
+        time.advance(1000);
+        behind.set(false);
+        time.advance(1000);
+
+        assertThat(first.saidBehind).hasSizeBetween(19, 21).doesNotContainAnyElementsOf(carriers);
+    }
+}
