@@ -1,13 +1,11 @@
 package io.starling.cluster.manager;
 
 import io.starling.cluster.consensus.Consensus;
-import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.CopyRoom;
 import io.starling.cluster.manager.roles.Feeders;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Spread;
-import io.starling.cluster.memory.MemoryGauge;
-import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
@@ -111,24 +109,10 @@ final class Drains {
         if (member.getHosts() == 0 && !configuration.keepers().contains(Configuration.name(member))) {
             return Optional.empty();
         }
-        double share = MemoryGauge.shareIfKeptBy(
-                memories(List.copyOf(configuration.members()), node -> true),
-                memories(rest, NodeRecord::getMayKeepCopies),
-                memories(rest, node -> node.getHosts() > 0),
-                Replicas.COPIES);
-        return share > 1
-                ? Optional.of(
-                        "the other nodes have no room: its data would fill their memory to %d%%. Add a node or memory first"
-                                .formatted((int) Math.ceil(100 * share)))
-                : Optional.empty();
-    }
-
-    private List<NodeMemory> memories(List<NodeRecord> nodes, Predicate<NodeRecord> role) {
-        return nodes.stream()
-                .filter(role)
-                .flatMap(node -> roll.of(node).stream())
-                .map(Contact::memory)
-                .toList();
+        return new CopyRoom(configuration, roll, rest).suffices()
+                ? Optional.empty()
+                : Optional.of("the other nodes have no room: its data would fill the memory of one or more of them."
+                        + " Add a node or memory first, in its zone if it has one");
     }
 
     private boolean otherVotersCanRestart(CutNews news) {

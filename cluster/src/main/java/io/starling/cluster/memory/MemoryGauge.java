@@ -10,19 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Turns what the members say of their memory into the cluster's {@link Fullness}, several times a second. */
 public final class MemoryGauge {
     private static final double WARNING_SHARE = 0.75;
 
     /** Up to this, the fleet that is there can change its tags and be claimed, even in a full cluster that lost a node. */
-    private static final double CEILING_SHARE = 1.4;
+    static final double CEILING_SHARE = 1.4;
 
     /** From here on, by what a node holds and not by what it may get, no absent object may come back. */
     private static final double EMERGENCY_SHARE = 1.6;
 
-    private static final int REGION_COPIES = 2;
     private static final String LOPSIDED = "One shard has far more data than the others, and is at or near its share of"
             + " the memory. Look for one object that gets very many marks.";
 
@@ -38,17 +36,7 @@ public final class MemoryGauge {
         if (tables.isEmpty()) {
             return Fullness.UNKNOWN;
         }
-        double indexedBytes = Shards.COUNT
-                * tables.stream().mapToLong(TableSize::getIndexed).average().orElse(0);
-        // Regions go where there is room, so in the end they are shared out by heap.
-        List<NodeMemory> hosts =
-                members.stream().filter(node -> node.hosts() > 0).toList();
-        double hostsHeapBytes = hosts.size()
-                * hosts.stream()
-                        .mapToLong(NodeMemory::heapBytes)
-                        .filter(bytes -> bytes > 0)
-                        .average()
-                        .orElse(0);
+        var forecast = new Forecast(members, members);
         double largestRegionBytes = members.stream()
                 .mapToDouble(NodeMemory::largestRegionBytes)
                 .max()
@@ -59,10 +47,8 @@ public final class MemoryGauge {
         double ceiling = Double.MAX_VALUE;
         for (NodeMemory node : members) {
             if (node.takesData()) {
-                // Its share if a node like it fails. Reports miss expired objects, and regions that are yet to load.
-                double heapBytes = node.hosts() == 0 ? 0 : (double) node.heapBytes();
-                double fairBytes =
-                        indexedBytes * Math.min(1, REGION_COPIES * heapBytes / Math.max(1, hostsHeapBytes - heapBytes));
+                // Reports miss expired objects, and regions that are yet to load.
+                double fairBytes = forecast.fairBytes(node);
                 // Another node's region that is larger than this one's whole share goes to a larger node.
                 double oneMore = Math.max(node.largestRegionBytes(), Math.min(fairBytes, largestRegionBytes));
                 double bytes = node.ledgerBytes() + Math.max(fairBytes, node.regionBytes(oneMore));
@@ -99,36 +85,12 @@ public final class MemoryGauge {
                 largestCopies(members).stream().mapToLong(TableSize::getHeld).sum();
     }
 
-    /**
-     * How full these keepers and hosts would be with all the data, as a share of their budgets, or 0 if unknown.
-     *
-     * @param members all that have the data now
-     */
-    public static double shareIfKeptBy(
-            List<NodeMemory> members, List<NodeMemory> keepers, List<NodeMemory> hosts, int copies) {
-        List<TableSize> tables = largestCopies(members);
-        double tableBytes = (double) tables.stream()
-                .mapToLong(size -> size.getHeld() - size.getSpare())
-                .sum();
-        double ledgerBytes = tableBytes * Math.min(copies, keepers.size());
-        double regionBytes = indexedBytes(tables) * Math.min(REGION_COPIES, hosts.size());
-        List<NodeMemory> all = Stream.concat(keepers.stream(), hosts.stream()).toList();
-        double share = Math.max(
-                shareOf(ledgerBytes + regionBytes, all),
-                Math.max(shareOf(ledgerBytes, keepers), shareOf(regionBytes, hosts)));
-        // So few keepers have every shard each, however small one of them is.
-        for (NodeMemory keeper : keepers.size() <= copies ? keepers : List.<NodeMemory>of()) {
-            share = Math.max(share, keeper.shareOf(tableBytes));
-        }
-        return share;
-    }
-
     /** How full these hosts are with their own copies and two regions of every box, as a share of their budgets. */
     public static double shareOfHosts(List<NodeMemory> members, List<NodeMemory> hosts) {
         double ledgerBytes = hosts.stream()
                 .mapToDouble(node -> node.ledgerBytes() - node.spareBytes())
                 .sum();
-        return shareOf(ledgerBytes + REGION_COPIES * indexedBytes(largestCopies(members)), hosts);
+        return shareOf(ledgerBytes + Forecast.REGION_COPIES * indexedBytes(largestCopies(members)), hosts);
     }
 
     private static double indexedBytes(List<TableSize> tables) {
@@ -160,7 +122,7 @@ public final class MemoryGauge {
     }
 
     /** Of each shard that has reported. A copy that is catching up is smaller than it will be. */
-    private static List<TableSize> largestCopies(List<NodeMemory> members) {
+    static List<TableSize> largestCopies(List<NodeMemory> members) {
         TableSize[] byShard = new TableSize[Shards.COUNT];
         for (NodeMemory node : members) {
             for (CopyReport copy : node.copies()) {

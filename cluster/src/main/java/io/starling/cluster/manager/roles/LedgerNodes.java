@@ -5,6 +5,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -30,16 +31,29 @@ final class LedgerNodes {
         chosen = Set.copyOf(configuration.keepers());
     }
 
-    /** Nodes that may do nothing else are there to keep copies, and are used alone once they are on three machines. */
-    List<NodeRecord> choose(Reconfiguration.Builder change, Situation situation) {
-        List<NodeRecord> able = configuration.members().stream()
+    /** Those of these nodes that would keep copies, if enough were needed. */
+    static List<NodeRecord> candidates(Collection<NodeRecord> nodes) {
+        List<NodeRecord> able = nodes.stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
                 .toList();
-        List<NodeRecord> pinned = able.stream()
+        return areEnoughPinned(able) ? pinned(able) : able;
+    }
+
+    /** Nodes that may do nothing else are there to keep copies, and are used alone once they are on three machines. */
+    private static boolean areEnoughPinned(List<NodeRecord> able) {
+        return Spread.count(pinned(able), NodeRecord::getMachine) >= 3;
+    }
+
+    private static List<NodeRecord> pinned(List<NodeRecord> able) {
+        return able.stream()
                 .filter(node -> node.getHosts() == 0 && node.getApi().isEmpty())
                 .toList();
-        if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
-            return pinned;
+    }
+
+    List<NodeRecord> choose(Reconfiguration.Builder change, Situation situation) {
+        List<NodeRecord> able = candidates(configuration.members());
+        if (areEnoughPinned(able)) {
+            return able;
         }
         List<NodeRecord> holders = configuration.membersAmong(configuration.keepers());
         // With a zone for each copy, only as many more nodes in every zone are of any help.

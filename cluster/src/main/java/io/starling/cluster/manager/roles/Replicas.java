@@ -73,12 +73,16 @@ public final class Replicas {
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL);
         List<NodeRecord> able = Spread.willingOrElse(
                 chosen, Stream.concat(chosen.stream(), drained).toList());
+        List<NodeRecord> serving = configuration.members().stream()
+                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
+                .toList();
+        var room = new CopyRoom(configuration, roll, serving, able);
         weigh(able);
         countCopies();
         List<Shard> next = new ArrayList<>();
         for (int number = 0; number < Shards.COUNT; number++) {
             Shard before = configuration.shards().get(number);
-            Shard after = withJoining(number, before, step(number, before, able, news));
+            Shard after = withJoining(number, before, step(number, before, withRoom(before, able, room), news));
             next.add(after.toBuilder()
                     .clearDetours()
                     .addAllDetours(twoMachines.detours(after, links))
@@ -163,6 +167,14 @@ public final class Replicas {
     private Spread.Fitness fitness(NodeRecord node, List<String> holders, int number, Shard shard) {
         Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> isUpToDate(holder, number));
         return fitness == Spread.Fitness.FIT && twoMachines.isStalled(node, shard) ? Spread.Fitness.RESTING : fitness;
+    }
+
+    private List<NodeRecord> withRoom(Shard shard, List<NodeRecord> able, CopyRoom room) {
+        boolean urgent = !canCommit(shard);
+        return able.stream()
+                .filter(node -> shard.getReplicasList().contains(Configuration.name(node))
+                        || room.mayTake(node, copiesByNode.getOrDefault(Configuration.name(node), 0), urgent))
+                .toList();
     }
 
     private boolean mayAdd(int number, Shard shard, String node) {
