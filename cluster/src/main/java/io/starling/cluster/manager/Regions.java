@@ -123,6 +123,7 @@ final class Regions {
                     zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
                     !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left,
                     roomBytes,
+                    roll.of(node).map(contact -> contact.memory().marginBytes()).orElse(0L),
                     slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
                     node.getHealth() == NodeRecord.Health.SILENT,
                     roll.of(node).map(Contact::host).orElse(null)));

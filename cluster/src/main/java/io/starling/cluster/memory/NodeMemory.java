@@ -42,6 +42,11 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
         return heapBytes == 0 ? Long.MAX_VALUE : (long) (EASY_SHARE * budgetBytes() - heldBytes);
     }
 
+    /** What is left of its budget once that room is used. */
+    public long marginBytes() {
+        return (long) ((1 - EASY_SHARE) * budgetBytes());
+    }
+
     boolean takesData() {
         return heapBytes > 0 && (hosts > 0 || !copies.isEmpty());
     }

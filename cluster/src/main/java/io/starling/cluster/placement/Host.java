@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param threads how many may work on its regions at once
  * @param capacity the work of each of them beside that of other threads, usually 1. At 0 it is emptied as in a full drain.
  * @param roomBytes how much it should hold in regions. Above that, it gives some to nodes with room.
+ * @param marginBytes how much more it can hold before it is full, or 0 if that is not known
  * @param silent whether it is overdue. It keeps what it has and gets nothing new, so a false alarm moves nothing.
  * @param report its latest, or null if this leader has yet to hear one
  */
@@ -21,6 +22,7 @@ public record Host(
         String zone,
         double capacity,
         long roomBytes,
+        long marginBytes,
         NodeRecord.Drain drain,
         boolean silent,
         @Nullable HostReport report) {}

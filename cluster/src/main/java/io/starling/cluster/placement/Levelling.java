@@ -71,6 +71,7 @@ final class Levelling {
                     .toList();
             for (Copy copy : bulkiestFirst) {
                 Tile tile = copy.tile;
+                boolean full = siting.excess(giver, 0) > 0;
                 Worker taker = siting.hasRoom(giver, 0) || !budget.allowsLoading()
                         ? null
                         : siting.choose(
@@ -78,7 +79,9 @@ final class Levelling {
                                 twinsOf(copy),
                                 copy.load,
                                 worker -> isJudged(worker)
-                                        && siting.hasRoom(worker, tile.cost.bytes)
+                                        && (full
+                                                ? siting.excess(worker, tile.cost.bytes) == 0
+                                                : siting.hasRoom(worker, tile.cost.bytes))
                                         && budget.allows(worker));
                 if (taker != null) {
                     take(new Step(copy, taker, null, tile.fraction(copy), 0));

@@ -58,7 +58,17 @@ final class Siting {
      * that leave are gone. It needs room for its largest twice, since a box is built anew before the old one is dropped.
      */
     boolean hasRoom(Worker worker, double bytes) {
-        return roomBytes[worker.number] >= bytes + Math.max(bytes, largestBytes[worker.number]);
+        return lackingBytes(worker, bytes) <= 0;
+    }
+
+    /** How far past full it would then be, in margins. Where no host has room, this keeps the small ones alive. */
+    double excess(Worker worker, double bytes) {
+        long marginBytes = worker.host.marginBytes();
+        return marginBytes == 0 ? 0 : Math.max(0, lackingBytes(worker, bytes) / (double) marginBytes - 1);
+    }
+
+    private double lackingBytes(Worker worker, double bytes) {
+        return bytes + Math.max(bytes, largestBytes[worker.number]) - roomBytes[worker.number];
     }
 
     void onAdded(Copy copy) {
@@ -105,6 +115,7 @@ final class Siting {
                             + (stuck[worker.number] || tile.failed.contains(worker) || !hasRoom(worker, tile.cost.bytes)
                                     ? LAST_RESORT
                                     : 0);
+            score += LAST_RESORT * excess(worker, tile.cost.bytes);
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))

@@ -44,6 +44,7 @@ final class ModelCluster {
         /** It gives up a region of more, for lack of memory. */
         double mostObjects = Double.POSITIVE_INFINITY;
 
+        long marginBytes;
         double slowness = 1;
         Drain drain = Drain.NONE;
         boolean silent;
@@ -217,7 +218,16 @@ final class ModelCluster {
         for (Member m : members.values()) {
             HostReport report = m.heard ? m.report : null;
             hosts.add(new Host(
-                    m.process, threads, m.machine, m.zone, m.capacity, m.budgetBytes, m.drain, m.silent, report));
+                    m.process,
+                    threads,
+                    m.machine,
+                    m.zone,
+                    m.capacity,
+                    m.budgetBytes,
+                    m.marginBytes,
+                    m.drain,
+                    m.silent,
+                    report));
         }
         return hosts;
     }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reconciler alone. {@code -Dplacement.seed=N} gives every test other traffic and other noise. */
 class PlacementTest {
@@ -237,6 +238,32 @@ class PlacementTest {
 
         long built = cluster.lastRegion;
         cluster.members.values().forEach(member -> member.budgetBytes = member.heldBytes() / 2);
+        cluster.run(30);
+        assertThat(cluster.lastRegion).isEqualTo(built);
+    }
+
+    @ParameterizedTest(name = "a node is lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void whereNoNodeHasRoomASmallOneIsNotFilledBeforeTheLargeOnes(boolean loss) {
+        var cluster = loaded(5, 2);
+        Member small = cluster.members.get("n0");
+        for (Member member : cluster.members.values()) {
+            member.budgetBytes = member.heldBytes() / 2;
+            member.marginBytes = 10 * member.heldBytes();
+        }
+        small.marginBytes = small.heldBytes() / 4;
+
+        if (loss) {
+            cluster.lose(cluster.members.get("n1")::equals);
+        }
+        long before = small.heldBytes();
+        for (int second = 0; second < 30; second++) {
+            cluster.run(1);
+            assertThat(small.heldBytes()).isLessThan(before * 11 / 10);
+        }
+
+        assertThat(small.heldBytes()).isLessThan(small.budgetBytes + small.marginBytes);
+        long built = cluster.lastRegion;
         cluster.run(30);
         assertThat(cluster.lastRegion).isEqualTo(built);
     }

@@ -19,6 +19,9 @@ public final class CopyRoom {
     /** Copies come whole, so a full cluster cannot fill all nodes alike. */
     private static final double UNEVEN = 1.1;
 
+    /** Shards differ a little in size, and the fleet must still be able to grow. */
+    private static final double NEARLY_FULL = 0.95;
+
     private final Roll roll;
     private final List<NodeRecord> serving;
     private final List<NodeRecord> keepers;
@@ -43,7 +46,7 @@ public final class CopyRoom {
      * node's sake, but not in a cluster that is full throughout. An urgent one needs only to leave the node alive.
      */
     boolean mayTake(NodeRecord node, int copies, boolean urgent) {
-        return copies < room(node, urgent ? Double.POSITIVE_INFINITY : Math.max(1, UNEVEN * evenShare));
+        return copies < room(node, urgent ? Double.POSITIVE_INFINITY : Math.max(NEARLY_FULL, UNEVEN * evenShare));
     }
 
     /** Whether the copies can be spread over machines and zones so that no node is full. */
