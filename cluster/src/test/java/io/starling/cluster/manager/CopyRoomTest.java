@@ -47,7 +47,10 @@ class CopyRoomTest {
         cluster.world.runFor(millis(20_000));
 
         assertThat(copiesOn(cluster.status(0).orElseThrow(), 3)).isStrictlyBetween(before, 32L);
-        assertThat(cluster.place(OBJECTS + 1, 10)).containsOnly(Outcome.APPLIED);
+        assertThat(cluster.status(0).orElseThrow().getProblemsList())
+                .anyMatch(problem -> problem.contains("fewer than 3"))
+                .noneMatch(problem -> problem.contains("are refused"));
+        assertThat(cluster.place(OBJECTS, 10)).containsOnly(Outcome.APPLIED);
         cluster.start(5);
         cluster.await(CopyRoomTest::hasThreeCopies);
     }
