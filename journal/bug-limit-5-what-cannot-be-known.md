@@ -12,5 +12,5 @@ In each case two histories give the cluster the same inputs, and need different 
 | A `seq` from the future blocks a car. | A `seq` has no unit, so the later, lower one looks like any late report. | `OpenLimitsTest.aSeqFromTheFutureBlocksNoLaterReport` |
 | A restore revives a mark that 0.3.0 dropped, or whose id was forgotten. So it does one that lapsed under 0.4.0. | The table is the same as if it had never had the mark. | `OpenLimitsTest.aRestoreLeavesOutAMarkThatFormatOneDropped` and `aRestoreLeavesOutADroppedMarkOfAForgottenId` |
 | An `unknown` write applies late. | Its gateway hears nothing, whether or not the batch was committed. If it was, it cannot be taken back. | `LateWriteTest` |
-| Writes in a balancer's queue, or behind a dead `ingest`, make nothing stale. | No node hears anything, as when nobody writes. | None: it has no input to give. |
-| A reader that does not ping may read old lines as fresh. | A line cannot change once it is in the network. Only the reader's own clock tells how long it waited there. | None, for the same reason. |
+| Writes in a balancer's queue, or behind a dead `ingest`, make nothing stale. | No node hears anything, as when nobody writes. | `BalancerTest.aWriteThatWaitedInABalancerNeverAppliesBehindFreshResults` |
+| A reader that does not ping may read old lines as fresh. | A line cannot change once it is in the network. Only the reader's own clock tells how long it waited there. | `BalancerTest.progressThatWaitedInABalancerIsStale` |

@@ -97,6 +97,16 @@ class ReadinessTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "cluster-4: results stay fresh while a sender stays on an unready gateway and is always refused",
+            withExceptions = AssertionError.class)
+    void aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleInTheEnd() {
+        delay(250);
+        write(Arrival.Kind.LIVE, 20_000, () -> {});
+        assertThat(shedding).isTrue();
+    }
+
+    @Test
     void aPauseBesideABrokenLinkLeavesTheOtherGatewaysFreshWithinASecondAndAHalf() {
         pauseBesideABrokenLink();
         write(Arrival.Kind.LIVE, 1500, this::writeAtTheBystander);
