@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Exporter {
     private static final long FIRST_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
+    private static final long HOLD_WITHIN_MICROS = TimeUnit.SECONDS.toMicros(1);
     private static final int MOST_ATTEMPTS = 4;
     private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -35,6 +38,7 @@ final class Exporter {
     private final long startNanos;
     private final Map<String, List<Integer>> shardsByNode = new TreeMap<>();
     private final BitSet held = new BitSet();
+    private final Set<String> silent = new TreeSet<>();
     private int attempts;
     private long token;
 
@@ -87,6 +91,8 @@ final class Exporter {
             fail("The export has made no progress for too long. Start it again.");
         } else if (snapshot == 0) {
             attempt(newest);
+        } else if (!allHeld() && attempts < MOST_ATTEMPTS && newest - snapshot > HOLD_WITHIN_MICROS) {
+            goRoundTheSilent();
         } else if (nowNanos - holdNanos > ASK_AGAIN_NANOS) {
             tell(ExportAsk.Action.HOLD);
             if (nowNanos - fetchNanos > ASK_AGAIN_NANOS) {
@@ -122,7 +128,7 @@ final class Exporter {
         shardsByNode.clear();
         held.clear();
         for (int each = 0; each < Shards.COUNT; each++) {
-            var node = shardMap.reader(each, attempts);
+            var node = shardMap.reader(each, attempts, silent);
             if (node.isEmpty()) {
                 return;
             }
@@ -131,6 +137,18 @@ final class Exporter {
         token = env.random().nextLong();
         snapshot = newest + (FIRST_LEAD_MICROS << attempts++);
         tell(ExportAsk.Action.HOLD);
+    }
+
+    /** A node behind a broken link tells of no failure. */
+    private void goRoundTheSilent() {
+        shardsByNode.forEach((node, shards) -> {
+            if (!shards.stream().allMatch(held::get)) {
+                silent.add(node);
+            }
+        });
+        tell(ExportAsk.Action.RELEASE);
+        snapshot = 0;
+        activeNanos = env.nanos();
     }
 
     private void onSlice(ExportSlice slice) {

@@ -5,6 +5,7 @@ import io.starling.cluster.wire.Shard;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Which nodes keep which shards, by the newest view. */
@@ -31,7 +32,15 @@ final class ShardMap {
 
     /** Where to read the shard: at its first copy, and with each further attempt at the next. */
     Optional<String> reader(int shard, int attempt) {
-        List<String> replicas = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
+        return reader(shard, attempt, Set.of());
+    }
+
+    /** The same among the copies that are not shunned, if there are any. */
+    Optional<String> reader(int shard, int attempt, Set<String> shunned) {
+        List<String> all = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
+        List<String> replicas = shunned.containsAll(all)
+                ? all
+                : all.stream().filter(node -> !shunned.contains(node)).toList();
         return replicas.isEmpty() ? Optional.empty() : Optional.of(replicas.get(attempt % replicas.size()));
     }
 }
