@@ -4,6 +4,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.KnownVoters;
 import io.starling.cluster.wire.MemberMessage;
 import java.util.Collection;
 import java.util.Set;
@@ -18,20 +19,29 @@ public final class Lookout implements Actor {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final long cluster;
+    private final Set<String> asked = new TreeSet<>();
+    private final Set<String> heard = new TreeSet<>();
 
     private volatile boolean found;
+    private volatile Census census;
+
+    /** The newest voters that any of the nodes that were heard knows of. Those include this one. */
+    public record Census(KnownVoters voters, Set<String> heard) {}
 
     /** @param nodes whom to ask, besides the voters that the agent remembered */
-    public Lookout(Env env, Collection<String> nodes) {
+    public Lookout(Env env, Collection<String> nodes, KnownVoters voters) {
         cluster = ClusterIdFile.read(env.disk());
-        Set<String> asked = new TreeSet<>(nodes);
+        asked.addAll(nodes);
         asked.addAll(VotersFile.read(env.disk()));
-        asked.remove(env.self().node());
-        Envelope seek = Envelope.newBuilder()
-                .setCluster(cluster)
-                .setMember(MemberMessage.newBuilder().setSeek(true))
-                .build();
-        env.repeat(PERIOD_NANOS, () -> asked.forEach(node -> env.send(new Address(node, Address.AGENT), seek)));
+        asked.addAll(voters.getNamesList());
+        heard.add(env.self().node());
+        census = new Census(voters, Set.copyOf(heard));
+        env.repeat(PERIOD_NANOS, () -> seek(env));
+    }
+
+    /** Any thread may ask. */
+    public Census census() {
+        return census;
     }
 
     /** Whether the node has ever been a member. Any thread may ask. */
@@ -52,5 +62,25 @@ public final class Lookout implements Actor {
                 && !message.getMember().hasSeek()) {
             found = true;
         }
+        KnownVoters newest = census.voters();
+        if (message.getCluster() == cluster && message.getMember().hasSeek()) {
+            // A node that stopped before the others has missed who took its place.
+            KnownVoters theirs = message.getMember().getKnownVoters();
+            newest = theirs.getIndex() > newest.getIndex() ? theirs : newest;
+            asked.add(from.node());
+            asked.addAll(newest.getNamesList());
+        }
+        heard.add(from.node());
+        census = new Census(newest, Set.copyOf(heard));
+    }
+
+    private void seek(Env env) {
+        Envelope seek = Envelope.newBuilder()
+                .setCluster(cluster)
+                .setMember(MemberMessage.newBuilder().setSeek(true).setKnownVoters(census.voters()))
+                .build();
+        asked.stream()
+                .filter(node -> !node.equals(env.self().node()))
+                .forEach(node -> env.send(new Address(node, Address.AGENT), seek));
     }
 }

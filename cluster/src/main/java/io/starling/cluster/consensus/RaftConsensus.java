@@ -8,6 +8,7 @@ import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.KnownVoters;
 import io.starling.cluster.wire.RaftIdentity;
 import io.starling.cluster.wire.RaftPacket;
 import io.starling.cluster.wire.Roster;
@@ -114,8 +115,12 @@ public final class RaftConsensus implements Consensus {
     }
 
     /** The voters that a sequencer's folder names, if its node has a seat. Changes nothing on the disk. */
-    public static List<String> votersOn(Disk disk) {
-        return Rosters.voterNames(RaftFile.rosterOn(disk));
+    public static KnownVoters votersOn(Disk disk) {
+        Roster roster = RaftFile.rosterOn(disk);
+        return KnownVoters.newBuilder()
+                .setIndex(roster.getIndex())
+                .addAllNames(Rosters.voterNames(roster))
+                .build();
     }
 
     @Override

@@ -13,7 +13,6 @@ import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.Security;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -55,7 +54,7 @@ public final class NodeProcess {
         // The port comes first, so that a second process with a running node's name fails before it says anything.
         platform.listen(config.listeners().nodes());
         if (folder.isOfEarlierFormat()) {
-            List<String> voters = RaftConsensus.votersOn(folder.diskOf("sequencer"));
+            var voters = RaftConsensus.votersOn(folder.diskOf("sequencer"));
             new UpgradeGate(settings.name(), settings.seeds(), voters, platform, transport.versions()).await();
             folder.adoptFormat();
         }

@@ -3,6 +3,7 @@ package io.starling.server.process;
 import io.starling.cluster.agent.Lookout;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.wire.KnownVoters;
 import io.starling.server.transport.WireVersions;
 import io.starling.server.transport.WireVersions.Answer;
 import java.util.List;
@@ -32,20 +33,16 @@ final class UpgradeGate {
     private final WireVersions versions;
     private final Set<String> asked = new TreeSet<>();
 
-    /** The cluster cannot serve without a majority of these, so waiting for one costs nothing. */
-    private final List<String> voters;
-
+    private final boolean hasVote;
     private final Lookout lookout;
 
     /** @param voters as the node's folder has them, or none if it was no voter */
-    UpgradeGate(String self, List<String> seeds, List<String> voters, Platform platform, WireVersions versions) {
+    UpgradeGate(String self, List<String> seeds, KnownVoters voters, Platform platform, WireVersions versions) {
         this.self = self;
         this.versions = versions;
-        this.voters = voters;
+        hasVote = voters.getNamesCount() > 0;
         asked.addAll(seeds);
-        asked.addAll(voters);
-        asked.remove(self);
-        lookout = platform.spawn(Address.AGENT, env -> new Lookout(env, asked));
+        lookout = platform.spawn(Address.AGENT, env -> new Lookout(env, seeds, voters));
     }
 
     /** Blocks until the folder may be converted. */
@@ -68,6 +65,10 @@ final class UpgradeGate {
     }
 
     Optional<String> obstacle() {
+        Lookout.Census census = lookout.census();
+        List<String> voters = census.voters().getNamesList();
+        asked.addAll(voters);
+        asked.remove(self);
         Map<String, Answer> answers = new TreeMap<>(Map.of(self, Answer.SAME));
         asked.forEach(node -> answers.put(node, WireVersions.ask(node)));
         List<String> others =
@@ -78,13 +79,16 @@ final class UpgradeGate {
                     "another release runs on " + (others.isEmpty() ? caller.orElseThrow() : String.join(", ", others)));
         }
         // A member of this cluster that runs has passed its own gate, or was admitted by one that has.
-        if (lookout.hasFoundMember() || (voters.isEmpty() && !lookout.hasCluster())) {
+        if (lookout.hasFoundMember() || (!hasVote && !lookout.hasCluster())) {
             return Optional.empty();
-        } else if (voters.isEmpty()) {
+        } else if (!hasVote) {
             return Optional.of("it has no vote, and no member of its cluster has been heard to run this release");
         }
-        List<String> silent =
-                voters.stream().filter(node -> answers.get(node) == Answer.NONE).toList();
+        // The cluster cannot serve without a majority of the voters, so waiting for one costs nothing.
+        List<String> silent = voters.stream()
+                .filter(node ->
+                        answers.get(node) == Answer.NONE || !census.heard().contains(node))
+                .toList();
         return 2 * silent.size() < voters.size()
                 ? Optional.empty()
                 : Optional.of("it cannot tell which release its cluster runs, with no answer from "

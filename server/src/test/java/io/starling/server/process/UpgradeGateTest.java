@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.KnownVoters;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.server.disk.FileDisk;
 import io.starling.server.net.HostPort;
@@ -50,18 +51,48 @@ class UpgradeGateTest {
     void aNodeStartsBesideNodesOfAnEarlierRelease() throws IOException {
         try (var earlier = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             new Thread(() -> hangUpAfterPreface(earlier)).start();
-            assertThat(obstacle(List.of(SELF), List.of(SELF, "127.0.0.1:" + earlier.getLocalPort())))
-                    .isEmpty();
+            assertThat(obstacle(List.of("127.0.0.1:" + earlier.getLocalPort()), List.of())
+                            .orElse(""))
+                    .doesNotContain("another release");
         }
     }
 
     @Test
-    void aVoterWaitsForAMajorityOfTheVoters() throws IOException {
-        List<String> three = List.of(SELF, TestNode.freeName(), TestNode.freeName());
-        assertThat(obstacle(List.of(SELF), three).orElseThrow()).contains("no answer from");
+    void aVoterWaitsForAMajorityOfTheVoters() throws Exception {
+        String other = TestNode.freeName();
+        try (var platform = platform()) {
+            var gate = gate(platform, voters(1, name, other, TestNode.freeName()));
+            assertThat(gate.obstacle().orElseThrow()).contains("no answer from");
 
-        try (var unused = new TestNode("test", three.get(1), null)) {
-            assertThat(obstacle(List.of(SELF), three)).isEmpty();
+            try (var node = new TestNode("test", other, null)) {
+                answer(node, voters(0));
+                gate.await();
+            }
+        }
+    }
+
+    @Test
+    void formerVotersWaitForAMajorityOfThoseWhoTookTheirPlace() throws Exception {
+        try (var former = new TestNode("test", TestNode.freeName(), null);
+                var first = new TestNode("test", TestNode.freeName(), null);
+                var platform = platform()) {
+            KnownVoters newest = voters(9, first.name, TestNode.freeName(), TestNode.freeName());
+            var gate = gate(platform, voters(1, name, former.name, first.name));
+            assertThat(gate.obstacle())
+                    .as("before they have said what they know")
+                    .isPresent();
+
+            answer(former, newest);
+            answer(first, newest);
+            while (gate.obstacle().orElseThrow().contains(first.name)) {
+                Thread.onSpinWait();
+            }
+            assertThat(gate.obstacle().orElseThrow()).contains(newest.getNames(1));
+
+            try (var second = new TestNode("test", newest.getNames(1), null)) {
+                answer(second, newest);
+                gate.await();
+            }
         }
     }
 
@@ -80,7 +111,7 @@ class UpgradeGateTest {
                 var platform = platform()) {
             TestNode.Probe agent = seed.spawn(Address.AGENT);
             List<String> seeds = List.of(seed.name, TestNode.freeName(), TestNode.freeName());
-            var gate = new UpgradeGate(name, seeds, List.of(), platform, transport.versions());
+            var gate = new UpgradeGate(name, seeds, voters(0), platform, transport.versions());
             Address lookout = agent.next().from();
             var hint =
                     Envelope.newBuilder().setMember(MemberMessage.newBuilder().setLeader(""));
@@ -99,13 +130,39 @@ class UpgradeGateTest {
 
     @Test
     void aClusterOfOneNeedsNobody() throws IOException {
-        assertThat(obstacle(List.of(), List.of(SELF))).isEmpty();
+        try (var platform = platform()) {
+            assertThat(gate(platform, voters(0, name)).obstacle()).isEmpty();
+        }
     }
 
     private Optional<String> obstacle(List<String> seeds, List<String> voters) throws IOException {
         try (var platform = platform()) {
-            return new UpgradeGate(SELF, seeds, voters, platform, transport.versions()).obstacle();
+            return new UpgradeGate(
+                            SELF, seeds, voters(0, voters.toArray(String[]::new)), platform, transport.versions())
+                    .obstacle();
         }
+    }
+
+    private UpgradeGate gate(ThreadPlatform platform, KnownVoters voters) {
+        return new UpgradeGate(name, List.of(), voters, platform, transport.versions());
+    }
+
+    private static KnownVoters voters(long index, String... names) {
+        return KnownVoters.newBuilder()
+                .setIndex(index)
+                .addAllNames(List.of(names))
+                .build();
+    }
+
+    /** Waits until the gate asks this node, and answers as one that waits in its own. */
+    private static void answer(TestNode node, KnownVoters voters) throws Exception {
+        TestNode.Probe agent = node.spawn(Address.AGENT);
+        Address lookout = agent.next().from();
+        Envelope seek = Envelope.newBuilder()
+                .setCluster(CLUSTER)
+                .setMember(MemberMessage.newBuilder().setSeek(true).setKnownVoters(voters))
+                .build();
+        agent.send(lookout, seek);
     }
 
     /** Of a node that has been a member. */
