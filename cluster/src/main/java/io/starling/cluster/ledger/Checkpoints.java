@@ -8,18 +8,19 @@ import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 
 /** Saves the copies in turn, and deletes the segments of the shared log that nobody needs any more. */
 final class Checkpoints {
-    /** The log levels off at this multiple of the tables' size. More means less writing, and a slower restart. */
-    private static final int LOG_BYTES_PER_TABLE_BYTE = 4;
+    /**
+     * The log keeps this multiple of the tables' size, and its spare and partly needed segments take as much as the tables
+     * once more. More means less writing, and a slower restart.
+     */
+    private static final int LOG_BYTES_PER_TABLE_BYTE = 3;
 
     private static final long LEAST_GAP_BYTES = 4 << 10;
     private static final int LEAST_GAP_BLOCKS = 32;
-    private static final long LEAST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Env env;
     private final Env.Lane lane;
@@ -33,7 +34,6 @@ final class Checkpoints {
 
     private int saving;
     private long dueBytes = LEAST_GAP_BYTES;
-    private long dueNanos;
 
     Checkpoints(Env env, Env.Lane lane, ShardCopies copies, StepBacklog backlog, SharedLog log) {
         this.env = env;
@@ -43,13 +43,13 @@ final class Checkpoints {
         this.log = log;
         ownWriter = new CheckpointWriter(env.disk(), LedgerFiles.UNFINISHED_CHECKPOINT);
         imageWriter = new CheckpointWriter(env.disk(), LedgerFiles.UNFINISHED_IMAGE);
-        dueNanos = env.nanos();
         seconds = env.meters().histogram("ledger_checkpoint_seconds", "Time to write one shard's checkpoint.");
     }
 
+    /** Begins one checkpoint at most. */
     void tick() {
         trimLog();
-        if (saving > 0 || log.loggedBytes() < dueBytes || env.nanos() - dueNanos < 0) {
+        if (saving > 0 || log.loggedBytes() < dueBytes) {
             return;
         }
         ShardCopy oldest = null;
@@ -65,7 +65,6 @@ final class Checkpoints {
                     + LOG_BYTES_PER_TABLE_BYTE * oldest.table.bytes();
             // What a burst has logged beyond the due point stays owed, up to one round of all copies.
             dueBytes = Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes) + gapBytes;
-            dueNanos = env.nanos() + LEAST_GAP_NANOS;
             new Saving(oldest).writeSlice();
         }
     }

@@ -478,6 +478,24 @@ class LedgerTest {
     }
 
     @Test
+    void theLogLevelsOffNearFourTimesTheTables() {
+        var cluster = new LedgerCluster(5);
+        SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
+        cluster.objects = 20_000;
+        cluster.writesPerRequest = 80;
+
+        cluster.run(25_000);
+
+        // The node has three quarters of the ids, and each takes 60 bytes and its length.
+        double tableBytes = 0.75 * cluster.objects * (60 + "object-19999".length());
+        long logBytes = disk.list().stream()
+                .filter(name -> name.startsWith("batches-"))
+                .mapToLong(name -> disk.open(name).size())
+                .sum();
+        assertThat(logBytes / tableBytes).isBetween(3.0, 4.5);
+    }
+
+    @Test
     void restartsDoNotMakeTheLogGrow() {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
