@@ -14,6 +14,8 @@ asks whoever else the partner may have committed with. It does not act if a lead
 shows that its own disk is old. The first version took any admission for that, and a tester stopped it with a partner's folder from before its seat. So each
 new member now remembers how far the log had come.
 
+It [waits if it has restarted itself](bug-new-tools-3-old-voter-goes-on-alone.md).
+
 **A second bug.** `SafetyTest` had never run with two voters. One seed of 1,200 replaced a committed entry, with no part of the new code in it.
 One of two voters promoted a learner, committed with that one alone, and was rolled back. It then compared logs only with the other voter,
 who knew nothing. Every growth from one node to three passes through that state. A restarted voter of two now hears the learners as well.

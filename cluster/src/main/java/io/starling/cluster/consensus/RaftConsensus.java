@@ -53,6 +53,7 @@ public final class RaftConsensus implements Consensus {
     private final Machine machine;
     private final RaftFile file;
     private final GrowthNote growth;
+    private final Freshness freshness;
     private final long startedNanos;
     private final Founders founders;
     private final Timer alarm;
@@ -81,6 +82,7 @@ public final class RaftConsensus implements Consensus {
         SecondCluster.checkUnmarked(env.disk(), "a node that it has met");
         this.file = new RaftFile(env.disk());
         this.growth = new GrowthNote(env.notes(), warnings, seeds.stream().allMatch(self::equals));
+        this.freshness = new Freshness(env.notes(), warnings);
         this.mayFound = !file.isUnreadable()
                 && this.seeds.contains(self)
                 && !(group() == 0 && this.seeds.size() == 1 && growth.forbidsFounding());
@@ -195,7 +197,12 @@ public final class RaftConsensus implements Consensus {
             noteGrowth(member); // Before any answer can commit an entry among more voters.
             Seat sender = Rosters.seat(from, packet.getFromSeat());
             if (!member.isAlone() || Rosters.seats(file.roster(), sender)) {
-                member.onPacket(sender, packet);
+                RaftMember seated = member;
+                long applied = seated.applied();
+                seated.onPacket(sender, packet);
+                if (seated.applied() > applied) {
+                    freshness.onCommit();
+                }
             }
         } else if (packet.getToSeat() != seat().getId() && packet.getKind() == RaftPacket.Kind.APPEND) {
             send(from, standing()); // The leader should not count on a seat that this node has lost.
@@ -467,8 +474,7 @@ public final class RaftConsensus implements Consensus {
             survivor = new Survivor(file, seat(), member.applied(), env.random());
         }
         OptionalInt term = survivor.verdict();
-        if (term.isPresent() && hasListened()) {
-
+        if (term.isPresent() && hasListened() && freshness.isKnown()) {
             member.goOnAlone(term.getAsInt());
         } else {
             send(survivor.awaited(), standing().setProbe(survivor.probe()));

@@ -10,7 +10,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * Finds out whether one of two voters may go on alone, since the other's node has lost its seat. No election could ever
- * end, and yet this log has all that the two committed.
+ * end, and yet this log has all that the two committed, unless it is {@linkplain Freshness an old one}.
  *
  * <p>The lost seat may also have committed with a <i>witness</i>: a learner that it promoted, or a voter of the roster
  * before, if this one may never have been committed. Those are asked only once the loss is known, so that their answers

@@ -5,6 +5,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Notes;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -199,12 +200,19 @@ class SafetyTest {
 
         private void restart(String name, Runnable stop) {
             stop.run();
+            vouchUnlessBad(name);
             world.after(random.nextLong(millis(50)), () -> {
                 if (!world.node(name).up()) {
                     sparePower(name);
                     group.start(name);
                 }
             });
+        }
+
+        /** As an operator does for a restarted voter whose only partner has lost its disk. */
+        private void vouchUnlessBad(String name) {
+            Notes notes = world.node(name).notes;
+            notes.write("newest-" + notes.owner(), name.equals(badDisk) ? 0 : 1);
         }
 
         private void handOver(String heir) {

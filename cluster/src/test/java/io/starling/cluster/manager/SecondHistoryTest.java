@@ -150,6 +150,55 @@ class SecondHistoryTest {
     }
 
     @Test
+    void aMachineThatIsRolledBackToATimeOfTwoVotersDoesNotGoOnBesideAnEmptyPartner() {
+        var cluster = new TestCluster(SEEDS.subList(0, 2));
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        SimNode voter = cluster.world.node(name(0));
+        Runnable older = voter.backUp();
+        IntStream.of(2, 3).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+        cluster.drain(1);
+        cluster.await(s -> s.getNodes(1).getDrained());
+        cluster.place(100, 10);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        cluster.world.node(name(1)).wipe();
+        older.run();
+        voter.notes.lose();
+
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        IntStream.of(2, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
+    @Test
+    void aRestartedVoterOfTwoGoesOnBesideAnEmptyPartnerOnceForEachWordOfItsOperator() {
+        var cluster = new TestCluster(SEEDS.subList(0, 2));
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        cluster.place(100, 10);
+        SimNode voter = cluster.world.node(name(0));
+
+        for (int loss = 0; loss < 2; loss++) {
+            voter.powerLoss();
+            cluster.world.node(name(1)).wipe();
+            IntStream.of(0, 1).forEach(cluster::start);
+            cluster.world.runFor(millis(10_000));
+            assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+
+            voter.crash();
+            voter.notes.write("newest-" + voter.notes.owner(), 1);
+            cluster.start(0);
+            cluster.world.runFor(millis(10_000));
+            assertThat(cluster.seqsNear(10)).hasSize(100);
+        }
+    }
+
+    @Test
     void seedsOnTheFoldersOfAnEarlierTrialDoNotStopTheRealCluster() {
         var mishap = new TrialComesBack();
         TestCluster cluster = mishap.cluster;
