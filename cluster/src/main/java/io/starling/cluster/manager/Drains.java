@@ -1,6 +1,7 @@
 package io.starling.cluster.manager;
 
 import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.CopyRoom;
 import io.starling.cluster.manager.roles.Feeders;
@@ -27,9 +28,11 @@ final class Drains {
         this.planner = planner;
     }
 
-    /** Why a drain of the member must not begin. A node that is silent now may be gone for good. */
+    /** Why a drain of the member must not begin. A node that is silent now, or whose disk is, may be gone for good. */
     Optional<String> refusal(NodeRecord member, CutNews news) {
-        List<NodeRecord> rest = answering(rest(member));
+        List<NodeRecord> rest = answering(rest(member)).stream()
+                .filter(node -> roll.of(node).filter(Contact::hasStalledDisk).isEmpty())
+                .toList();
         // A cluster whose copies would outlive the loss of a node must not be left with votes that would not.
         boolean hardy = rest.stream().filter(NodeRecord::getMayKeepCopies).count() >= Replicas.COPIES;
         int votes = hardy && member.getMayVote() ? Replicas.COPIES : 0;

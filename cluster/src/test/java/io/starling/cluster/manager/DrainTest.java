@@ -188,6 +188,31 @@ class DrainTest {
     }
 
     @Test
+    void oneOfThreeIsRefusedBesideAStalledDisk() {
+        var cluster = new TestCluster(3);
+        cluster.world.node(name(1)).laneDelay(millis(60_000), millis(60_000));
+        cluster.world.runFor(millis(3_000));
+
+        assertThat(cluster.drain(2).orElseThrow().getNodes(2).getDrainObstacle())
+                .isNotEmpty();
+    }
+
+    @Test
+    void copiesThatAreLeavingCommitAgainWhenAnotherDiskStalls() {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+        cluster.world.node(name(1)).laneDelay(millis(60_000), millis(60_000));
+
+        cluster.drain(2);
+        cluster.world.runFor(millis(3_000));
+
+        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(status.getNodes(2).getDraining()).isTrue();
+        assertThat(status.getNodes(2).getDrained()).isFalse();
+    }
+
+    @Test
     void aNodeThatTheMajorityNeedsAfterLossesIsRefused() {
         var cluster = new TestCluster(5);
         for (int lost = 4; lost > 2; lost--) {

@@ -1,5 +1,6 @@
 package io.starling.cluster.manager.members;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.memory.NodeMemory;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Contact {
     /** About a second of steps under load. */
     private static final long NEAR_STEPS = 50;
+
+    /** As long as a node may be silent. */
+    private static final long STALLED_NANOS = MILLISECONDS.toNanos(600);
 
     private final @Nullable CopyReport[] copies = new CopyReport[Shards.COUNT];
 
@@ -98,6 +102,11 @@ public final class Contact {
     public boolean isUpToDate(int shard) {
         CopyReport copy = copies[shard];
         return copy != null && !copy.getStuck() && copy.hasBehind() && copy.getBehind() <= NEAR_STEPS;
+    }
+
+    /** Its copies may look up to date, since they take steps in memory, but they vouch for nothing. */
+    public boolean hasStalledDisk() {
+        return beat.getLedger().getSyncNanos() > STALLED_NANOS;
     }
 
     public @Nullable HostReport host() {

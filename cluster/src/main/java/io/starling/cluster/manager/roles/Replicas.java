@@ -108,7 +108,7 @@ public final class Replicas {
     private Shard step(int number, Shard shard, List<NodeRecord> able, CutNews news) {
         List<String> replicas = shard.getReplicasList();
 
-        if (shard.getLeavingCount() > 0 && canCommit(shard)) {
+        if (shard.getLeavingCount() > 0 && canCommit(shard, syncing(answering(shard)))) {
             if (news.getStored() < leftByStep.computeIfAbsent(number, key -> news.getStep())) {
                 return shard;
             }
@@ -127,7 +127,7 @@ public final class Replicas {
             return shardOn(replicas).toBuilder().addReplicas(missing.get(0)).build();
         } else if (missing.isEmpty()
                 && !leaving.isEmpty()
-                && wanted.size() >= Spread.LEAST_HOLDERS
+                && syncing(wanted).size() >= Spread.LEAST_HOLDERS
                 && wanted.stream().allMatch(node -> isUpToDate(node, number))) {
             return shardOn(replicas).toBuilder().addAllLeaving(leaving).build();
         }
@@ -253,10 +253,18 @@ public final class Replicas {
                 .toList();
     }
 
+    private List<NodeRecord> syncing(List<NodeRecord> nodes) {
+        return nodes.stream()
+                .filter(node -> roll.of(node).filter(Contact::hasStalledDisk).isEmpty())
+                .toList();
+    }
+
     private boolean canCommit(Shard shard) {
-        List<NodeRecord> answering = answering(shard);
-        return answering.size() >= 2
-                && (Configuration.spansMachines(answering) || !configuration.needsTwoMachines(shard));
+        return canCommit(shard, answering(shard));
+    }
+
+    private boolean canCommit(Shard shard, List<NodeRecord> nodes) {
+        return nodes.size() >= 2 && (Configuration.spansMachines(nodes) || !configuration.needsTwoMachines(shard));
     }
 
     private boolean isUpToDate(NodeRecord node, int shard) {

@@ -1,7 +1,5 @@
 package io.starling.cluster.manager.roles;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
@@ -14,9 +12,6 @@ import java.util.List;
 
 /** On two machines, each shard has a copy that is alone on one, and that every commit needs. Finds what holds it up. */
 final class TwoMachines {
-    /** As long as a node may be silent. */
-    private static final long STALLED_NANOS = MILLISECONDS.toNanos(600);
-
     private final Configuration configuration;
     private final Roll roll;
 
@@ -29,8 +24,7 @@ final class TwoMachines {
     boolean isStalled(NodeRecord node, Shard shard) {
         return configuration.outage().isEmpty()
                 && roll.of(node)
-                        .filter(contact -> !contact.beat().hasLedger()
-                                || contact.beat().getLedger().getSyncNanos() > STALLED_NANOS)
+                        .filter(contact -> !contact.beat().hasLedger() || contact.hasStalledDisk())
                         .isPresent()
                 && machinesOf(shard) == 2;
     }
