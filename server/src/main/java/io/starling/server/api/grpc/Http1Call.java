@@ -151,7 +151,7 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         arrivals.inboundWireSize(bytes);
         inputEnded = content instanceof LastHttpContent;
         deliver();
-        if (unread.readableBytes() > PREFIX_BYTES + Limits.MESSAGE_BYTES) {
+        if (unread.readableBytes() > PREFIX_BYTES + Limits.MESSAGE_BYTES && !holdsBack()) {
             close(
                     Status.RESOURCE_EXHAUSTED.withDescription(
                             "over " + Limits.MESSAGE_BYTES + " bytes of requests wait; send less at a time"),
@@ -185,6 +185,12 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
             }
         }
         delivering = false;
+        connection.setReading(!holdsBack());
+    }
+
+    /** The socket is all the flow control that there is. A live writer who waited in it would make results stale. */
+    private boolean holdsBack() {
+        return !closed && hasWholeMessage() && !connection.hasLiveWriter();
     }
 
     private boolean hasWholeMessage() {
@@ -247,6 +253,7 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         last.trailingHeaders()
                 .set("grpc-status", status.getCode().value())
                 .set("grpc-message", ESCAPER.escape(Objects.requireNonNullElse(status.getDescription(), "")));
+        connection.post(() -> connection.setReading(true));
         connection.post(() -> connection
                 .writeAndFlush(last)
                 .addListener(unused ->

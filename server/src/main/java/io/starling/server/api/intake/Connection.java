@@ -87,6 +87,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return paced;
     }
 
+    public boolean hasLiveWriter() {
+        return !liveWriters.isEmpty();
+    }
+
     /** Stop when what was read has to wait. Its time then counts until reading goes on. */
     public void setReading(boolean wanted) {
         if (wanted == reading) {
