@@ -17,4 +17,7 @@ no proxy can both pass a body on as it comes and keep it for another node. A str
 burst of megabytes that follows a lull. HAProxy repeats nothing over 1 MB, takes up to 2 MB for a stalled connection, and
 checks each node three times as often.
 
-**Test.** `.ci/extra.d/balancers`.
+No setting of nginx mends the sticking. Its source (`ngx_http_upstream_send_request_handler`) ignores room to send once it has
+passed a reply's head on. Only its gRPC module is exempt, which needs HTTP/2, and a node takes JSON only as HTTP/1.1.
+
+**Test.** `.ci/extra.d/balancers`. It expects nginx to fail on a burst after the reply has begun, and HAProxy on the large repeat.
