@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
 import io.starling.cluster.sim.Network;
+import io.starling.cluster.sim.SimNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,6 +92,27 @@ class GrowingTest {
         // More steps than the cutter keeps for a shard that stores none.
         for (int step = 0; step < 3_500; step++) {
             assertThat(cluster.place(1, 10)).containsOnly(Outcome.APPLIED);
+        }
+    }
+
+    @Test
+    void queriesByIdKeepOffTheCopiesThatAreStillEmpty() {
+        var cluster = new TestCluster(6);
+        cluster.place(500, 10);
+        cluster.world.runFor(millis(10_000));
+        cluster.world.network().tap(NO_IMAGES);
+        cluster.world.node(name(5)).crash();
+        cluster.world.runFor(millis(12_000));
+        var query = Query.newBuilder();
+        IntStream.range(0, 500).forEach(object -> query.getIdsBuilder().addValues("o" + object));
+
+        for (int turn = 0; turn < 16; turn++) {
+            SimNode node = cluster.world.node(name(1 + turn % 4));
+            node.pause();
+            cluster.world.after(millis(300), node::resume);
+
+            assertThat(cluster.seqs(query.build())).hasSize(500);
+            cluster.world.runFor(millis(1_000));
         }
     }
 

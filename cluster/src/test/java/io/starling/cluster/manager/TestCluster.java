@@ -140,6 +140,10 @@ final class TestCluster {
         Query query = Query.newBuilder()
                 .setCircle(Circle.newBuilder().setLon(lon).setLat(50).setMeters(1e6))
                 .build();
+        return seqs(query);
+    }
+
+    List<Long> seqs(Query query) {
         List<Answer> answers = new ArrayList<>();
         nodes.get(name(0)).ports().orElseThrow().queries().query(query, new Reply<>() {
             @Override

@@ -10,8 +10,8 @@ import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.FollowReport;
-import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Sighting;
 import io.starling.cluster.wire.View;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
@@ -65,7 +65,9 @@ public final class Follows {
     /** Which of each shard's copies is used, counted round and round. */
     private final int[] turns = new int[Shards.COUNT];
 
-    private List<Shard> shards = List.of();
+    /** By shard. A session waits for all its shards, so one empty copy would keep the others going round. */
+    private List<List<String>> wholeCopies = List.of();
+
     private int keys;
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
@@ -100,7 +102,8 @@ public final class Follows {
     }
 
     public void onView(View view) {
-        shards = view.getShardsList();
+        wholeCopies =
+                view.getShardsList().stream().map(Configuration::wholeCopies).toList();
     }
 
     /** Leaves the nodes that are late, and sends the orders that have gathered. */
@@ -245,7 +248,7 @@ public final class Follows {
 
     /** Empty if the shard has no copy. */
     private String nodeOf(int shard) {
-        List<String> nodes = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
+        List<String> nodes = shard < wholeCopies.size() ? wholeCopies.get(shard) : List.of();
         return nodes.isEmpty() ? "" : nodes.get(Math.floorMod(turns[shard], nodes.size()));
     }
 
