@@ -8,6 +8,6 @@ Found by a tester of the fixes to membership, run by a model.
 
 **Fix.** The leader tells each new member how far the log has come, and the survivor compares that with its own log.
 
-**Cost.** Every member has a small Raft file. A folder of 0.4.0 that never had a seat has no such date, and must be emptied in this case.
+**Cost.** Every member has a small Raft file. A partner with no such date held the survivor back, until that had to [know its own log to be the newest](bug-new-tools-3-old-voter-goes-on-alone.md) anyway.
 
 **Test.** `DrainTest.oneOfTwoMayComeBackWithAFolderFromBeforeItsSeat`.

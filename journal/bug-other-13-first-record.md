@@ -9,7 +9,7 @@ Found by a model's reading of the documents' own limits.
 **Fix.** The protocol already takes a voter that has forgotten everything, so the node goes on as one: its cluster removes the seat and gives a new one. Unlike an empty seed it never
 takes part in a founding. The damaged file stays until it hears of its group. A folder that was stopped for a second history is marked by a file of its own too, so that damage cannot free it.
 
-**What is left.** A cluster of one still stops and says why, since it has no other copy. One of two voters starts, but needs its folder emptied before the two serve.
+**What is left.** A cluster of one still stops and says why, since it has no other copy.
 
 **Cost.** The only voter of several nodes waits and logs the damage, where it used to exit.
 

@@ -112,8 +112,7 @@ public final class RaftConsensus implements Consensus {
         }
         warnings.once(
                 "The sequencer's log is corrupt in its first record, so this node waits for its cluster to give it"
-                        + " a new one. If the cluster does not serve and has only two voters, empty this node's data folder."
-                        + " If this was its only voter, restore a backup.");
+                        + " a new one. If this was its only voter, restore a backup.");
     }
 
     /** The voters that a sequencer's folder names, if its node has a seat. Changes nothing on the disk. */

@@ -76,9 +76,7 @@ final class Survivor {
                             || heard.getClaim().getIndex() > 0
                             || roster.getLearnersList().contains(seat)));
         } else {
-            // A node that was admitted at an unknown time may have been so after this disk's, if that is an old one.
-            boolean undated = heard.getAdmitted() && heard.getClaim().getIndex() == 0;
-            partnerLost = from.equals(partner.getNode()) && heard.getSeat() != partner.getId() && !undated;
+            partnerLost = from.equals(partner.getNode()) && heard.getSeat() != partner.getId();
         }
     }
 

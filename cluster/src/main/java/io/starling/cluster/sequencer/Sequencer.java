@@ -12,9 +12,7 @@ import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
-import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.Standing;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +44,7 @@ public final class Sequencer implements Actor {
         if (message.getConsensus().hasPulse()) {
             pulses.onPulse(from.node(), message.getConsensus().getPulse());
         } else if (message.hasConsensus()) {
-            consensus.onMessage(from.node(), withAdmission(message));
+            consensus.onMessage(from.node(), message.getConsensus());
         } else if (message.hasKeepAlive()) {
             onKeepAlive(from);
         } else if (cutter != null && message.hasCuts()) {
@@ -68,16 +66,6 @@ public final class Sequencer implements Actor {
         if (cutter != null) {
             cutter.advance();
         }
-    }
-
-    private static ConsensusMessage withAdmission(Envelope message) {
-        if (!message.getConsensus().hasStanding()) {
-            return message.getConsensus();
-        }
-        Standing.Builder standing = message.getConsensus().getStanding().toBuilder();
-        return ConsensusMessage.newBuilder()
-                .setStanding(standing.setAdmitted(message.getCluster() != 0))
-                .build();
     }
 
     /** Its own agent says when a voter should open the connections that it would need as the leader. */

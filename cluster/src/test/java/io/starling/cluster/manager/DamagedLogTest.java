@@ -48,6 +48,22 @@ class DamagedLogTest {
     }
 
     @Test
+    void soDoesOneOfTwo() {
+        var cluster = new TestCluster(List.of(name(0), name(1)));
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        cluster.place(100, 10);
+        damage(cluster, 1);
+        cluster.world.runFor(millis(3_000));
+
+        cluster.start(1);
+        cluster.world.runFor(millis(10_000));
+
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+        assertThat(cluster.await(s -> true).getNodesList()).hasSize(2).allMatch(NodeStatus::getVoter);
+    }
+
+    @Test
     void seedsThatAreAllDamagedFoundNothing() {
         var cluster = new TestCluster(3);
         IntStream.range(0, 3).forEach(node -> damage(cluster, node));
