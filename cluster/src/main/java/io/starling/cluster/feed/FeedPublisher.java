@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,7 +23,13 @@ public final class FeedPublisher implements ShardWatcher {
     /** A few milliseconds of catching up. A round that waited for much more would put other hosts behind in turn. */
     private static final int MISSED_CHANGES_PER_STEP = 40_000;
 
+    /** To catch up on so many is cheaper for a host than to load its regions anew, and to start all their queries again. */
+    private static final long AMPLE_CHANGES_PER_SLOT = 4;
+
+    private static final long AMPLE_CHANGES = 1024;
+
     private final Env env;
+    private final NodeRoom room;
     private final @Nullable ShardFeed[] feeds = new ShardFeed[Shards.COUNT];
     private final Subscriptions subscriptions;
     private final Loader loader = new Loader(feeds);
@@ -44,6 +51,7 @@ public final class FeedPublisher implements ShardWatcher {
 
     public FeedPublisher(Env env) {
         this.env = env;
+        room = env.room();
         subscriptions = new Subscriptions(env);
         routers = new Router[env.cores()];
         Arrays.setAll(routers, thread -> new Router());
@@ -97,7 +105,7 @@ public final class FeedPublisher implements ShardWatcher {
                 routers[feed.thread].route(feed, subscriptions.of(shard), subscriptions.routes(), false);
             }
         }
-        feed.history.trim();
+        feed.history.trim(room.isShort() ? 0 : AMPLE_CHANGES + AMPLE_CHANGES_PER_SLOT * feed.contents.slots());
     }
 
     @Override

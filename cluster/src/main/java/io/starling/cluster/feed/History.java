@@ -3,7 +3,7 @@ package io.starling.cluster.feed;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * Which of one shard's objects changed in the last three seconds, and where they were before, so that a host can resume at
+ * Which of one shard's objects have lately changed, and where they were before, so that a host can resume at
  * any copy. What they became is in the table.
  *
  * <p>Changes are numbered from 0, and lie in a ring of three ints each, so that the collector has nothing to copy.
@@ -24,6 +24,9 @@ final class History {
     private static final int BORN = 2;
     private static final int LEAST_CHANGES = 16;
     private static final long KEPT_MICROS = 3_000_000;
+
+    /** Longer than the cluster waits for a silent host. One that it has kept should go on with the regions that it has. */
+    private static final long LONGEST_KEPT_MICROS = 10_000_000;
 
     /** A pause between cuts ages the history by this much at most, since no host could move on during it. */
     private static final long LONGEST_STEP_MICROS = 200_000;
@@ -128,9 +131,11 @@ final class History {
         }
     }
 
-    /** Forgets old changes. */
-    void trim() {
-        while (firstRun < runs.size() && ageMicros - runs.getLong(firstRun + BORN) > KEPT_MICROS) {
+    /** Forgets old changes: after three seconds while it holds more than these, and else after ten. */
+    void trim(long ampleChanges) {
+        while (firstRun < runs.size()
+                && ageMicros - runs.getLong(firstRun + BORN)
+                        > (end - first > ampleChanges ? KEPT_MICROS : LONGEST_KEPT_MICROS)) {
             start = runs.getLong(firstRun);
             firstRun += RUN_LONGS;
             first = firstRun < runs.size() ? runs.getLong(firstRun + FROM) : reachedEnd;

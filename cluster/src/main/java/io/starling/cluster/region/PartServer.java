@@ -115,6 +115,7 @@ final class PartServer {
         approached = next;
         approaching.run();
         strain.onWork(env.nanos() - beganNanos);
+        sessions.all().forEach(session -> session.sendIfPressing(load)); // Or its gateways would start all parts anew.
         askForTurn();
         return true;
     }

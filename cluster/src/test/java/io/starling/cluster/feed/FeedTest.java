@@ -152,7 +152,7 @@ class FeedTest {
     void aRegionIsLostWhenItsChangesAreForgotten() {
         startWithRegion();
         world.network().isolate(List.of("host"));
-        cutFor(500);
+        cutFor(1_200);
         world.network().heal();
         cutFor(150);
 
@@ -163,7 +163,7 @@ class FeedTest {
     void aHostThatLostItsRegionsAsksForNoContentsAsOldAsThose() {
         startWithRegion();
         world.network().isolate(List.of("host"));
-        cutFor(500);
+        cutFor(1_200);
         long healedAt = snapshot;
         world.network().heal();
         cutFor(150);

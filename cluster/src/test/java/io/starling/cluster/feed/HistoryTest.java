@@ -1,11 +1,14 @@
 package io.starling.cluster.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HistoryTest {
     @Test
@@ -21,7 +24,7 @@ class HistoryTest {
                 snapshots.add(snapshot);
             }
             history.reach(snapshot);
-            history.trim();
+            history.trim(0);
 
             assertThat(history.start()).isLessThanOrEqualTo(Math.max(0, snapshot - 3_000_000));
             long since = random.nextLong(history.start(), snapshot + 1);
@@ -43,5 +46,17 @@ class HistoryTest {
             }
         }
         assertThat(history.start()).isGreaterThan(25_000_000);
+    }
+
+    @ParameterizedTest(name = "{0} changes")
+    @CsvSource({"10, 3", "60, 6", "1000, 10"})
+    void holdsUpToTenSecondsWhileItsChangesAreFew(int ampleChanges, int seconds) {
+        var history = new History(0);
+        for (long snapshot = 100_000; snapshot <= 20_000_000; snapshot += 100_000) {
+            history.add(0, 0, 0, 0);
+            history.reach(snapshot);
+            history.trim(ampleChanges);
+        }
+        assertThat(history.reached() - history.start()).isCloseTo(seconds * 1_000_000L, within(100_000L));
     }
 }

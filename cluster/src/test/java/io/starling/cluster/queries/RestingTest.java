@@ -6,7 +6,6 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query that gave way in a burst must not stay stale once its host can carry it again. */
 class RestingTest {
@@ -30,9 +29,6 @@ class RestingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-10: a host that has fallen over 3 s behind builds its regions and queries anew",
-            withExceptions = AssertionError.class)
     void aHostGoesOnWithItsRegionsAfterALongBurst() {
         subscriber.watch("cheap", square(0, 0, 1), false, 0);
         rig.world.runFor(millis(1000));
@@ -42,6 +38,7 @@ class RestingTest {
         rig.world.runFor(millis(2000));
 
         assertThat(rig.lostRegions).isZero();
+        assertThat(subscriber.allFresh()).isTrue();
     }
 
     private void burstOnAHostThatStaysBusy(double busy) {
