@@ -33,21 +33,25 @@ public final class HeapWatch {
 
     private static final long REST_NANOS = SECONDS.toNanos(2);
 
-    /** G1 frees most of what a marking has found in later collections, which another marking would call off. */
     private static final long REST_WHILE_FULL_NANOS = SECONDS.toNanos(10);
 
     private static final int REST_PER_COLLECTION = 20;
 
+    /** Of the limit. A young collection that frees less has found the end of the old garbage. */
+    private static final double LEAST_FREED_SHARE = 0.005;
+
     private final NodeRoom room;
     private final LongSupplier oldBytes;
     private final Runnable collect;
+    private final Runnable collectYoung;
     private final LongSupplier nanos;
     private long restedNanos;
 
-    HeapWatch(NodeRoom room, LongSupplier oldBytes, Runnable collect, LongSupplier nanos) {
+    HeapWatch(NodeRoom room, LongSupplier oldBytes, Runnable collect, Runnable collectYoung, LongSupplier nanos) {
         this.room = room;
         this.oldBytes = oldBytes;
         this.collect = collect;
+        this.collectYoung = collectYoung;
         this.nanos = nanos;
         restedNanos = nanos.getAsLong();
     }
@@ -74,7 +78,7 @@ public final class HeapWatch {
                 .toList();
         LongSupplier oldBytes =
                 () -> old.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
-        var watch = new HeapWatch(room, oldBytes, System::gc, System::nanoTime);
+        var watch = new HeapWatch(room, oldBytes, System::gc, new YoungCollections()::bringOnNext, System::nanoTime);
         var unused = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("room", true))
                 .scheduleWithFixedDelay(watch::look, 0, PERIOD_MILLIS, MILLISECONDS);
     }
@@ -86,8 +90,7 @@ public final class HeapWatch {
         if (bytes <= Math.max(trustedBytes, room.usedBytes())) {
             room.onMeasured(bytes);
         } else if (beganNanos - restedNanos >= 0) {
-            collect.run();
-            room.onMeasured(oldBytes.getAsLong());
+            room.onMeasured(collectDownTo(trustedBytes));
             long now = nanos.getAsLong();
             long restNanos = room.usedBytes() > trustedBytes ? REST_WHILE_FULL_NANOS : REST_NANOS;
             restedNanos = now + Math.max(restNanos, REST_PER_COLLECTION * (now - beganNanos));
@@ -98,5 +101,23 @@ public final class HeapWatch {
                         room.limitBytes() >> 20);
             }
         }
+    }
+
+    /**
+     * Returns what is left. G1 only marks when it is asked to collect, and frees old garbage with the young collections
+     * that follow, from the second on. A quiet node has none, and the next marking would call them off.
+     */
+    private long collectDownTo(long enoughBytes) {
+        collect.run();
+        long bytes = oldBytes.getAsLong();
+        for (int done = 0; bytes > enoughBytes; done++) {
+            long before = bytes;
+            collectYoung.run();
+            bytes = oldBytes.getAsLong();
+            if (done > 0 && before - bytes <= LEAST_FREED_SHARE * room.limitBytes()) {
+                break;
+            }
+        }
+        return bytes;
     }
 }

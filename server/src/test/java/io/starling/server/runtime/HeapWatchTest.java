@@ -11,8 +11,9 @@ class HeapWatchTest {
     private long liveBytes;
     private long garbageBytes;
     private long nanos;
+    private int youngSinceMarking;
     private final HeapWatch watch =
-            new HeapWatch(room, () -> liveBytes + garbageBytes, () -> garbageBytes = 0, () -> nanos);
+            new HeapWatch(room, () -> liveBytes + garbageBytes, () -> garbageBytes = 0, () -> {}, () -> nanos);
 
     @Test
     void aSmallHeapKeepsALargerShareSpare() {
@@ -30,6 +31,22 @@ class HeapWatchTest {
             assertThat(room.usedBytes()).isEqualTo(50);
         }
         assertThat(garbageBytes).as("the second look came too soon to collect").isEqualTo(60);
+    }
+
+    @Test
+    void norDoesGarbageThatOnlyLaterCollectionsFree() {
+        liveBytes = 50;
+        garbageBytes = 100;
+        watchWithMarkings().look();
+        assertThat(room.usedBytes()).isLessThanOrEqualTo(90);
+    }
+
+    @Test
+    void aHeapThatIsReallyFullIsSoonBelieved() {
+        liveBytes = 110;
+        watchWithMarkings().look();
+        assertThat(room.isShort()).isTrue();
+        assertThat(youngSinceMarking).isEqualTo(2);
     }
 
     @Test
@@ -59,5 +76,12 @@ class HeapWatchTest {
         nanos += SECONDS.toNanos(10);
         watch.look();
         assertThat(room.usedBytes()).isEqualTo(90);
+    }
+
+    /** As under G1. */
+    private HeapWatch watchWithMarkings() {
+        Runnable collectYoung = () -> garbageBytes -= ++youngSinceMarking > 1 ? Math.min(25, garbageBytes) : 0;
+        return new HeapWatch(
+                room, () -> liveBytes + garbageBytes, () -> youngSinceMarking = 0, collectYoung, () -> nanos);
     }
 }
