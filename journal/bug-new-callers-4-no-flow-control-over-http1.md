@@ -5,7 +5,7 @@
 **How it showed.** A Java client with 6,000 polygons of 16 KB never had more than about 700 of them fresh through the HAProxy
 recipe, and its other query was mostly stale. It reported no error. Through nginx all were fresh within 6 s.
 
-**Cause.** HAProxy brings gRPC as HTTP/1.1. The node read on while a worker parsed a message, and ended the call once 16 MiB
+**Cause.** The recipe brought gRPC as HTTP/1.1. The node read on while a worker parsed a message, and ended the call once 16 MiB
 waited. The client then sent everything again.
 
 **Fix.** Such a call stops reading its socket while a whole message waits. The find's script now has all 6,000 fresh within 4 s.
