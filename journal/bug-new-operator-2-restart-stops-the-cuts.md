@@ -9,7 +9,7 @@ and again for over 9 s while it fetched images. A join showed [the second stall 
 
 **Fix.** A copy that needs an image counts as new, and is not waited for. And one that is back within 8 s needs none, since nothing is committed without it.
 
-**What is left.** Writes wait while that node is away and reads its disk, unless its machine has another ledger node. A first fix let them go on,
+**What is left.** Writes wait while that node is away and reads its disk, unless its machine has another ledger node. That was 15.5 s in the tester's case, on busy cores. A first fix let them go on,
 and [acknowledged them on one machine](bug-limit-2-one-place.md). They can have two machines or go on, but not both.
 
 **Test.** `TwoMachinesTest`.

@@ -10,4 +10,4 @@ Suspected from reading by a tester of the operator's tools, run by a model.
 
 **Cost.** None.
 
-**Test.** `ProcessesIT.aNodeThatWaitsForItsClustersUpgradeStopsCleanly`.
+**Test.** `ProcessesIT.aNodeThatWaitsForItsClustersUpgradeStopsCleanly`, which gets 143 with the fix taken out.

@@ -13,4 +13,4 @@ in the agent's place asks for. Such a member has passed its gate, or was admitte
 
 **Cost.** Nodes without a vote start up to a second after the voters.
 
-**Test.** `UpgradeGateTest`.
+**Test.** `UpgradeGateTest`. Its two cases for a node without a vote were each seen to fail, with the seeds deciding again and with any caller as proof.

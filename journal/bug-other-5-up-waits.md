@@ -10,4 +10,4 @@ Found by the independent test of the operator's tools, run by a model.
 
 **Cost.** One more field in the status.
 
-**Test.** `ProcessesIT.upPassesOverADrainedNodeAndRestartsOneThatIsStopping`.
+**Test.** `ProcessesIT.upPassesOverADrainedNodeAndRestartsOneThatIsStopping`, which was seen to fail with the fix taken out.
