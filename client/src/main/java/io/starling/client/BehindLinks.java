@@ -3,9 +3,8 @@ package io.starling.client;
 import io.grpc.Status;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteRequest;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,6 +18,11 @@ final class BehindLinks {
     /** Otherwise an empty request shows that the link will be there when it is needed. */
     private static final long CHECK_EVERY_NANOS = 1_000 * Loop.MILLI;
 
+    /** While the word gets no answer at all, this often another link is tried, which a balancer may lead elsewhere. */
+    private static final long FURTHER_EVERY_NANOS = 100 * Loop.MILLI;
+
+    private static final int MOST_FURTHER_LINKS = 8;
+
     private static final byte[] BEHIND =
             WriteRequest.newBuilder().setBehind(true).build().toByteArray();
 
@@ -26,8 +30,9 @@ final class BehindLinks {
     private final Directory directory;
     private final BooleanSupplier isBehind;
     private final Backoff backoff;
-    private final Map<String, BehindLink> links = new HashMap<>();
+    private final List<BehindLink> links = new ArrayList<>();
     private boolean behind;
+    private long openedNanos;
 
     BehindLinks(Loop loop, Directory directory, BooleanSupplier isBehind) {
         this.loop = loop;
@@ -41,18 +46,39 @@ final class BehindLinks {
         List<String> wanted = directory.addresses();
         Loop.guarded(() -> behind = isBehind.getAsBoolean());
         for (String gateway : wanted) {
-            if (!links.containsKey(gateway) && backoff.allows(gateway, now)) {
-                var link = new BehindLink(gateway);
-                links.put(gateway, link);
-                link.start();
-                link.speak(now);
+            if (links.stream().noneMatch(link -> link.gateway.equals(gateway)) && backoff.allows(gateway, now)) {
+                open(gateway, now);
             }
         }
-        List.copyOf(links.values()).forEach(link -> link.tick(now, wanted.contains(link.gateway)));
+        List.copyOf(links).forEach(link -> link.tick(now, wanted.contains(link.gateway) && !isSpare(link)));
+        if (behind
+                && !links.isEmpty()
+                && links.size() < wanted.size() + MOST_FURTHER_LINKS
+                && now - openedNanos >= FURTHER_EVERY_NANOS
+                && links.stream().allMatch(link -> link.silentNanos() >= FURTHER_EVERY_NANOS)) {
+            open(wanted.get(links.size() % wanted.size()), now);
+        }
+    }
+
+    private void open(String gateway, long now) {
+        openedNanos = now;
+        var link = new BehindLink(gateway);
+        links.add(link);
+        link.start();
+        link.speak(now);
+    }
+
+    private boolean isSpare(BehindLink link) {
+        return !behind
+                && links.stream()
+                        .anyMatch(other -> !other.equals(link)
+                                && other.gateway.equals(link.gateway)
+                                && other.wasHeard()
+                                && other.heardNanos() >= link.heardNanos());
     }
 
     void close() {
-        List.copyOf(links.values()).forEach(link -> link.end(Status.CANCELLED));
+        List.copyOf(links).forEach(link -> link.end(Status.CANCELLED));
     }
 
     private final class BehindLink extends Link {
@@ -70,9 +96,12 @@ final class BehindLinks {
             send(behind ? Slices.of(BEHIND) : new Slices());
         }
 
+        long silentNanos() {
+            return unanswered == 0 ? 0 : loop.awakeNanosSince(Math.max(heardNanos(), owedSinceNanos));
+        }
+
         void tick(long now, boolean wanted) {
-            long silentNanos = unanswered == 0 ? 0 : loop.awakeNanosSince(Math.max(heardNanos(), owedSinceNanos));
-            if (!wanted || silentNanos >= PATIENCE_NANOS) {
+            if (!wanted || silentNanos() >= PATIENCE_NANOS) {
                 end(Status.DEADLINE_EXCEEDED);
             } else if (keepsToCluster() && now - spokeNanos >= (behind ? BEHIND_EVERY_NANOS : CHECK_EVERY_NANOS)) {
                 speak(now);
@@ -89,7 +118,7 @@ final class BehindLinks {
 
         @Override
         void onEnd(Status status) {
-            links.remove(gateway);
+            links.remove(this);
             backoff.failed(gateway, loop.now(), 0);
         }
     }

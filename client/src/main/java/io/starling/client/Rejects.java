@@ -61,6 +61,10 @@ final class Rejects {
         }
     }
 
+    List<StandingQuery> waiting() {
+        return waiting.stream().map(Waiting::query).toList();
+    }
+
     void tick(List<String> wanted, long now) {
         while (!waiting.isEmpty() && waiting.element().untilNanos <= now) {
             StandingQuery query = waiting.remove().query;

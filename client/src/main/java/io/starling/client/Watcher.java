@@ -233,6 +233,7 @@ final class Watcher {
         if (directory.isDeniedByAll(status) && streams.stream().noneMatch(Link::wasHeard)) {
             var error = new StarlingException(stream.gateway, status);
             placement.homeless().forEach(query -> fail(query, error));
+            placement.rejects.waiting().forEach(query -> fail(query, error));
         }
     }
 

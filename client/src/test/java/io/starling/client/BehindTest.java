@@ -7,6 +7,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteReply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -30,5 +31,20 @@ class BehindTest extends TwoGateways {
         time.advance(1000);
 
         assertThat(first.saidBehind).hasSizeBetween(19, 21).doesNotContainAnyElementsOf(carriers);
+    }
+
+    @Test
+    void theWordGoesRoundAFrozenNodeBehindABalancerOnOneMoreLink() {
+        StarlingClient client = connect(options(first).pinned(true).behind(() -> true));
+        time.await(client.write(Writes.update("car", 1, 13.4, 52.5).build()));
+        time.advance(1000);
+        assertThat(Set.copyOf(first.saidBehind)).hasSize(1);
+
+        first.frozen.add(first.saidBehind.get(0));
+        time.advance(200);
+        assertThat(Set.copyOf(first.saidBehind)).hasSize(2);
+
+        time.advance(10_000);
+        assertThat(Set.copyOf(first.saidBehind)).hasSize(2);
     }
 }

@@ -82,6 +82,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** The write calls that have carried the word that the sender is behind, once for each time. */
     final List<StreamObserver<WriteReply>> saidBehind = new CopyOnWriteArrayList<>();
 
+    /** Calls whose empty requests get no answer, as if a balancer had led them to a node that froze. */
+    final List<StreamObserver<WriteReply>> frozen = new CopyOnWriteArrayList<>();
+
     final AtomicInteger callsForAnotherCluster = new AtomicInteger();
 
     private final Server server;
@@ -168,7 +171,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
             }
             if (request.getWritesCount() > 0) {
                 onWrite.accept(request, replies);
-            } else if (!silent) {
+            } else if (!silent && !frozen.contains(replies)) {
                 replies.onNext(WriteReply.getDefaultInstance());
             }
         });
@@ -230,8 +233,12 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         }
 
         void fail(String cause) {
+            fail(Status.UNAVAILABLE.withDescription(cause));
+        }
+
+        void fail(Status status) {
             subscribers.remove(this);
-            frames.onError(Status.UNAVAILABLE.withDescription(cause).asException());
+            frames.onError(status.asException());
         }
 
         Progress.Builder progress(long snapshot) {

@@ -3,6 +3,7 @@ package io.starling.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -403,6 +404,24 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         pass(100);
 
         expect("stale", "fresh");
+    }
+
+    @Test
+    void aQueryThatWaitsForRoomHearsThatItsTokenIsDenied() {
+        streamOf(home).fail("gone");
+        passUntil("the move", 500, () -> !streamOf(spare).watches.isEmpty());
+        streamOf(spare).send(noRoom(1));
+        passUntil(
+                "the return",
+                2000,
+                () -> !home.subscribers.isEmpty() && !streamOf(home).watches.isEmpty());
+        streamOf(home).send(noRoom(1));
+        pass(50);
+
+        both.forEach(gateway -> streamOf(gateway).fail(Status.PERMISSION_DENIED));
+        time.advance(50);
+
+        assertThat(heard).last().asString().contains("PERMISSION_DENIED");
     }
 
     @Test
