@@ -8,7 +8,7 @@ on one machine left its third node at 145%, and all claims were refused.
 
 | Cause | Fix |
 |---|---|
-| A drain was judged by the sum of the budgets, but a node, machine or zone takes only one copy of each shard. | It is refused unless the copies can be spread so that `status` would call no node full. |
+| A drain was judged by the sum of the budgets, but a node, machine or zone takes only one copy of each shard. | It is refused unless the copies can be spread so that `status` would call no node nearly full. |
 | A repair never declined a node for memory. | A third copy does not take a node past 95%, or a tenth above the mean of the ledger nodes. No copy takes its data past 140%. |
 | Where no host was below 70%, regions went by CPU alone. | A region goes where it overfills least, and moves from a full node to one that is not. |
 

@@ -56,6 +56,24 @@ class CopyRoomTest {
     }
 
     @Test
+    void aDrainedCopyStaysWhileTheOnlyOtherNodeHasNoRoomForIt() {
+        var cluster = new TestCluster(4);
+        cluster.place(OBJECTS, 10);
+        cluster.world.runFor(millis(3_000));
+        assertThat(cluster.drain(2).orElseThrow().getNodes(2).getDraining()).isTrue();
+
+        cluster.world.node(name(3)).crash();
+        cluster.world.node(name(3)).heapBytes(SMALL_HEAP);
+        cluster.start(3, 0);
+        cluster.world.runFor(millis(20_000));
+
+        ClusterStatus status = cluster.status(0).orElseThrow();
+        assertThat(hasThreeCopies(status)).isTrue();
+        assertThat(status.getNodes(2).getDrained()).isFalse();
+        assertThat(status.getNodes(2).getDrainObstacle()).contains("no room");
+    }
+
+    @Test
     void aFullClusterOfEqualNodesStillRemakesALostNodesCopies() {
         var cluster = new TestCluster(4);
         cluster.place(OBJECTS, 10);

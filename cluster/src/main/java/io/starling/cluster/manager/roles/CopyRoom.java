@@ -49,7 +49,7 @@ public final class CopyRoom {
         return copies < room(node, urgent ? Double.POSITIVE_INFINITY : Math.max(NEARLY_FULL, UNEVEN * evenShare));
     }
 
-    /** Whether the copies can be spread over machines and zones so that no node is full. */
+    /** Whether the copies can be spread over machines and zones so that no node is nearly full. */
     public boolean suffices() {
         return memories(serving).stream().allMatch(node -> forecast.share(node, 0) <= 1)
                 && fits(NodeRecord::getMachine)
@@ -59,7 +59,7 @@ public final class CopyRoom {
     /** However large a machine or zone is, it takes only its part of each shard's copies. */
     private boolean fits(Function<NodeRecord, String> domain) {
         Collection<Integer> rooms = keepers.stream()
-                .collect(groupingBy(domain, summingInt(node -> room(node, 1))))
+                .collect(groupingBy(domain, summingInt(node -> room(node, NEARLY_FULL))))
                 .values();
         int most = Shards.COUNT * Math.max(1, copies() - rooms.size() + 1);
         return rooms.stream().mapToInt(room -> Math.min(most, room)).sum() >= copies() * Shards.COUNT;

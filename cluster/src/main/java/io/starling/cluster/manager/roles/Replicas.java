@@ -82,7 +82,7 @@ public final class Replicas {
         List<Shard> next = new ArrayList<>();
         for (int number = 0; number < Shards.COUNT; number++) {
             Shard before = configuration.shards().get(number);
-            Shard after = withJoining(number, before, step(number, before, withRoom(before, able, room), news));
+            Shard after = withJoining(number, before, step(number, before, able, room, news));
             next.add(after.toBuilder()
                     .clearDetours()
                     .addAllDetours(twoMachines.detours(after, links))
@@ -105,7 +105,7 @@ public final class Replicas {
         }
     }
 
-    private Shard step(int number, Shard shard, List<NodeRecord> able, CutNews news) {
+    private Shard step(int number, Shard shard, List<NodeRecord> able, CopyRoom room, CutNews news) {
         List<String> replicas = shard.getReplicasList();
 
         if (shard.getLeavingCount() > 0 && canCommit(shard, syncing(answering(shard)))) {
@@ -116,7 +116,7 @@ public final class Replicas {
             return shardOn(without(replicas, shard.getLeavingList()));
         }
         leftByStep.remove(number);
-        List<NodeRecord> wanted = wanted(number, shard, able);
+        List<NodeRecord> wanted = wanted(number, shard, withRoom(shard, able, room));
         List<String> missing = without(Spread.names(wanted), replicas);
         List<String> surplus = without(replicas, Spread.names(wanted));
         List<String> leaving = leaving(replicas, surplus);
@@ -127,6 +127,7 @@ public final class Replicas {
             return shardOn(replicas).toBuilder().addReplicas(missing.get(0)).build();
         } else if (missing.isEmpty()
                 && !leaving.isEmpty()
+                && wanted.size() == Math.min(COPIES, able.size())
                 && syncing(wanted).size() >= Spread.LEAST_HOLDERS
                 && wanted.stream().allMatch(node -> isUpToDate(node, number))) {
             return shardOn(replicas).toBuilder().addAllLeaving(leaving).build();
@@ -134,7 +135,7 @@ public final class Replicas {
         return shard.getLeavingCount() > 0 ? shardOn(replicas) : shard;
     }
 
-    /** A drained node's copy goes even if only two are left. Any other stays until it is replaced. */
+    /** A drained node's copy goes even if only two nodes are left. Any other stays until it is replaced. */
     private List<String> leaving(List<String> replicas, List<String> surplus) {
         List<String> drained = Spread.names(configuration.membersAmong(surplus).stream()
                 .filter(node -> node.getDrain() == NodeRecord.Drain.FULL)
