@@ -56,6 +56,21 @@ class CopyRoomTest {
     }
 
     @Test
+    void aPauseOfAnotherNodeMeanwhileFillsNoSmallOne() {
+        TestCluster cluster = threeLargeNodesAndSmallOnes(2, TestCluster::name, node -> "");
+        cluster.world.node(name(2)).crash();
+        cluster.world.runFor(millis(20_000));
+        long before = copiesOn(cluster.status(0).orElseThrow(), 3);
+
+        cluster.world.node(name(1)).pause();
+        cluster.world.runFor(millis(3_000));
+        cluster.world.node(name(1)).resume();
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(copiesOn(cluster.status(0).orElseThrow(), 3)).isEqualTo(before);
+    }
+
+    @Test
     void aDrainedCopyStaysWhileTheOnlyOtherNodeHasNoRoomForIt() {
         var cluster = new TestCluster(4);
         cluster.place(OBJECTS, 10);

@@ -43,10 +43,21 @@ public final class CopyRoom {
 
     /**
      * Whether a keeper with so many copies may take one more. A third copy waits rather than get new ids refused for one
-     * node's sake, but not in a cluster that is full throughout. An urgent one needs only to leave the node alive.
+     * node's sake, but not in a cluster that is full throughout. An urgent one needs only to leave the node alive, if
+     * every shard can then commit.
      */
     boolean mayTake(NodeRecord node, int copies, boolean urgent) {
-        return copies < room(node, urgent ? Double.POSITIVE_INFINITY : Math.max(NEARLY_FULL, UNEVEN * evenShare));
+        return copies
+                < room(
+                        node,
+                        urgent && canPairAll() ? Double.POSITIVE_INFINITY : Math.max(NEARLY_FULL, UNEVEN * evenShare));
+    }
+
+    private boolean canPairAll() {
+        int copies = keepers.stream()
+                .mapToInt(node -> room(node, Double.POSITIVE_INFINITY))
+                .sum();
+        return copies >= Spread.LEAST_HOLDERS * Shards.COUNT;
     }
 
     /** Whether the copies can be spread over machines and zones so that no node is nearly full. */

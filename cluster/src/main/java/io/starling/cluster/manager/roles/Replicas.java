@@ -171,7 +171,8 @@ public final class Replicas {
     }
 
     private List<NodeRecord> withRoom(Shard shard, List<NodeRecord> able, CopyRoom room) {
-        boolean urgent = !canCommit(shard);
+        // A silent or stalled copy is waited for, since what is put on a node in its place stays there.
+        boolean urgent = !canCommit(shard, configuration.committers(shard));
         return able.stream()
                 .filter(node -> shard.getReplicasList().contains(Configuration.name(node))
                         || room.mayTake(node, copiesByNode.getOrDefault(Configuration.name(node), 0), urgent))
