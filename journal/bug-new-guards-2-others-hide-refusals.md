@@ -10,6 +10,6 @@
 each within 2 s of the last, makes results stale. On real nodes 60 of 1,131 lines were then fresh. The gateway's other refusals
 keep their rule, since they single out no sender.
 
-**Cost.** Availability: three such bursts at one gateway make all results stale until 2 s after the last, even if different nodes passed them.
+**Cost.** Availability: three such bursts [from one node](bug-new-gates-1-first-writes-stale-all.md) make all results stale until 2 s after the last.
 
 **Test.** `ReadinessTest.aSlowSenderWhoIsAlwaysRefusedMakesResultsStaleBesideOthersWhoAreNot`.

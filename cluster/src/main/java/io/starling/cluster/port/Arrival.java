@@ -7,8 +7,9 @@ import java.util.Optional;
  *
  * @param earliestNanos by {@link WritePort#nanos}, the earliest at which it may have reached this machine whole, or have
  *     been held back from doing so
+ * @param passer tells the node that stands by and has passed it on, if any, from other such nodes
  */
-public record Arrival(long earliestNanos, Kind kind) {
+public record Arrival(long earliestNanos, Kind kind, int passer) {
     public enum Kind {
         /** Results are stale while it is late. */
         LIVE,
@@ -20,6 +21,10 @@ public record Arrival(long earliestNanos, Kind kind) {
         OBSTRUCTED,
         /** Live, but results were called fresh while it waited at a node that stands by. */
         DELAYED
+    }
+
+    public Arrival(long earliestNanos, Kind kind) {
+        this(earliestNanos, kind, 0);
     }
 
     public static Arrival live(long earliestNanos) {

@@ -2,6 +2,9 @@ package io.starling.cluster.writes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Knows whether this gateway keeps refusing live writes, which makes all results stale. One burst of refusals does not:
  * its sender has tried again, here or elsewhere, before its writes are late. Any thread may call it.
@@ -20,8 +23,14 @@ final class Refusals {
     private long lastNanos;
     private boolean appliedSince;
 
-    private int delayedBursts;
-    private long delayedNanos;
+    /** By the node that passed the writes on, since each may refuse its first ones with no fault. */
+    private final Map<Integer, Delays> delays = new HashMap<>();
+
+    private record Delays(int bursts, long lastNanos) {
+        boolean isForgotten(long nowNanos) {
+            return nowNanos - lastNanos > FORGET_NANOS;
+        }
+    }
 
     synchronized void onRefused(long nowNanos) {
         firstNanos = isOver(nowNanos) ? nowNanos : firstNanos;
@@ -34,13 +43,11 @@ final class Refusals {
      * Follows the refusal of writes that were late at a node that stands by. Their sender tries seldom, since its link is
      * slow, and other senders' applied writes say nothing of that link.
      */
-    synchronized void onDelayed(long nowNanos) {
-        if (delayedBursts == 0 || nowNanos - delayedNanos > FORGET_NANOS) {
-            delayedBursts = 1;
-        } else if (nowNanos - delayedNanos > QUIET_NANOS) {
-            delayedBursts++;
-        }
-        delayedNanos = nowNanos;
+    synchronized void onDelayed(int passer, long nowNanos) {
+        delays.values().removeIf(old -> old.isForgotten(nowNanos));
+        Delays before = delays.get(passer);
+        int bursts = before == null ? 1 : before.bursts + (nowNanos - before.lastNanos > QUIET_NANOS ? 1 : 0);
+        delays.put(passer, new Delays(bursts, nowNanos));
     }
 
     synchronized void onApplied() {
@@ -50,12 +57,13 @@ final class Refusals {
     /** Their cause has gone. */
     synchronized void end() {
         any = false;
-        delayedBursts = 0;
+        delays.clear();
     }
 
     synchronized boolean keepComing(long nowNanos) {
         return (!isOver(nowNanos) && lastNanos - firstNanos > BURST_NANOS)
-                || (delayedBursts >= LEAST_DELAYED_BURSTS && nowNanos - delayedNanos <= FORGET_NANOS);
+                || delays.values().stream()
+                        .anyMatch(of -> of.bursts >= LEAST_DELAYED_BURSTS && !of.isForgotten(nowNanos));
     }
 
     private boolean isOver(long nowNanos) {

@@ -90,7 +90,7 @@ final class RequestQueue implements PackedRequest.Listener {
             if (arrival.isAwaited() && lease.hasServed()) {
                 refusals.onRefused(now);
                 if (arrival.kind() == Arrival.Kind.DELAYED) {
-                    refusals.onDelayed(now);
+                    refusals.onDelayed(arrival.passer(), now);
                 }
                 announce();
             }

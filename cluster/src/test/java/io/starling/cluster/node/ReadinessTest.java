@@ -217,6 +217,14 @@ class ReadinessTest {
     }
 
     @Test
+    void oneRefusalAtEachOfManyNodesThatStandByMakesNothingStale() {
+        for (int passer = 1; passer <= 8; passer++) {
+            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, passer, outcome -> {});
+            write(Arrival.Kind.LIVE, 600, () -> assertThat(shedding).isFalse());
+        }
+    }
+
+    @Test
     void anElectionEndsNoStreamButALastingCutDoes() {
         List<String> ends = new ArrayList<>();
         nodes.ports(victim).queries().open(new QueryPort.Subscriber() {

@@ -113,9 +113,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     /** Its bytes come through such a node. Returns what must be told, before each piece, when that may have arrived there. */
-    public LongConsumer expectStamps() {
+    public LongConsumer expectStamps(int passer) {
         holdAllowance();
-        stamps = new Stamps(this);
+        stamps = new Stamps(this, passer);
         return stamps::onStamp;
     }
 
@@ -290,6 +290,10 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     boolean isReading() {
         return reading;
+    }
+
+    int passer() {
+        return stamps == null ? 0 : stamps.passer;
     }
 
     boolean wasDelayedElsewhere() {

@@ -11,12 +11,16 @@ final class Stamps implements Backlog {
     /** After this long without bytes, nobody waits for the passing node. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Tells that node from others. */
+    final int passer;
+
     private final Connection connection;
     private long stampNanos = Long.MIN_VALUE;
     private long heardNanos;
     private boolean firstOfRead = true;
 
-    Stamps(Connection connection) {
+    Stamps(Connection connection, int passer) {
+        this.passer = passer;
         this.connection = connection;
     }
 

@@ -73,8 +73,11 @@ public final class GatewayLink {
      */
     record Home(AdminPort admin, Supplier<Grants> grants, EventExecutor loop, LongSupplier clock, Runnable pollAll) {}
 
+    /** The first half of each link's id, by which a gateway knows this node again. */
+    private static final int PROCESS = new SecureRandom().nextInt();
+
     final String address;
-    final long id = new SecureRandom().nextLong();
+    final long id = (long) PROCESS << Integer.SIZE | Integer.toUnsignedLong(new SecureRandom().nextInt());
     private final Home home;
     private final Runnable onUp;
     private final Runnable onOver;
