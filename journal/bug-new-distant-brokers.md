@@ -7,12 +7,22 @@
 **Cause.** An admin client has one question in flight on a connection, so that for the ends waited behind those for the topics'
 ids. The reading thread waited for those too.
 
-**Fix, in part.** Each kind of question has a client and a thread of its own. At 100 ms, one process then had 0 stale lines of 329 in
-one run and 171 of 326 in another, and two processes had 129 of 355 and 316 of 324. At 30 ms there were none, before or after.
+The ends were also learnt only once a round trip, and dated from when they were asked for.
 
-What is left is probably the round trips themselves: a record waits for a fetch, and its lag is measured only once a round trip.
-Together they use up the 300 ms. A higher limit would call late results fresh, so they stay marked stale.
+**Fix.** Each kind of question has a client and a thread of its own, which alone left 0 to 98% of the lines stale. Three questions for the
+ends may now be under way, and half the shortest round trip, up to 50 ms, counts as a question's way to the brokers. The limit of
+300 ms stays.
 
-**Cost.** Three more connections to the brokers.
+| Round trip | Processes | Stale lines | Fresh ones were behind by up to |
+|---|---|---|---|
+| 100 ms, with only the first part of the fix | 1 | 60 of 558 | 0.25 s |
+| 100 ms | 1 | 0 of 562 | 0.35 s |
+| 100 ms | 2 | 0 of 576 | 0.25 s |
+| 120 ms | 1 | 12 of 483 | 0.31 s |
 
-**Test.** `IngestFaultsIT.resultsCanBeFreshWithDistantBrokers`.
+That is one run each, through a proxy that also stopped passing for the last 3 s.
+
+**Cost.** Five more clients of the brokers. If all of a link's delay is on the way back, results turn stale up to 50 ms later.
+
+**Tests.** `ReaderTest.asksForTheEndsAgainWhileAnswersAreOnTheirWay`, `LagTest.aQuestionsWayToDistantBrokersIsNoLagUpToABound` and
+`anAnswerThatWasOvertakenTakesNothingBack`, and `IngestFaultsIT.resultsCanBeFreshWithDistantBrokers`.
