@@ -15,4 +15,5 @@ off and starts again behind all other queries. A listing that finds no room when
 comparison for each visit to a leaf with queries. Not measured.
 
 **Test.** `RoomTest`, and `RandomRegionTest.theyDoSoInARoomThatIsTooSmall`. Both need the new room, so they were not run on the old
-code. `CheckedRegion` now lets a count be put off with its number unchanged, which could not happen in its tests before.
+code. With the bound on hits taken out, `RoomTest.aCrowdPutsOffTheAreasThatItEntersAndNoOthers` fails.
+`CheckedRegion` now lets a count be put off with its number unchanged, which could not happen in its tests before.

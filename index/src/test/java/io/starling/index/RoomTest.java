@@ -89,6 +89,22 @@ class RoomTest {
         assertThat(room.mostUsedBytes).isPositive().isLessThan(room.limitBytes());
     }
 
+    @Test
+    void aChangeTakesOnlyASmallPartOfTheRoom() {
+        long tag = region.watch(circle(LAT, 1_000), ANYWHERE, true);
+        region.settle(1);
+        for (int key = 0; key < 200; key++) {
+            region.put(Report.still(key, LON, LAT, 1, "t".repeat(1_000)), true);
+        }
+        for (int snapshot = 2; snapshot < 40; snapshot++) {
+            region.settle(snapshot);
+            region.gatherMore();
+        }
+
+        assertThat(region.subscribers.get(tag).count).isEqualTo(200);
+        assertThat(region.longestChange).isLessThanOrEqualTo((int) room.limitBytes() / 64);
+    }
+
     private void watchCounts(int queries) {
         for (int i = 0; i < queries; i++) {
             region.countOnly(region.watch(circle(LAT + i, 1_000), ANYWHERE, false));

@@ -54,7 +54,7 @@ public final class FeedPublisher implements ShardWatcher {
         room = env.room();
         subscriptions = new Subscriptions(env);
         routers = new Router[env.cores()];
-        Arrays.setAll(routers, thread -> new Router());
+        Arrays.setAll(routers, thread -> new Router(room.limitBytes()));
         restedNanos = env.nanos();
     }
 

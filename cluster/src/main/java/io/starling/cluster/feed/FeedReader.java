@@ -137,7 +137,8 @@ public final class FeedReader {
         inflow.review(contentsApplied);
     }
 
-    private long queuedBytes() {
+    /** The rows that wait for their snapshot. */
+    public long queuedBytes() {
         long bytes = 0;
         for (RegionFeed region : regions.values()) {
             bytes += region.bytes();

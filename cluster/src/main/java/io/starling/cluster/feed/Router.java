@@ -22,6 +22,11 @@ final class Router {
     /** From here on further shards wait, so only what one shard brings at once can be too much. */
     private static final long ENOUGH_LONG_LABELS_BYTES = 8 << 20;
 
+    /** Rows are copied several times on their way to a region, which may be on this node. */
+    private static final int ROOM_PARTS_FOR_ENOUGH = 96;
+
+    private final long enoughLongLabelsBytes;
+    private final long mostLongLabelsBytes;
     private final RowSorter sorter = new RowSorter();
     private final ObjectState stored = new ObjectState();
     private final BoxTree.Batch places = new BoxTree.Batch();
@@ -40,6 +45,12 @@ final class Router {
     private long snapshot;
     private int firstPiece;
 
+    /** The two bounds on long labels are lower in a small room. */
+    Router(long roomBytes) {
+        enoughLongLabelsBytes = Math.min(ENOUGH_LONG_LABELS_BYTES, roomBytes / ROOM_PARTS_FOR_ENOUGH);
+        mostLongLabelsBytes = enoughLongLabelsBytes * (MOST_LONG_LABELS_BYTES / ENOUGH_LONG_LABELS_BYTES);
+    }
+
     /** Nothing may have been gathered. */
     void onTargets(List<Target> numbered) {
         targets = numbered;
@@ -49,7 +60,7 @@ final class Router {
 
     /** Whether it should route no other shard until its rows have been sent. */
     boolean isFull() {
-        return longLabelsBytes >= ENOUGH_LONG_LABELS_BYTES;
+        return longLabelsBytes >= enoughLongLabelsBytes;
     }
 
     /**
@@ -166,7 +177,7 @@ final class Router {
         int bytes = sorter.put(firstPiece + target, stored, snapshot, names);
         if (bytes > RowSorter.LONG_LABELS_BYTES) {
             longLabelsBytes += bytes;
-            if (longLabelsBytes > MOST_LONG_LABELS_BYTES) {
+            if (longLabelsBytes > mostLongLabelsBytes) {
                 targets.get(target).subscription.overflow();
                 nextSlots[target] = 0;
             }

@@ -79,6 +79,9 @@ final class RowQueue {
         if (size == 0 && all.length > KEPT_BUFFERS) {
             all = new Bucket[] {new Bucket()};
         }
+        for (int i = 1; size == 0 && i < all.length; i++) {
+            all[i] = all[i].rows.bytes.length > FULL_BYTES / 2 ? new Bucket() : all[i];
+        }
     }
 
     long bytesThrough(long snapshot) {

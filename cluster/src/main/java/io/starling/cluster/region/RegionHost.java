@@ -154,14 +154,15 @@ public final class RegionHost implements Actor {
         }
     }
 
-    /** Returns what their objects take. */
+    /** Returns what their objects take. Their waiting rows are charged too. */
     private long chargeRegions() {
         long bytes = 0;
         for (HostedRegion region : regions.values()) {
             bytes += region.index.bytes();
         }
-        env.room().charge(bytes - chargedBytes);
-        chargedBytes = bytes;
+        long withRows = bytes + feeds.queuedBytes();
+        env.room().charge(withRows - chargedBytes);
+        chargedBytes = withRows;
         return bytes;
     }
 

@@ -37,7 +37,7 @@ public final class SessionBuffer {
     /** Returns where in {@link #array} the caller must write this many bytes. */
     int extend(int length) {
         if (length > bytes.length - end) {
-            moveTo(new byte[Math.max(2 * (size() + length), Math.min(GROWN_BYTES, 2 * bytes.length))]);
+            moveTo(new byte[Math.max(2 * size() + length + length / 8, Math.min(GROWN_BYTES, 2 * bytes.length))]);
         }
         end += length;
         return end - length;

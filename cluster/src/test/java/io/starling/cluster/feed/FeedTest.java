@@ -10,6 +10,7 @@ import io.starling.cluster.feed.FakeShards.Row;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
@@ -47,6 +48,7 @@ class FeedTest {
     private int checked;
     private int changesPerCut = 20;
     private long mostQueuedBytes = 128 << 20;
+    private long ledgerHeapBytes = 4L << 30;
     private boolean loads = true;
     private int largestMessage;
     private long sentBytes;
@@ -314,6 +316,27 @@ class FeedTest {
     }
 
     @Test
+    void aSmallLedgerNodeGathersFewLabelsAtOnce() {
+        ledgerHeapBytes = 128 << 20;
+        startWithOneSource(1_000);
+        int[] pending = new int[1];
+        int[] mostPending = new int[1];
+        world.network().tap((from, to, message) -> {
+            FeedData data = message.getFeed().getData();
+            pending[0] += data.getChanges().size();
+            mostPending[0] = Math.max(mostPending[0], pending[0]);
+            pending[0] = data.getContinued() ? pending[0] : 0;
+            return message;
+        });
+        putAll(1_000, 0, key -> key);
+        cutFor(30);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(regions.get(lastId).rows).hasSize(1_000);
+        assertThat(mostPending[0]).isBetween(1, 2 << 20);
+    }
+
+    @Test
     void aRegionIsLostRatherThanSentMoreLabelsOfOneShardThanALedgerNodeCanHold() {
         startWithOneSource(10_000 * Shards.COUNT);
         for (int slot = 0; slot < 10_000; slot++) {
@@ -480,6 +503,7 @@ class FeedTest {
         random = new SplittableRandom(seed);
         shards = new FakeShards(random);
         for (String name : LEDGERS) {
+            world.node(name).heapBytes(ledgerHeapBytes);
             world.node(name).boot().spawn(Address.LEDGER, env -> {
                 FeedPublisher publisher = new FeedPublisher(env);
                 shards.attach(publisher, 0);

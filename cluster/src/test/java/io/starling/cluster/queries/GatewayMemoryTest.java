@@ -20,7 +20,10 @@ final class GatewayMemoryTest {
         WeakReference<CheckingSubscriber> gone = hangUpWhileAnAreaWaits(rig);
         rig.world.runFor(millis(1000));
 
-        System.gc();
+        // One request is only a hint.
+        for (int tries = 0; tries < 20 && !gone.refersTo(null); tries++) {
+            System.gc();
+        }
         assertThat(gone.get()).isNull();
         assertThat(rig.gateway.unready()).isEmpty();
     }
@@ -60,6 +63,24 @@ final class GatewayMemoryTest {
         assertThat(subscriber.mostBytesAtOneSnapshot).isLessThan(2_500_000);
         assertThat(subscriber.allFresh()).isTrue();
         assertThat(bystander.progressesWithStaleness).isZero();
+    }
+
+    @Test
+    void oneAreaKeepsOnlySoMuchForAHostThatIsLate() {
+        Rig rig = new Rig(4, 1_200, 64 << 20);
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        subscriber.watch("town", square(-MIDDLE, -MIDDLE, 2 * Town.STEPS), true, 0);
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(1000))).isTrue();
+
+        rig.world.network().hold("h0", Rig.GATEWAY);
+        rig.town.lengthenTags(1_200);
+        assertThat(rig.world.runUntil(() -> rig.status.getRestingQueries() == 1, millis(1000)))
+                .isTrue();
+        rig.world.network().heal();
+
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(5000))).isTrue();
+        assertThat(subscriber.ending).isEmpty();
     }
 
     private static WeakReference<CheckingSubscriber> hangUpWhileAnAreaWaits(Rig rig) {

@@ -27,7 +27,7 @@ final class Settlement {
     final Projection projection = new Projection();
     final Effort effort = new Effort();
 
-    // The limits of PartialSink, or less in a small room.
+    // The limits of PartialSink, or less in a small room. A change is copied several times on its way to a caller.
     final int pieceBytes;
     final int changeBytes;
     private final int settleBytes;
@@ -38,9 +38,9 @@ final class Settlement {
     private long sentBytes;
 
     Settlement(RegionObjects fleet, QueryTable table, long roomBytes) {
-        pieceBytes = (int) Math.min(PartialSink.PIECE_BYTES, roomBytes / 32);
-        changeBytes = (int) Math.min(PartialSink.CHANGE_BYTES, roomBytes / 4);
-        settleBytes = (int) Math.min(PartialSink.SETTLE_BYTES, roomBytes / 2);
+        pieceBytes = (int) Math.min(PartialSink.PIECE_BYTES, roomBytes / 128);
+        changeBytes = (int) Math.min(PartialSink.CHANGE_BYTES, roomBytes / 64);
+        settleBytes = (int) Math.min(PartialSink.SETTLE_BYTES, roomBytes / 32);
         this.fleet = fleet;
         this.table = table;
         writer = new ChangeWriter(fleet, table.ranking);

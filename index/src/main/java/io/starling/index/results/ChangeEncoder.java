@@ -98,7 +98,11 @@ final class ChangeEncoder {
     }
 
     void trim() {
-        bytes = bytes.length > KEPT_BYTES ? new byte[KEPT_BYTES] : bytes;
+        trimFrom(KEPT_BYTES);
+    }
+
+    void trimFrom(int largeBytes) {
+        bytes = bytes.length > largeBytes ? new byte[KEPT_BYTES] : bytes;
     }
 
     /** Writes a field's length in the one byte left before its body, and shifts the body if that is not enough. */

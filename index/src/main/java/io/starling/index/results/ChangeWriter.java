@@ -196,6 +196,7 @@ public final class ChangeWriter {
         endedEvents = 0;
         countedEvents = 0;
         changeWords = 0;
+        encoder.trimFrom(PartialSink.PIECE_BYTES); // A busy region may never come to trim.
     }
 
     /** Lets go of buffers that large results have grown. */

@@ -1,7 +1,7 @@
 package io.starling.cluster.queries.plans;
 
+import com.google.protobuf.ByteString;
 import io.starling.cluster.region.PartialEntries;
-import io.starling.index.results.PartialSink;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -30,6 +30,9 @@ final class Backlogs {
     /** The log is up to twice as long as what it holds, and one array. */
     private static final int HEAP_PARTS = 32;
 
+    /** More than the pieces of first results that one audience may have asked for. */
+    private static final long LEAST_BYTES = 4 << 20;
+
     private static final long MOST_BYTES = 256 << 20;
 
     // The columns of a list's row.
@@ -50,7 +53,7 @@ final class Backlogs {
     private long liveBytes;
 
     Backlogs(long heapBytes) {
-        mostBytes = Math.max(PartialSink.CHANGE_BYTES, Math.min(MOST_BYTES, heapBytes / HEAP_PARTS));
+        mostBytes = Math.max(LEAST_BYTES, Math.min(MOST_BYTES, heapBytes / HEAP_PARTS));
     }
 
     /** The array that all entries lie in, until the next is added. A plan's lie in the order in which they came. */
@@ -66,8 +69,10 @@ final class Backlogs {
     /** Whether a plan with entries should stop waiting for its last host, now that another has reached the snapshot. */
     boolean isTooLong(Plan plan, long snapshot) {
         boolean small = rows[plan.backlog + BYTES] <= SMALL_BYTES;
+        // A nearest query's k members must come together, whatever they take. An area can start again in pieces.
+        boolean alone = plan.search.isNearest() && liveBytes == rows[plan.backlog + BYTES];
         return snapshot - oldest(plan) > LONGEST_MICROS * (small ? TIMES_LONGER_IF_SMALL : 1)
-                || (!small && liveBytes > mostBytes && liveBytes > rows[plan.backlog + BYTES]);
+                || (!small && liveBytes > mostBytes && !alone);
     }
 
     void add(Plan plan, long snapshot, PartialEntries.Reader entry) {
@@ -165,7 +170,10 @@ final class Backlogs {
 
     private void compact(int moreBytes) {
         byte[] old = log;
-        long leastBytes = Math.max(2 * (liveBytes + moreBytes), Math.min(USUAL_LOG_BYTES, 2L * old.length));
+        long neededBytes = liveBytes + moreBytes;
+        long leastBytes = Math.max(
+                neededBytes + Math.min(neededBytes, mostBytes / 2 + neededBytes / 8),
+                Math.min(USUAL_LOG_BYTES, 2L * old.length));
         log = spare.length >= leastBytes ? spare : new byte[Math.toIntExact(leastBytes)];
         spare = old.length <= USUAL_LOG_BYTES ? old : new byte[0];
         end = 0;
@@ -177,6 +185,7 @@ final class Backlogs {
                 end += length;
             }
         }
+        cursor.open(ByteString.EMPTY); // It would keep the old log from the collector.
     }
 
     private long snapshotAt(int position) {
