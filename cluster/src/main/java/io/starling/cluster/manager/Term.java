@@ -166,7 +166,7 @@ final class Term {
             return;
         } else if (named.isPresent() && !configuration.hasTaken(caller.requestId)) {
             onDrain(caller, named.get(), call.getDrain());
-        } else if (news.hasTimeOffsetMicros()) {
+        } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
             answerWithStatus(caller);
         }
     }

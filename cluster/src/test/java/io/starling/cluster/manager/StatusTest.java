@@ -189,6 +189,18 @@ class StatusTest {
     }
 
     @Test
+    void noStatusIsGivenBeforeTheClusterHasItsId() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
+        cluster.world
+                .network()
+                .tap((from, to, message) -> message.getLeader().getAdvice().hasChange() ? null : message);
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.world.runFor(World.millis(2_000));
+
+        assertThat(cluster.status(0)).isEmpty();
+    }
+
+    @Test
     void aClusterOfFourThatHasReplacedANodeMissesNoVoters() {
         var cluster = new TestCluster(4);
         cluster.world.node(name(3)).crash();
