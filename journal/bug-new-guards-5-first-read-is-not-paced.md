@@ -25,15 +25,20 @@ that looked only at its oldest connection never passed one over, since the loop 
 | Flood | Cold | Warm |
 |---|---|---|
 | The find's bursts, before | 51 of 76 | 3 to 9 of 80 |
-| The find's bursts | 11 of 82 | 0 |
+| The find's bursts | 6 to 11 of 82 | 0 |
 | 16,000 silent connections a second | | 2 of 189 |
 | 10,000 to 13,000 TLS hellos a second | 19 of 170 | 2 of 178 |
 | 13,000 connections a second with 950 calls each, and a writer who connects for each write | | 85 of 191, with 6 of 16 writes refused |
 
+With nine small nodes on those cores, 300 connections of calls made 0 or 1 of 180 lines stale at a gateway, but 16 to 83 through a
+node that stands by. 600 new ones a second made nine tenths stale there. The likely cause is that its gateway's 150 ms of
+allowance come on top of the 150 ms of patience. A patience of 50 ms got more writes refused, and was not kept. Nor were reads of
+4 KiB for callers without a role, which halved the cold burst's stale lines.
+
 **Cost.** In a flood, a connection's first write may be refused where it was late before, and the time may trail by 150 ms.
 
 **What is left.** Before it is read, a new writer is like any other new connection. A flood that fills the cores can get its
-writes refused, and results are then rightly stale. One token can still take all of a node's connections.
+writes refused, and results are then rightly stale. Through a node that stands by it takes less. One token can still take all of a node's connections.
 
 **Tests.** `FloodTest`, `ListenerTest`, `LineTest` and `StrangersTest.atTheLimitOfConnectionsTheOldestWithoutARoleMakesWay`.
 `FloodTest.aFirstWriteIsTakenInAnyFlood` and `StrangersTest.oneTokenLeavesConnectionsForOthers` are expected to fail.
