@@ -81,6 +81,22 @@ class TwoMachinesTest {
         }
 
         @Test
+        void writesGoOnWhileItsOnlyNodeKeepsRestartingAndItReturnsOnceItLasts() {
+            for (int life = 0; life < 6; life++) {
+                Fault.LONG_REPLAY.strike(cluster, 2);
+                if (life >= 2) {
+                    assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+                }
+            }
+
+            lone.laneDelay(millis(1), millis(1));
+            lone.crash();
+            cluster.start(2);
+
+            cluster.await(s -> s.getNodesCount() == 3 && isWell(s));
+        }
+
+        @Test
         void writesGoOnOnceTheSecondMachineIsRemoved() {
             Fault.CUT_OFF.strike(cluster, 2);
             assertThat(cluster.await(s -> true).getProblemsList())

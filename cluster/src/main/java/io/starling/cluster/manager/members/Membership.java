@@ -30,6 +30,7 @@ public final class Membership {
     private final Configuration configuration;
     private final Roll roll;
     private final Health health;
+    private final CrashLoops crashLoops;
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     /** Those of the last change, which may not be committed yet. */
     private Map<String, NodeRecord.Drain> proposedDrains = Map.of();
@@ -41,6 +42,7 @@ public final class Membership {
         this.configuration = configuration;
         this.roll = roll;
         health = new Health(configuration, roll, leader, nowNanos);
+        crashLoops = new CrashLoops(configuration);
     }
 
     public Links links() {
@@ -110,16 +112,20 @@ public final class Membership {
             long timeMicros,
             long nowNanos) {
         health.survey(news, nowNanos);
+        crashLoops.survey(roll.answering(nowNanos), nowNanos);
         proposedDrains = Map.of();
         List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
         int size = configuration.members().size();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
-            if (health.isLost(member, nowNanos)) {
+            boolean loops = crashLoops.keepsOut(member, nowNanos);
+            if (loops || health.isLost(member, nowNanos)) {
                 LOG.warn(
-                        "Removing {}, which has been silent for {} ms",
+                        "Removing {}, which {}",
                         name,
-                        roll.silentNanos(name, nowNanos) / 1_000_000);
+                        loops
+                                ? "keeps restarting"
+                                : "has been silent for " + roll.silentNanos(name, nowNanos) / 1_000_000 + " ms");
                 change.addRemoved(name);
                 if (member.getDrain() == NodeRecord.Drain.FULL) {
                     size--;
@@ -137,7 +143,7 @@ public final class Membership {
             change.setLosses(Losses.newBuilder().addAllLosses(losses));
         }
         for (Contact contact : roll.answering(nowNanos)) {
-            if (!configuration.isMember(contact.node().getPeer())) {
+            if (!configuration.isMember(contact.node().getPeer()) && !crashLoops.keepsOut(contact.node(), nowNanos)) {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
                         .setAdmission(configuration.version() + 1)
