@@ -13,3 +13,18 @@ That commit has the node's memory account, the cluster's id on every message and
 | 6 | c8956498 | 297 | 12,544 | 99% | 0 | 15.0 | 14.8 |
 
 Both stall where the host withholds hundreds of seconds of CPU. The one quiet run of the new code lies with the two of the old, which is too few to show a small cost.
+
+A second series, with seed 41002 and 3b4ad476, which has nearly all later fixes. Nothing was stale, refused or wrong.
+
+| Run | Commit | Seconds that the host withheld | Freshness p99, ms | Acknowledgement p99, ms | Server cores | Resident GB |
+|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 19 | 49 | 37 | 10.2 | 8.5 |
+| 2 | 3b4ad476 | 0 | 57 | 41 | 9.8 | 8.0 |
+| 3 | 0.4.0 | 2 | 53 | 40 | 10.2 | 7.8 |
+| 4 | 3b4ad476 | 1 | 48 | 36 | 9.9 | 7.9 |
+| 5 | 0.4.0 | 1 | 44 | 34 | 9.6 | 7.3 |
+| 6 | 3b4ad476 | 31 | 110 | 71 | 10.7 | 8.1 |
+| 7 | 0.4.0 | 4 | 56 | 37 | 10.3 | 8.1 |
+| 8 | 3b4ad476 | 0 | 51 | 38 | 10.0 | 8.3 |
+
+The medians of freshness are 51 ms for 0.4.0 and 54 for the new code, which is within the spread of either. Run 6 missed the waits, and had the most time withheld.
