@@ -14,4 +14,4 @@ sample, in which each zone has its share. On real nodes it was then ready in 0 o
 that would have applied. A sample can misjudge a cut of about half of a large cluster. A gateway that reaches most nodes, but
 neither twin of some box, is still ready.
 
-**Test.** `CutOffGatewayTest`.
+**Tests.** `CutOffGatewayTest`, whose case for that is expected to fail.

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The given addresses differ in their cluster, their tokens or their room. */
 class UnevenGatewaysTest extends TwoGateways {
@@ -36,6 +37,18 @@ class UnevenGatewaysTest extends TwoGateways {
         second.status = first.status;
         time.advance(10_000);
         assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "clients-6: a new client writes to a stranger while only that answers",
+            withExceptions = AssertionError.class)
+    void writesNothingToAStrangerWhileItsOwnClusterIsDown() {
+        first.down = true;
+        second.status = ScriptedGateway.cluster("stranger", second.node());
+        StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
+
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
     }
 
     @Test

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.NodeSettings.Role;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway loses its links to many nodes, but reaches the leader and the ledger. */
 class CutOffGatewayTest {
@@ -42,5 +46,31 @@ class CutOffGatewayTest {
         cluster.world.network().heal();
         cluster.world.runFor(millis(500));
         assertThat(cluster.place(gateway, 1, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ledger-1: a gateway that reaches most nodes, but no region of some box, stays ready",
+            withExceptions = AssertionError.class)
+    void itIsUnreadyWhileItReachesNoRegionOfABox() {
+        var cluster = new TestCluster(7);
+        for (int node = 0; node < 7; node++) {
+            cluster.roles.put(node, node < 5 ? Set.of(Role.VOTER, Role.LEDGER) : Set.of(Role.REGIONS));
+            cluster.world.node(name(node)).crash();
+            cluster.start(node, node < 5 ? 0 : 1);
+        }
+        cluster.world.runFor(millis(20_000));
+        String gateway = name(cluster.status(0).orElseThrow().getLeader().equals(name(1)) ? 2 : 1);
+        if (cluster.refusal(gateway).isPresent()) {
+            throw new IllegalStateException("The cluster does not serve.");
+        }
+
+        for (String host : List.of(name(5), name(6))) {
+            cluster.world.network().cut(gateway, host);
+            cluster.world.network().cut(host, gateway);
+        }
+        cluster.world.runFor(millis(3000));
+
+        assertThat(cluster.refusal(gateway)).isPresent();
     }
 }
