@@ -28,3 +28,6 @@ A second series, with seed 41002 and 3b4ad476, which has nearly all later fixes.
 | 8 | 3b4ad476 | 0 | 51 | 38 | 10.0 | 8.3 |
 
 The medians of freshness are 51 ms for 0.4.0 and 54 for the new code, which is within the spread of either. Run 6 missed the waits, and had the most time withheld.
+
+Single runs of 44a6d255 with the same flags, on the development machine, had no wrong answer, refused write or lost node.
+`stadium` with seed 7 met the waits, with a p99 of 35 ms. `mixed` with seed 90733 missed them: p99 214 ms, 0.3% stale, and 29 GB.
