@@ -62,11 +62,11 @@ class FloodTest {
         RawGrpc flooder = connect(1).get(0);
         flooder.call("Get", LOOKUP).sync();
         stopLoop(1);
-        lookUp(flooder, 3000);
+        lookUp(flooder, 5000);
 
         resume.countDown();
 
-        lookedUp.acquire(3000);
+        lookedUp.acquire(5000);
         assertThat(longestLagNanos).hasValueLessThan(MILLISECONDS.toNanos(1000));
     }
 
