@@ -48,6 +48,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a load balancer needs of a node: that one which stands by answers, health checks, and gRPC over HTTP/1.1. */
@@ -256,16 +258,18 @@ class BalancerTest {
         }
     }
 
-    @Test
-    void aNodeWhoseLargePacketsAreLostHangsUpOnTheWriterAndIsUnready() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 1400})
+    void aNodeWhoseLargePacketsAreLostHangsUpOnTheWriterAndIsUnready(int largestBytes) throws Exception {
         near.clock = System::nanoTime;
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/readyz").contains("200 OK")) {}
-            cable.largestBytes = 1400;
+            cable.largestBytes = largestBytes;
             try (Socket socket = node.connect()) {
                 socket.getOutputStream()
                         .write(Served.rawPost("/v1/write", UPDATE.repeat(50)).getBytes(ISO_8859_1));
+                socket.setSoTimeout(4000);
                 assertThat(catchThrowable(socket.getInputStream()::read)).isNull();
             }
             assertThat(get("/readyz")).contains("503");
