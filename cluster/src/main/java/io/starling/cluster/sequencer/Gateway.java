@@ -118,10 +118,10 @@ final class Gateway {
                 && (log == null || log.getId() == newest.beat.getEnded());
     }
 
-    /** One that keeps trailing is told to send its callers away, so its refusals need make nobody stale. */
+    /** One that keeps trailing is told to send its callers away, so its refusals count only if a sender stays. */
     boolean keepsRefusing(long nowNanos) {
         return newest != null
-                && !keepsTrailing()
+                && (!keepsTrailing() || newest.beat.getSenderStays())
                 && newest.beat.getRefusing()
                 && newest.nanos - refusingNanos > REFUSING_NANOS / 3
                 && nowNanos - newest.nanos < REFUSING_NANOS;

@@ -100,6 +100,7 @@ final class Beats {
                 .setBarrier(barrierWanted)
                 .setWatched(watched)
                 .setSenderBehind(requests.hasSenderBehind(now))
+                .setSenderStays(requests.senderStays(now))
                 .setRefusing(requests.keepsRefusing(now));
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;

@@ -15,6 +15,9 @@ final class Refusals {
     /** A sender that seldom writes and is refused each time also counts. */
     private static final long FORGET_NANOS = MILLISECONDS.toNanos(2_000);
 
+    /** Clients and balancers leave an unready node within two seconds, and a slow failover has ended by then too. */
+    private static final long STAYING_NANOS = MILLISECONDS.toNanos(10_000);
+
     /** Two may be chance. */
     private static final int LEAST_DELAYED_BURSTS = 3;
 
@@ -64,6 +67,11 @@ final class Refusals {
         return (!isOver(nowNanos) && lastNanos - firstNanos > BURST_NANOS)
                 || delays.values().stream()
                         .anyMatch(of -> of.bursts >= LEAST_DELAYED_BURSTS && !of.isForgotten(nowNanos));
+    }
+
+    /** Whether they have kept coming for so long that their sender evidently does not go elsewhere. */
+    synchronized boolean senderStays(long nowNanos) {
+        return !isOver(nowNanos) && lastNanos - firstNanos > STAYING_NANOS;
     }
 
     private boolean isOver(long nowNanos) {

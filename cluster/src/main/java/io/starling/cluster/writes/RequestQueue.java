@@ -131,9 +131,13 @@ final class RequestQueue implements PackedRequest.Listener {
         return offered.sumThenReset();
     }
 
-    /** A gateway that is cut off is unready and hangs up, so its refusals need make nobody else stale. */
+    /** A gateway that is cut off is unready and hangs up, so its refusals count only if a sender stays. */
     boolean keepsRefusing(long nowNanos) {
-        return !lease.isCutOff() && refusals.keepComing(nowNanos);
+        return lease.isCutOff() ? senderStays(nowNanos) : refusals.keepComing(nowNanos);
+    }
+
+    boolean senderStays(long nowNanos) {
+        return refusals.senderStays(nowNanos);
     }
 
     boolean hasSenderBehind(long nowNanos) {

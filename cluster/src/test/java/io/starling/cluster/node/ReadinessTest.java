@@ -57,10 +57,7 @@ class ReadinessTest {
 
     @Test
     void aGatewayThatReachesOnlyTheLeaderIsUnreadyWithinASecondAndMakesNobodyStale() {
-        followers.stream().skip(1).forEach(other -> {
-            world.network().cut(victim, other);
-            world.network().cut(other, victim);
-        });
+        cutFromAllButTheLeader();
         write(Arrival.Kind.LIVE, 1000, () -> {});
         write(Arrival.Kind.LIVE, 3000, () -> {
             assertThat(unready(victim)).isPresent();
@@ -96,12 +93,41 @@ class ReadinessTest {
                 .noneMatch(problem -> problem.contains("Gateway"));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250, 1500})
+    void aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleUntilItLeaves(int eachWayMs) {
+        if (eachWayMs == 0) {
+            cutFromAllButTheLeader();
+        }
+        delay(eachWayMs);
+        write(Arrival.Kind.LIVE, 13_000 + 4 * eachWayMs, () -> {});
+        write(Arrival.Kind.LIVE, 7000, () -> assertThat(shedding).isTrue());
+        assertThat(nodes.status(bystander).orElseThrow().getProblemsList())
+                .contains("Gateway " + victim + " keeps refusing writes, so results are stale.");
+        world.runFor(millis(2500 + eachWayMs));
+        assertThat(shedding).isFalse();
+    }
+
+    /** As nginx does, which has no other way to learn that the node is back. */
+    @Test
+    void aBalancerThatTriesAnUnreadyGatewayNowAndThenMakesNobodyStale() {
+        cutFromAllButTheLeader();
+        world.runFor(millis(1000));
+        for (int ms = 0; ms < 25_000; ms += 100) {
+            if (ms % 2500 == 0) {
+                nodes.send(victim, ++seq, Arrival.Kind.LIVE, outcome -> {});
+            }
+            world.runFor(millis(100));
+            assertThat(shedding).isFalse();
+        }
+    }
+
     @Test
     @ExpectedToFail(
-            value = "cluster-4: results stay fresh while a sender stays on an unready gateway and is always refused",
+            value = "cluster-4: results stay fresh while a sender stays on a node that reaches no other",
             withExceptions = AssertionError.class)
-    void aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleInTheEnd() {
-        delay(250);
+    void aSenderWhoStaysOnAnIsolatedGatewayMakesResultsStaleInTheEnd() {
+        world.network().isolate(List.of(victim));
         write(Arrival.Kind.LIVE, 20_000, () -> {});
         assertThat(shedding).isTrue();
     }
@@ -266,6 +292,13 @@ class ReadinessTest {
         write(Arrival.Kind.LIVE, 2000, () -> {});
         world.node(copies.get(1)).pause();
         return copies.get(1);
+    }
+
+    private void cutFromAllButTheLeader() {
+        followers.stream().skip(1).forEach(other -> {
+            world.network().cut(victim, other);
+            world.network().cut(other, victim);
+        });
     }
 
     private void writeAtTheBystander() {
