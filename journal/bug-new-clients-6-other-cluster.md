@@ -12,6 +12,6 @@ address was never compared.
 client takes a new cluster for its own only once over half of the given addresses lead there.
 
 **Cost.** One header. After a cluster is replaced at half of a client's given addresses or fewer, that client needs a restart.
-A client with one address follows whatever is there, as do the Python and TypeScript clients: tokens or TLS guard those.
+A client with one address follows whatever is there. [Python and TypeScript](bug-new-thin-clients-use-a-stranger.md) had the same bug.
 
 **Tests.** `WritesTest.writesToAnotherClusterOnlyOnceMostOfTheGivenAddressesLeadThere` and `MeantClusterTest`.

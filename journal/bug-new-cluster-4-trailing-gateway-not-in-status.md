@@ -13,6 +13,13 @@
 
 **Test.** `ReadinessTest.theStatusNamesAGatewayThatFollowsTheCutsFarBehind`.
 
-**Still open.** A sender who stays on an unready node is refused every time while other nodes' results are fresh. That holds for a gateway
-that trails or is cut off, and for a node that stands by and finds no gateway. To count those refusals would undo the fixes of hang-10 and
-[hang-2](bug-hang-2-reaches-only-the-leader.md), so it was not tried. `ReadinessTest.aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleInTheEnd` is expected to fail.
+**The sender who stays.** A sender who stayed on such a node was refused every time, while other nodes' results were fresh. To count those
+refusals at once would undo the fixes of hang-10 and [hang-2](bug-hang-2-reaches-only-the-leader.md). They now count once they have gone on for 10 s
+with no gap of 2 s. Clients and balancers have left by then, and nginx's try every 5 s does not add up. On real nodes, with a gateway that reached
+only the leader, a subscriber elsewhere was fresh all the time before the change, and never from 13 s after the cut with it.
+The cost is that one such sender makes all results stale until it leaves, which `status` explains. The test is
+`ReadinessTest.aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleUntilItLeaves`.
+
+**No fix for the rest.** A node that the leader does not hear cannot tell anybody of its refusals. To the others it is the same as a node that is
+off, so they would have to call all results stale whenever any node is lost. `ReadinessTest.aSenderWhoStaysOnAnIsolatedGatewayMakesResultsStaleInTheEnd`
+is expected to fail.

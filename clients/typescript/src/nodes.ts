@@ -1,5 +1,6 @@
 // Which node a request goes to, and when it goes to the next.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { CLUSTER_HEADER, Identity } from './identity.js';
 import { StarlingError } from './messages.js';
 
 export const PAUSE_MS = 50;
@@ -11,7 +12,7 @@ export class Unanswered extends Error {}
 
 /** Keeps to one node until it fails. A balancer counts as a node. */
 export class Nodes {
-  readonly headers: Record<string, string>;
+  readonly identity: Identity;
   readonly patienceMs: number;
   readonly retryForMs: number;
   readonly #urls: string[];
@@ -26,7 +27,8 @@ export class Nodes {
       new URL(server.includes('://') ? server : `http://${server}`).href.replace(/\/$/, ''),
     );
     this.#at = Math.floor(Math.random() * servers.length);
-    this.headers = Object.fromEntries(new Headers(token ? { Authorization: `Bearer ${token}` } : {}));
+    const headers = Object.fromEntries(new Headers(token ? { Authorization: `Bearer ${token}` } : {}));
+    this.identity = new Identity(this.#urls, headers, patienceMs);
     this.patienceMs = patienceMs;
     this.retryForMs = retryForMs;
   }
@@ -79,8 +81,10 @@ export class Nodes {
   }
 
   async #send(path: string, body: string | undefined, silenceMs: number): Promise<Buffer | undefined> {
+    const headers = await this.identity.headers();
+    if (!headers) throw new Unanswered(`${this.#urls.join(', ')}: ${this.identity.trouble}`);
     const url = this.current;
-    const { status, bytes } = await this.#exchange(url + path, body, silenceMs).catch((failure: Error) => {
+    const { status, bytes } = await this.#exchange(url + path, headers, body, silenceMs).catch((failure: Error) => {
       this.leave(url);
       throw new Unanswered(`${url}: ${failure.cause ?? failure.message}`, { cause: failure });
     });
@@ -94,6 +98,7 @@ export class Nodes {
 
   async #exchange(
     url: string,
+    headers: Record<string, string>,
     body: string | undefined,
     silenceMs: number,
   ): Promise<{ status: number; bytes: Buffer }> {
@@ -101,7 +106,8 @@ export class Nodes {
     const timer = setTimeout(() => abort.abort(new Error('no answer')), silenceMs);
     try {
       const method = body === undefined ? 'GET' : 'POST';
-      const reply = await fetch(url, { method, body, headers: this.headers, signal: abort.signal });
+      const reply = await fetch(url, { method, body, headers, signal: abort.signal });
+      this.identity.onReply(reply.headers.get(CLUSTER_HEADER));
       const parts: Uint8Array[] = [];
       for await (const part of reply.body ?? []) {
         parts.push(part);

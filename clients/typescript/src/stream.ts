@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
+import { CLUSTER_HEADER } from './identity.js';
 import { parseBytes } from './json.js';
 import type { Query, SentResult } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, isFinal, type Nodes } from './nodes.js';
@@ -90,7 +91,12 @@ export class Stream {
 
   /** Returns why the stream ended. */
   async #follow(url: string): Promise<string> {
-    const socket = new WebSocket(`${url}/v1/watch`, { headers: this.#nodes.headers, maxPayload: 0 });
+    const { identity } = this.#nodes;
+    const headers = await identity.headers();
+    if (!headers) return identity.trouble;
+    if (this.#watches.size === 0) return 'no watch is left';
+    const { cluster } = identity;
+    const socket = new WebSocket(`${url}/v1/watch`, { headers, maxPayload: 0 });
     this.#socket = socket;
     this.#progress = { ...this.#progress, freshUntil: -Infinity };
     let deadline = performance.now() + this.#patienceMs;
@@ -103,6 +109,7 @@ export class Stream {
     let longLineUntil = 0;
     const cause = await new Promise<string>((end) => {
       pinger = setInterval(() => {
+        if (cluster !== identity.cluster) return end('it is of the cluster that the client has left');
         if (wire.bytesRead > bytesAtTick && !hadLine && [...this.#watches.values()].some((state) => !state.answered)) {
           longLineUntil = performance.now() + this.#patienceMs;
         }
@@ -114,7 +121,8 @@ export class Stream {
       }, PING_MS);
       socket.on('error', (failure) => end(failure.message));
       socket.on('close', () => end('the connection ended'));
-      socket.on('unexpected-response', (_, { statusCode = 0 }) => {
+      socket.on('unexpected-response', (_, { statusCode = 0, headers: replied }) => {
+        identity.onReply(replied[CLUSTER_HEADER]);
         if (isFinal(statusCode)) this.#failAll(`${url} rejected the stream with status ${statusCode}.`);
         end(`status ${statusCode}`);
       });

@@ -18,6 +18,7 @@ let replies = [];
 let requests = [];
 
 const server = createServer(async (request, reply) => {
+  if (request.url.endsWith('/readyz')) return reply.end();
   requests.push({ path: request.url, writes: (await text(request)).split('\n').map((line) => JSON.parse(line)) });
   const outcomes = replies.length > 0 ? replies.shift() : ['refused'];
   reply.writeHead(outcomes ? 200 : 502);

@@ -9,6 +9,7 @@ from typing import AsyncIterator, Sequence
 import aiohttp
 from yarl import URL
 
+from .identity import Identity
 from .messages import StarlingError
 from .meter import Meter
 
@@ -40,6 +41,7 @@ class Nodes:
             trace_configs=[self.meter.tracing],
             headers={"Authorization": f"Bearer {token}"} if token else None,
             connector=aiohttp.TCPConnector(ssl=tls, limit=0) if tls else aiohttp.TCPConnector(limit=0))
+        self.identity = Identity(self._urls, self.session, patience)
 
     @property
     def current(self) -> str:
@@ -80,11 +82,18 @@ class Nodes:
             self._answered_at = time.monotonic()
             return content
 
+    async def headers(self) -> dict[str, str]:
+        if (headers := await self.identity.headers()) is None:
+            raise Unanswered(f"{', '.join(self._urls)}: {self.identity.trouble}")
+        return headers
+
     async def _exchange(self, path: str, body: bytes | None, silence: float) -> bytes | None:
-        url = self.current
+        headers, url = await self.headers(), self.current
         try:
             async with asyncio.timeout(silence) as timer, self.session.request(
-                    "GET" if body is None else "POST", URL(url + path, encoded=True), data=body) as reply:
+                    "GET" if body is None else "POST", URL(url + path, encoded=True), data=body,
+                    headers=headers) as reply:
+                self.identity.on_reply(reply.headers)
                 parts = []
                 async for part in reply.content.iter_any():
                     parts.append(part)

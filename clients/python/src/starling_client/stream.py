@@ -12,7 +12,7 @@ from typing import Any
 import aiohttp
 
 from .messages import Query, StarlingError
-from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes, is_final
+from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes, Unanswered, is_final
 from .watch import Progress, Watch, WatchState
 
 FRESH_SECONDS = 0.5
@@ -83,15 +83,17 @@ class Stream:
         while self._watches:
             url = self._nodes.current
             try:
-                await self._follow(url)
+                await self._follow(url, await self._nodes.headers())
             except TimeoutError:
                 log.info("%s was not fresh for %s s", url, self._patience)
                 # If the whole cluster is slow, or a result is huge, haste would only add to the work.
                 self._patience = min(2 * self._patience, MOST_PATIENCE_SECONDS)
-            except (aiohttp.ClientError, OSError) as failure:
+            except (aiohttp.ClientError, OSError, Unanswered) as failure:
                 log.warning("%s: %s", url, failure)
-                if isinstance(failure, aiohttp.WSServerHandshakeError) and is_final(failure.status):
-                    return self._end_all(f"{url} rejected the stream with status {failure.status}.")
+                if isinstance(failure, aiohttp.WSServerHandshakeError):
+                    self._nodes.identity.on_reply(failure.headers or {})
+                    if is_final(failure.status):
+                        return self._end_all(f"{url} rejected the stream with status {failure.status}.")
             except Exception as failure:
                 return self._end_all(f"The stream from {url} cannot be read: {failure!r}")
             for state in self._watches.values():
@@ -100,8 +102,8 @@ class Stream:
             await asyncio.sleep(random.uniform(0, self._pause))
             self._pause = min(2 * self._pause, LONGEST_PAUSE_SECONDS)
 
-    async def _follow(self, url: str) -> None:
-        loop, meter = asyncio.get_running_loop(), self._nodes.meter
+    async def _follow(self, url: str, headers: dict[str, str]) -> None:
+        loop, meter, cluster = asyncio.get_running_loop(), self._nodes.meter, self._nodes.identity.cluster
         deadline, is_long = loop.time() + self._patience, False
 
         def leave_at(when: float) -> None:
@@ -124,13 +126,15 @@ class Stream:
                     leave_at(loop.time() + self._patience)
 
         async with asyncio.timeout_at(deadline) as timer:
-            socket = await self._nodes.session.ws_connect(f"{url}/v1/watch", max_msg_size=0)
+            socket = await self._nodes.session.ws_connect(f"{url}/v1/watch", max_msg_size=0, headers=headers)
             self._progress, self._ping_times, lines = Progress(), {}, 0
             self._outbox = {name: state.line for name, state in self._watches.items()}
             self._opened_at, self._awaited = time.monotonic(), set(self._watches)
             helpers = [asyncio.create_task(self._send(socket)), asyncio.create_task(wait_out_long_lines())]
             try:
                 while (message := await socket.receive()).type is aiohttp.WSMsgType.TEXT:
+                    if cluster != self._nodes.identity.cluster:
+                        return log.info("%s is of the cluster that the client has left", url)
                     lines += 1
                     line = json.loads(message.data)
                     if is_long and self._is_first_result(line):

@@ -30,4 +30,23 @@ class MeantClusterTest {
             assertThat(stub.status(request).getNodesCount()).isOne();
         }
     }
+
+    @Test
+    void soIsARequestOverHttpAndTheNodeSaysWhoseItIs() throws Exception {
+        var ports = new ScriptedPorts();
+        try (var served = new Served(ports.ports())) {
+            ports.cluster = 0;
+            assertThat(served.get("/readyz").headers().firstValue("Starling-Cluster"))
+                    .isEmpty();
+            ports.cluster = 0xcd;
+            assertThat(served.get("/readyz").headers().firstValue("Starling-Cluster"))
+                    .hasValue("cd");
+            var refusal =
+                    served.post("/v1/write", "{\"op\":\"remove\",\"id\":\"a\",\"seq\":1}", "Starling-Cluster", "ab");
+            assertThat(refusal.statusCode()).isEqualTo(503);
+            assertThat(refusal.headers().firstValue("Starling-Cluster")).hasValue("cd");
+            assertThat(served.get("/v1/status", "Starling-Cluster", "cd").statusCode())
+                    .isEqualTo(200);
+        }
+    }
 }

@@ -35,6 +35,7 @@ import io.starling.model.WriteRules;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.MeantCluster;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.guard.Workers;
@@ -189,12 +190,10 @@ public final class GrpcService {
                 Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
                 return refuse(call, status.withDescription(Authority.denial(roles, role)));
             }
-            String meant = headers.get(CallHeaders.CLUSTER);
-            if (meant != null && !meant.equals(Long.toHexString(ports.admin().cluster()))) {
-                String cause = ports.admin().cluster() == 0
-                        ? "The node has not joined its cluster yet. Try another node."
-                        : "The node is of another cluster than the one that this client has been using.";
-                return refuse(call, Status.UNAVAILABLE.withDescription(cause));
+            Optional<String> stranger = MeantCluster.refusal(
+                    headers.get(CallHeaders.CLUSTER), ports.admin().cluster());
+            if (stranger.isPresent()) {
+                return refuse(call, Status.UNAVAILABLE.withDescription(stranger.get()));
             }
             connectionOf(call).onAdmitted();
             Call<T> started;

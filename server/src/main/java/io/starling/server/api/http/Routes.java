@@ -27,6 +27,7 @@ import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.MeantCluster;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
@@ -119,6 +120,7 @@ final class Routes {
         }
         if (route.role() != null) {
             checkSite(exchange);
+            checkCluster(exchange); // Before the role, so that another cluster's tokens are no final error.
             checkRole(exchange, route.role());
             exchange.onAdmitted();
             if (route.role() == Role.WRITE) {
@@ -201,6 +203,21 @@ final class Routes {
             throw new Refusal(
                     HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE,
                     "the Content-Encoding " + BadInput.quote(encoding) + " is not supported; send the body plain");
+        }
+    }
+
+    private void checkCluster(Exchange exchange) {
+        String meant = exchange.request.headers().get(MeantCluster.HEADER);
+        MeantCluster.refusal(meant, ports.admin().cluster()).ifPresent(reason -> {
+            nameCluster(exchange);
+            throw Refusal.unavailable(reason);
+        });
+    }
+
+    private void nameCluster(Exchange exchange) {
+        long cluster = ports.admin().cluster();
+        if (cluster != 0) {
+            exchange.response.headers().set(MeantCluster.HEADER, MeantCluster.name(cluster));
         }
     }
 
@@ -312,6 +329,7 @@ final class Routes {
     }
 
     private void ready(Exchange exchange) {
+        nameCluster(exchange);
         checkReady(exchange);
         exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
     }

@@ -1,0 +1,73 @@
+// Which cluster the client means, since another may come to run at one of its addresses.
+
+export const CLUSTER_HEADER = 'starling-cluster';
+const LONG_MS = 4000;
+
+/** Asks all servers at the start, and whenever one turns out to be of another cluster. */
+export class Identity {
+  /** Undefined while it is not known. Empty if there is one address, or the servers name none. */
+  cluster: string | undefined;
+  trouble = '';
+  readonly #urls: readonly string[];
+  readonly #headers: Record<string, string>;
+  #patienceMs: number;
+  #survey: Promise<void> | undefined;
+  #isUnsure: boolean;
+
+  constructor(urls: readonly string[], headers: Record<string, string>, patienceMs: number) {
+    this.#urls = urls;
+    this.#headers = headers;
+    this.#patienceMs = patienceMs;
+    this.#isUnsure = urls.length > 1;
+    this.cluster = this.#isUnsure ? undefined : '';
+  }
+
+  /** For the next request. Undefined if it must not be sent, for the reason in `trouble`. */
+  async headers(): Promise<Record<string, string> | undefined> {
+    if (this.#isUnsure) await (this.#survey ??= this.#askAll());
+    if (this.cluster === undefined) return undefined;
+    return this.cluster ? { ...this.#headers, [CLUSTER_HEADER]: this.cluster } : this.#headers;
+  }
+
+  onReply(cluster: unknown): void {
+    if (this.cluster && cluster && cluster !== this.cluster) this.#isUnsure = true;
+  }
+
+  async #askAll(): Promise<void> {
+    const answers: string[] = [];
+    const abort = new AbortController();
+    const timer = setTimeout(() => abort.abort(), this.#patienceMs);
+    await Promise.all(
+      this.#urls.map(async (url) => {
+        const cluster = await this.#ask(url, abort.signal).catch(() => undefined);
+        if (cluster === undefined) return;
+        answers.push(cluster);
+        if (cluster && answers.filter((each) => each === cluster).length > this.#urls.length / 2) {
+          this.#take(cluster);
+          abort.abort();
+        }
+      }),
+    );
+    clearTimeout(timer);
+    // The servers may just be far away.
+    if (answers.length === 0 && abort.signal.aborted && this.#patienceMs <= LONG_MS) this.#patienceMs *= 2;
+    const named = [...new Set(answers)].filter(Boolean);
+    if (this.cluster === undefined && answers.length > 0 && named.length <= 1) this.#take(named.join(''));
+    this.trouble = named.length > 0 ? 'they are of different clusters' : "none has answered as a cluster's node";
+    this.#isUnsure = this.cluster === undefined;
+    this.#survey = undefined;
+  }
+
+  #take(cluster: string): void {
+    if (this.cluster && cluster !== this.cluster) {
+      process.emitWarning(`Most servers are now of the cluster ${cluster}, so the client leaves ${this.cluster}.`);
+    }
+    this.cluster = cluster;
+  }
+
+  async #ask(url: string, signal: AbortSignal): Promise<string | undefined> {
+    const reply = await fetch(`${url}/readyz`, { headers: this.#headers, signal });
+    await reply.arrayBuffer();
+    return reply.headers.get(CLUSTER_HEADER) ?? (reply.status < 500 ? '' : undefined);
+  }
+}

@@ -1,0 +1,78 @@
+// The client against mock nodes of two clusters.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { createServer } from 'node:http';
+import { after, test } from 'node:test';
+import { Starling } from 'starling-client';
+import { WebSocketServer } from 'ws';
+
+let [clusters, applied, streams] = [{}, [], []];
+
+const clusterOf = (request) => clusters[request.url.split('/')[1]];
+
+/** Returns the status and headers of a reply that serves nothing. */
+function turnAway(request) {
+  const cluster = clusterOf(request);
+  if (!cluster) return [502, {}];
+  const headers = { 'Starling-Cluster': cluster };
+  if (request.url.endsWith('/readyz')) return [200, headers];
+  return (request.headers['starling-cluster'] ?? cluster) === cluster ? undefined : [503, headers];
+}
+
+const server = createServer((request, reply) => {
+  const head = turnAway(request);
+  if (head) return reply.writeHead(...head).end();
+  applied.push(clusterOf(request));
+  reply.end('{"id":"car","outcome":"applied"}\n');
+}).listen(0, '127.0.0.1');
+const sockets = new WebSocketServer({
+  server,
+  verifyClient: ({ req }, done) => {
+    const head = turnAway(req);
+    done(!head, head?.[0], '', head?.[1]);
+  },
+}).on('connection', (_, request) => streams.push(clusterOf(request)));
+await once(server, 'listening');
+after(() => server.close());
+
+function client(context, given) {
+  [clusters, applied, streams] = [given, [], []];
+  const servers = Object.keys(given).map((node) => `http://127.0.0.1:${server.address().port}/${node}`);
+  const starling = new Starling(servers, { patienceMs: 60_000, retryForMs: 1000 });
+  context.after(() => starling.close());
+  return starling;
+}
+
+const write = async (starling) => (await starling.write([{ op: 'update', id: 'car', seq: 1, lon: 0, lat: 0 }]))[0];
+
+test('it starts with the cluster of most servers', async (context) => {
+  for (let round = 0; round < 30; round++) {
+    await write(client(context, { a: 'ours', b: 'other', c: 'ours' }));
+    assert.deepEqual(applied, ['ours']);
+  }
+});
+
+test('it says so if no cluster has most', async (context) => {
+  assert.match((await write(client(context, { a: 'ours', b: 'other' }))).error, /different clusters/);
+  assert.deepEqual(applied, []);
+});
+
+test('it leaves a stranger alone while its own cluster is down', async (context) => {
+  const starling = client(context, { a: 'ours', b: 'ours', c: 'ours' });
+  await write(starling);
+  clusters = { b: 'other' };
+  starling.watch({ ids: ['car'] });
+  assert.equal((await write(starling)).outcome, 'unknown');
+  assert.deepEqual([applied, streams], [['ours'], []]);
+});
+
+test('writes and the stream go over once most servers have', { timeout: 30_000 }, async (context) => {
+  const starling = client(context, { a: 'ours', b: 'ours', c: 'ours' });
+  starling.watch({ ids: ['car'] });
+  await once(sockets, 'connection');
+  clusters = { a: 'restored', b: 'restored', c: 'restored' };
+  const moved = once(sockets, 'connection');
+  assert.equal((await write(starling)).outcome, 'applied');
+  await moved;
+  assert.deepEqual(streams, ['ours', 'restored']);
+});
