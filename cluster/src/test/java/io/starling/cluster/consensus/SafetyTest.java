@@ -5,7 +5,6 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Notes;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
@@ -46,13 +45,32 @@ class SafetyTest {
         Group group = Group.running(seed, seed % 2 == 0 ? 2 : 3);
         group.world.network().delay(millis(1), millis(3));
         for (int bout = 0; bout < 4; bout++) {
-            new Bout(group, 2, 3).run();
-            assertThat(group.settlesWithin(30_000))
+            var faults = new Bout(group, 2, 3);
+            faults.run();
+            assertThat(group.settlesWithin(30_000) || (vouch(group, faults.badDisk) && group.settlesWithin(30_000)))
                     .as("seed %d, bout %d: %s", seed, bout, group)
                     .isTrue();
             // The next disk may go bad only once the last change of voters is committed.
             group.world.runFor(millis(300));
         }
+    }
+
+    /** Does as a restarted voter asks whose only partner has lost its disk. Returns whether one has asked. */
+    private static boolean vouch(Group group, String badDisk) {
+        group.world.nodes().forEach(node -> node.notes.named.clear());
+        group.world.runFor(millis(1_000));
+        for (SimNode node : group.world.nodes()) {
+            String note = "newest-" + node.notes.owner();
+            if (node.notes.named.contains(note) && !node.name().equals(badDisk)) {
+                assertThat(group.replicas.get(node.name()).consensus.voters())
+                        .containsExactlyInAnyOrder(node.name(), badDisk);
+                node.crash();
+                node.notes.write(note, 1);
+                group.start(node.name());
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Some seconds of faults, in which one node's disk may go bad again and again. */
@@ -200,19 +218,12 @@ class SafetyTest {
 
         private void restart(String name, Runnable stop) {
             stop.run();
-            vouchUnlessBad(name);
             world.after(random.nextLong(millis(50)), () -> {
                 if (!world.node(name).up()) {
                     sparePower(name);
                     group.start(name);
                 }
             });
-        }
-
-        /** As an operator does for a restarted voter whose only partner has lost its disk. */
-        private void vouchUnlessBad(String name) {
-            Notes notes = world.node(name).notes;
-            notes.write("newest-" + notes.owner(), name.equals(badDisk) ? 0 : 1);
         }
 
         private void handOver(String heir) {
