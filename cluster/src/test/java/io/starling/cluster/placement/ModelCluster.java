@@ -15,9 +15,11 @@ import io.starling.cluster.wire.RegionReport;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -107,6 +109,7 @@ final class ModelCluster {
 
     private final SplittableRandom random;
     private final Map<Long, Held> held = new HashMap<>();
+    private final Set<Box> givenUp = new HashSet<>();
     private final int threads;
     private Placement placement = new Placement(0);
     private int incarnations;
@@ -245,12 +248,13 @@ final class ModelCluster {
 
     void step() {
         seconds += ROUND_SECONDS;
-        boolean served = !regions.isEmpty() && area(boxes()) == area(Map.of(Box.GLOBE, List.of()));
+        List<Box> excused = unfitBoxes();
+        boolean served = !hasHolesBeside(excused);
         round = placement.plan(regions.values(), lastRegion, hosts(), Math.min(6, members.size()), nanos());
         if (round.edits().getSerializedSize() > 0) {
             if (!voided) {
                 apply();
-                check(served);
+                check(served, excused);
             }
             voided = false;
         }
@@ -274,7 +278,7 @@ final class ModelCluster {
                         .isGreaterThanOrEqualTo(before.getRegion().getPhaseValue());
                 assertThat(region.getPhase() != Region.Phase.SERVING
                                 || isReady(region)
-                                || held.get(region.getId()).unfit != null)
+                                || (before.getRegion().getPhase() == Region.Phase.SERVING && isUnfit(region)))
                         .isTrue();
             }
         }
@@ -282,23 +286,32 @@ final class ModelCluster {
         held.keySet().retainAll(regions.keySet());
     }
 
-    /** Serving boxes never overlap, and no edit leaves a place without one. */
-    private void check(boolean served) {
+    /** Serving boxes never overlap, and no edit leaves a place without one, but in a box that fitted no host. */
+    private void check(boolean served, List<Box> excused) {
         Map<Box, List<Region>> boxes = boxes();
         var tree = new BoxTree<>(List.copyOf(boxes.keySet()), box -> box);
         assertThat(tree.allMatch(cell -> true, leaf -> leaf.items().size() <= 1))
                 .isTrue();
-        boolean holes = area(boxes) < area(Map.of(Box.GLOBE, List.of()));
-        if (unfitRegions == 0) {
-            assertThat(round.holes()).isEqualTo(holes);
-            assertThat(served && holes).as("an edit made a hole").isFalse();
-        }
+        assertThat(round.holes()).isEqualTo(hasHolesBeside(unfitBoxes()));
+        assertThat(served && hasHolesBeside(excused)).as("an edit made a hole").isFalse();
     }
 
-    private static long area(Map<Box, List<Region>> boxes) {
-        return boxes.keySet().stream()
-                .mapToLong(box -> ((long) box.east() - box.west() + 1) * ((long) box.north() - box.south() + 1))
-                .sum();
+    private boolean hasHolesBeside(List<Box> excused) {
+        List<Box> boxes = new ArrayList<>(boxes().keySet());
+        boxes.addAll(excused);
+        return !new BoxTree<>(boxes, box -> box).allMatch(cell -> true, leaf -> !leaf.items().isEmpty());
+    }
+
+    /** Those of the map's boxes that a host has given up, and that no host has had ready since. */
+    private List<Box> unfitBoxes() {
+        return regions.values().stream()
+                .map(record -> Boxes.of(record.getRegion().getBounds()))
+                .filter(givenUp::contains)
+                .toList();
+    }
+
+    private boolean isUnfit(Region region) {
+        return held.get(region.getId()).unfit != null;
     }
 
     boolean isReady(Region region) {
@@ -356,6 +369,7 @@ final class ModelCluster {
                             .clearWeights())
                     .build();
             unfitRegions++;
+            givenUp.add(box);
         }
         if (has.unfit != null) {
             return report.clearSample().setLost(true).setUnfit(has.unfit);
@@ -365,6 +379,7 @@ final class ModelCluster {
             return report.setExpectedObjects((int) contents.objects());
         }
         has.ready = true;
+        givenUp.remove(box);
         has.noise = drift(has.noise);
         double wanted = region.getPhase() == Region.Phase.SERVING ? partOf(region, boxes.get(box)) : 0;
         has.queryPart += Math.max(-0.2, Math.min(0.2, wanted - has.queryPart));
