@@ -15,9 +15,13 @@ import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On two machines a write is acknowledged only once both have it. */
 class TwoMachinesTest {
+    private static final int STALL_MS = 20_000;
+    private static final String ONLY_IF_SILENT = "strict-1: the status says that writes wait only for a silent node";
+
     enum Fault {
         CUT_OFF,
         STALLED_DISK,
@@ -28,7 +32,7 @@ class TwoMachinesTest {
             if (this == CUT_OFF) {
                 cluster.world.network().isolate(List.of(TestCluster.name(node)));
             } else {
-                victim.laneDelay(millis(20_000), millis(20_000));
+                victim.laneDelay(millis(STALL_MS), millis(STALL_MS));
             }
             if (this == LONG_REPLAY) {
                 victim.crash();
@@ -67,6 +71,41 @@ class TwoMachinesTest {
             fault.strike(cluster, 2);
 
             assertThat(cluster.place(10, 10)).doesNotContain(Outcome.APPLIED);
+        }
+
+        @Test
+        @ExpectedToFail(value = ONLY_IF_SILENT, withExceptions = AssertionError.class)
+        void theStatusSaysThatWritesWaitForAStalledDisk() {
+            checkThatTheStatusSaysThatWritesWait(Fault.STALLED_DISK);
+        }
+
+        @Test
+        @ExpectedToFail(value = ONLY_IF_SILENT, withExceptions = AssertionError.class)
+        void theStatusSaysThatWritesWaitForALongReplay() {
+            checkThatTheStatusSaysThatWritesWait(Fault.LONG_REPLAY);
+        }
+
+        private void checkThatTheStatusSaysThatWritesWait(Fault fault) {
+            fault.strike(cluster, 2);
+            cluster.world.runFor(millis(3_000));
+
+            assertThat(cluster.await(s -> true).getProblemsList())
+                    .anyMatch(problem -> problem.startsWith("Writes wait"));
+        }
+
+        @ParameterizedTest
+        @EnumSource(names = {"STALLED_DISK", "LONG_REPLAY"})
+        void writesResumeOnceTheDiskGoesOn(Fault fault) {
+            long goesOnNanos = cluster.world.nanos() + millis(STALL_MS);
+            fault.strike(cluster, 2);
+            lone.laneDelay(millis(1), millis(1)); // Only the work that has begun takes long.
+            assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
+            cluster.world.runFor(goesOnNanos - cluster.world.nanos());
+
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+
+            assertThat(cluster.world.nanos() - goesOnNanos).isLessThan(millis(1_000));
+            cluster.await(TwoMachinesTest::isWell);
         }
 
         @Test
