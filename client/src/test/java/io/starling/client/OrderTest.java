@@ -110,6 +110,18 @@ class OrderTest extends TwoGateways {
     }
 
     @Test
+    void soDoPlainReportsThatTakeTurnsWithRemovals() {
+        answer(Outcome.APPLIED);
+        List<Write> writes = IntStream.rangeClosed(1, 300)
+                .mapToObj(seq -> seq % 2 == 0 ? plain("van", seq) : removal(seq))
+                .toList();
+
+        write(options(first), writes);
+
+        assertThat(requests).hasSizeLessThan(10);
+    }
+
+    @Test
     void aRemovalOvertakesNoNewerReportAndNoMarkEvenInALongRow() {
         answer(Outcome.APPLIED);
         Write claim = Writes.hold("van", "claimed", Filter.newBuilder(), "ride", Duration.ofHours(1));

@@ -399,6 +399,10 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
                 "another round",
                 5000,
                 () -> both.stream().anyMatch(each -> streamOf(each).watches.size() == 2));
+        pass(500);
+        assertThat(streamOf(home).watches.size() + streamOf(spare).watches.size())
+                .as("one gateway at a time is asked again")
+                .isEqualTo(3);
         Subscriber asked = streamOf(streamOf(home).watches.size() == 2 ? home : spare);
         asked.send(accepted(1, snapshot, reset("a", "b")));
         pass(100);

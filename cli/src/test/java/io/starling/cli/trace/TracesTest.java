@@ -41,6 +41,8 @@ class TracesTest {
                         + ";;;;\r\n\r\nN/A;-8,6;41,15;Tram é;21.03.2024 16:00",
                 "Fixes, \"March\"\n\nid\tdate\ttime\tlat\tlng\tspeed\n007\t3/21/2024\t4:00:05 PM\t41.2\t-8.61\t4.5\n"
                         + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\n",
+                "Fixes, \"March\"\n\nid\tdate\ttime\tlat\tlng\tspeed\n007\t3/21/2024\t4:00:05 PM\t41.2\t-8.61\t4.5\n"
+                        + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\t\n",
                 "id|ts|note|lat|lon|speed\n007|1711036805|\"two\nlines\"|41.2|-8.61|4.5\nTram é|1711036800||41.15|-8.6|\n"
             })
     @SuppressWarnings("StringConcatToTextBlock") // The tabs and line ends are the point.

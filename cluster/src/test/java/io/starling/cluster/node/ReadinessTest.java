@@ -170,12 +170,12 @@ class ReadinessTest {
 
     @CartesianTest
     void aGatewayWhoseLinksDropLargeMessagesIsUnreadyUntilTheyAreMended(
-            @Values(booleans = {false, true}) boolean bothWays, @Values(booleans = {false, true}) boolean toTheLeader) {
+            @Values(booleans = {false, true}) boolean bothWays, @Values(booleans = {false, true}) boolean toTheLeader, @Values(ints = {1200, 1400}) int largestBytes) {
         ALL.stream()
                 .filter(other -> !other.equals(victim) && (toTheLeader || !other.equals(leader)))
                 .forEach(other -> {
-                    world.network().dropLarge(victim, other, 1200);
-                    world.network().dropLarge(other, victim, bothWays ? 1200 : Long.MAX_VALUE);
+                    world.network().dropLarge(victim, other, largestBytes);
+                    world.network().dropLarge(other, victim, bothWays ? largestBytes : Long.MAX_VALUE);
                 });
         var request = WriteRequest.newBuilder();
         for (int car = 0; car < 500; car++) {

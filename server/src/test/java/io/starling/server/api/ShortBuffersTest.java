@@ -10,10 +10,14 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.server.api.guard.Budget;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,16 +141,25 @@ class ShortBuffersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 100", "5, 20"})
-    void callsThatBringNoRequestAreEndedInAShortage(int connections, int callsEach) throws Exception {
+    @CsvSource({"1, 100, Query", "5, 20, Query", "1, 100, Ask", "5, 20, Ask"})
+    void callsThatBringNoRequestAreEndedInAShortage(int connections, int callsEach, String method) throws Exception {
         try (var bystander = served.watch("")) {
+            List<RawGrpc> idle = new ArrayList<>();
             for (int i = 0; i < connections; i++) {
-                open(0, callsEach);
+                idle.add(open(0, callsEach, method));
             }
 
             runShort(600 << 10);
 
             assertThat(evictions()).isEqualTo(connections);
+            for (RawGrpc caller : idle) {
+                assertThatThrownBy(() -> {
+                            for (; ; ) {
+                                caller.sync(); // Its hang-up is a task of the loop, which may answer first.
+                            }
+                        })
+                        .isInstanceOfAny(EOFException.class, SocketException.class);
+            }
             assertThat(bystander.send("").statusCode()).isEqualTo(200);
         }
     }
@@ -154,7 +167,7 @@ class ShortBuffersTest {
     @Test
     void aProxysLastingCallsOutliveAShortage() throws Exception {
         try (var bystander = served.watch("")) {
-            RawGrpc proxy = open(100, 5);
+            RawGrpc proxy = open(100, 5, "Query");
 
             runShort(600 << 10);
 
@@ -167,7 +180,7 @@ class ShortBuffersTest {
     @Test
     void lastingCallsLeaveRoomForOthers() throws Exception {
         for (int i = 0; i < 15; i++) {
-            open(40 - i, 0);
+            open(40 - i, 0, "Query");
         }
 
         assertThat(served.post("/v1/write", UPDATE + " ".repeat(100_000)).body())
@@ -175,13 +188,13 @@ class ShortBuffersTest {
     }
 
     /** Returns once its calls have been counted. */
-    private RawGrpc open(int withRequest, int without) throws Exception {
+    private RawGrpc open(int withRequest, int without, String idleMethod) throws Exception {
         RawGrpc caller = callers.register(new RawGrpc(served));
         for (int i = 0; i < withRequest; i++) {
             caller.call("Watch", WatchRequest.getDefaultInstance());
         }
         for (int i = 0; i < without; i++) {
-            caller.open("Query");
+            caller.open(idleMethod);
         }
         caller.sync();
         caller.sync();
