@@ -479,10 +479,23 @@ class LedgerTest {
 
     @Test
     void theLogLevelsOffNearFourTimesTheTables() {
+        assertThat(logOverTables(80)).isBetween(3.0, 4.5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "log-levels: a round of checkpoints takes over 6 s, so small tables under a heavy load keep more log",
+            withExceptions = AssertionError.class)
+    void theLogLevelsOffNearFourTimesTheTablesUnderAHeavyLoadToo() {
+        assertThat(logOverTables(200)).isLessThanOrEqualTo(4.5);
+    }
+
+    private static double logOverTables(int writesPerRequest) {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
         cluster.objects = 20_000;
-        cluster.writesPerRequest = 80;
+        cluster.writesPerRequest = writesPerRequest;
 
         cluster.run(25_000);
 
@@ -492,7 +505,7 @@ class LedgerTest {
                 .filter(name -> name.startsWith("batches-"))
                 .mapToLong(name -> disk.open(name).size())
                 .sum();
-        assertThat(logBytes / tableBytes).isBetween(3.0, 4.5);
+        return logBytes / tableBytes;
     }
 
     @Test

@@ -170,7 +170,9 @@ class ReadinessTest {
 
     @CartesianTest
     void aGatewayWhoseLinksDropLargeMessagesIsUnreadyUntilTheyAreMended(
-            @Values(booleans = {false, true}) boolean bothWays, @Values(booleans = {false, true}) boolean toTheLeader, @Values(ints = {1200, 1400}) int largestBytes) {
+            @Values(booleans = {false, true}) boolean bothWays,
+            @Values(booleans = {false, true}) boolean toTheLeader,
+            @Values(ints = {1200, 1400}) int largestBytes) {
         ALL.stream()
                 .filter(other -> !other.equals(victim) && (toTheLeader || !other.equals(leader)))
                 .forEach(other -> {

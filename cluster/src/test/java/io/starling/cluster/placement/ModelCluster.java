@@ -299,7 +299,8 @@ final class ModelCluster {
     private boolean hasHolesBeside(List<Box> excused) {
         List<Box> boxes = new ArrayList<>(boxes().keySet());
         boxes.addAll(excused);
-        return !new BoxTree<>(boxes, box -> box).allMatch(cell -> true, leaf -> !leaf.items().isEmpty());
+        return !new BoxTree<>(boxes, box -> box)
+                .allMatch(cell -> true, leaf -> !leaf.items().isEmpty());
     }
 
     /** Those of the map's boxes that a host has given up, and that no host has had ready since. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.NodeRoom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapWatchTest {
     private final NodeRoom room = new NodeRoom(100);
@@ -39,6 +40,23 @@ class HeapWatchTest {
         garbageBytes = 100;
         watchWithMarkings().look();
         assertThat(room.usedBytes()).isLessThanOrEqualTo(90);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "strict-2: garbage in a low reading counts, so a burst of watches that would fit ends streams",
+            withExceptions = AssertionError.class)
+    void norDoesGarbageUnderABurstOfCharges() {
+        liveBytes = 40;
+        garbageBytes = 49;
+        watch.look();
+
+        room.charge(20);
+        boolean wasShort = room.isShort();
+        liveBytes += 20;
+        watch.look();
+
+        assertThat(wasShort || room.isShort()).isFalse();
     }
 
     @Test
