@@ -15,6 +15,7 @@ final class LossDrill {
     private final List<String> victims;
     private final List<WatchSession> sessions;
     private final long startNanos;
+    private long excusedNanos;
 
     /** Each gateway gets a query for the whole fleet, and so many others. */
     LossDrill(Cluster cluster, Inputs inputs, History history, List<String> victims, int others) {
@@ -45,6 +46,11 @@ final class LossDrill {
         return sessions.size();
     }
 
+    /** A stale spell that has begun counts only from now. */
+    void excuseSoFar() {
+        excusedNanos = world.nanos();
+    }
+
     /** Watches for so long, and then until every query is fresh again. Returns the longest stale spell. */
     long watch(long leastNanos, long limitNanos) {
         long longestNanos = 0;
@@ -53,8 +59,9 @@ final class LossDrill {
                 || sessions.stream().anyMatch(session -> session.staleNanos() > BETWEEN_PROGRESS_NANOS)) {
             world.runFor(millis(10));
             for (WatchSession session : sessions) {
-                longestNanos = Math.max(longestNanos, session.staleNanos());
-                if (session.staleNanos() > limitNanos) {
+                long staleNanos = Math.min(session.staleNanos(), world.nanos() - excusedNanos);
+                longestNanos = Math.max(longestNanos, staleNanos);
+                if (staleNanos > limitNanos) {
                     throw new Violation(
                             Promise.PROGRESS,
                             "after the loss of %s, stale for over %d ms at %d ms: %s"

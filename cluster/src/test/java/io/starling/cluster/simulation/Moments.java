@@ -27,6 +27,7 @@ final class Moments implements Network.Tap, Wire.States {
     private final Map<Thing, Seen> seen = new HashMap<>();
     private final Map<Sort, Long> sentNanos = new HashMap<>();
     private String sender = "";
+    private String toBeRemoved = "";
     private Consumer<Moment> listener = moment -> {};
 
     Moments(World world) {
@@ -38,6 +39,14 @@ final class Moments implements Network.Tap, Wire.States {
         listener = next;
     }
 
+    /** Runs until a leader proposes to remove the node. Returns whether one did in time. */
+    boolean awaitRemoval(String node, long mostNanos) {
+        toBeRemoved = node;
+        boolean proposed = world.runUntil(() -> toBeRemoved.isEmpty(), mostNanos);
+        toBeRemoved = "";
+        return proposed;
+    }
+
     /** How many things of this kind there have been. */
     int count(Kind kind) {
         return (int) seen.keySet().stream().filter(thing -> thing.kind == kind).count();
@@ -47,6 +56,9 @@ final class Moments implements Network.Tap, Wire.States {
     public Envelope pass(Address from, Address to, Envelope message) {
         sender = from.node();
         Wire.observe(from, message, this);
+        if (!toBeRemoved.isEmpty() && Wire.removedBy(message).contains(toBeRemoved)) {
+            toBeRemoved = "";
+        }
         if (!from.node().equals(to.node())) {
             Long lastNanos = sentNanos.put(new Sort(from, sortOf(message)), world.nanos());
             if (lastNanos == null || world.nanos() - lastNanos > RARE_NANOS) {

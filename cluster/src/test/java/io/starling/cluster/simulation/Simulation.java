@@ -35,6 +35,9 @@ final class Simulation {
 
     private static final long RECOVERY_NANOS = millis(20_000);
 
+    /** A node is removed after 8 s of silence, which a new leader counts from its election. */
+    private static final long REMOVAL_NANOS = millis(9_000);
+
     private final long seed;
     private final Moment.@Nullable Kind aim;
     private final World world;
@@ -229,12 +232,26 @@ final class Simulation {
         String victim = victim();
         var drill = new LossDrill(cluster, inputs, history, List.of(victim), 2);
         await(() -> {}, drill::ready, drill::toString);
-        // No write may be acknowledged on one machine until the other's last node is removed.
-        long waitMillis = cluster.isAloneOnOneOfTwoMachines(victim) ? 8_000 : 0;
+        boolean writesWait = cluster.isAloneOnOneOfTwoMachines(victim);
         faults.lose(victim);
-        drill.watch(millis(1_500), millis(waitMillis + (cluster.names().size() == 3 ? 3_000 : 1_000)));
+        if (writesWait) {
+            awaitRemoval(victim);
+            drill.excuseSoFar();
+        }
+        drill.watch(millis(1_500), millis(cluster.names().size() == 3 ? 3_000 : 1_000));
         note("mend");
         awaitWhole();
+    }
+
+    /** No write may be acknowledged on one machine until the other's last node is removed. */
+    private void awaitRemoval(String victim) {
+        long lostNanos = world.nanos();
+        boolean removed = moments.awaitRemoval(victim, REMOVAL_NANOS);
+        if (writers.hasAcknowledgedSince(lostNanos)) {
+            throw new Violation(Promise.DURABLE, "one machine acknowledged a write before the removal of " + victim);
+        } else if (!removed) {
+            throw new Violation(Promise.PROGRESS, victim + " was not removed in time");
+        }
     }
 
     private void overload() {

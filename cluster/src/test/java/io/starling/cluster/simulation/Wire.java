@@ -16,6 +16,7 @@ import io.starling.cluster.wire.RaftEntry;
 import io.starling.cluster.wire.RaftPacket;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.Seat;
+import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -74,6 +75,13 @@ final class Wire {
                 states.show(Kind.GATEWAYS, 0, version, view.getGatewaysList(), gateways);
             }
         }
+    }
+
+    /** The nodes that the message's entries would remove. */
+    static List<String> removedBy(Envelope message) {
+        return message.getConsensus().getRaft().getEntriesList().stream()
+                .flatMap(entry -> open(StateEntry.parser(), entry.getCommand()).getReconfiguration().getRemovedList().stream())
+                .toList();
     }
 
     static void weigh(Envelope message, Scales scales) {

@@ -50,6 +50,8 @@ final class Writers {
         /** The newest snapshot that any client had seen when the write was made. */
         long bornAfter;
 
+        long bornNanos;
+
         Errand(Write write) {
             this.write = write;
         }
@@ -172,6 +174,7 @@ final class Writers {
     private Errand begin(Write write) {
         var errand = new Errand(write);
         errand.bornAfter = history.newestSnapshot();
+        errand.bornNanos = world.nanos();
         errands.add(errand);
         queue.add(errand);
         open++;
@@ -197,6 +200,11 @@ final class Writers {
     /** Whether every write has its outcome, and every gateway that still runs has replied. */
     boolean done() {
         return open == 0 && libraryCalls == 0 && awaited.stream().noneMatch(Gateway::alive);
+    }
+
+    /** Whether a write that was made after this time has been acknowledged. */
+    boolean hasAcknowledgedSince(long nanos) {
+        return errands.stream().anyMatch(errand -> errand.bornNanos > nanos && errand.snapshot != 0);
     }
 
     /** Hands the outcomes to the history, and returns how many writes applied. */
