@@ -120,6 +120,13 @@ final class TestCluster {
     }
 
     List<Outcome> place(String gateway, int objects, double westLon) {
+        List<WriteReply> replies = send(gateway, objects, westLon);
+        world.runUntil(() -> !replies.isEmpty(), World.millis(10_000));
+        return replies.get(0).getOutcomesList();
+    }
+
+    /** Returns at once, with the list that will get the reply. */
+    List<WriteReply> send(String gateway, int objects, double westLon) {
         var request = WriteRequest.newBuilder();
         seq++;
         for (int i = 0; i < objects; i++) {
@@ -131,8 +138,7 @@ final class TestCluster {
         }
         List<WriteReply> replies = new ArrayList<>();
         nodes.get(gateway).ports().orElseThrow().writes().write(request.build(), replies::add);
-        world.runUntil(() -> !replies.isEmpty(), World.millis(10_000));
-        return replies.get(0).getOutcomesList();
+        return replies;
     }
 
     /** Returns the seq of each object within 1,000 km of the diagonal's start, asked through node 0. */

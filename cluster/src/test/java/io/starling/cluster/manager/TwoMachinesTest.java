@@ -4,12 +4,15 @@ import static io.starling.cluster.manager.TestCluster.name;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Preconditions;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteReply;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -146,6 +149,36 @@ class TwoMachinesTest {
             assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
             assertThat(cluster.await(s -> true).getProblemsList())
                     .anyMatch(problem -> problem.contains("share a machine"));
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "strict-3: writes that can no longer commit wait out their 3 s, and keep results stale",
+                withExceptions = AssertionError.class)
+        void resultsAreFreshWithinASecondOnceWritesGoOn() {
+            var stale = new AtomicBoolean();
+            cluster.world.network().tap((from, to, message) -> {
+                if (message.hasCut() && to.node().equals(name(0))) {
+                    stale.set(message.getCut().getShedding());
+                }
+                return message;
+            });
+            cluster.world.network().isolate(List.of(name(2)));
+            // The gateway gives up its log 3 s and 6 s after the first write, so the second time is before the removal.
+            cluster.world.runFor(millis(1_000));
+            Preconditions.checkState(IntStream.range(0, 200).anyMatch(attempt -> isAppliedAtOnce()));
+
+            for (int ms = 0; ms < 1_000; ms += 50) {
+                Preconditions.checkState(isAppliedAtOnce());
+            }
+
+            assertThat(stale).isFalse();
+        }
+
+        private boolean isAppliedAtOnce() {
+            List<WriteReply> replies = cluster.send(name(0), 1, 10);
+            cluster.world.runFor(millis(50));
+            return replies.stream().anyMatch(reply -> reply.getOutcomes(0) == Outcome.APPLIED);
         }
 
         @Test

@@ -80,7 +80,8 @@ final class Wire {
     /** The nodes that the message's entries would remove. */
     static List<String> removedBy(Envelope message) {
         return message.getConsensus().getRaft().getEntriesList().stream()
-                .flatMap(entry -> open(StateEntry.parser(), entry.getCommand()).getReconfiguration().getRemovedList().stream())
+                .flatMap(entry ->
+                        open(StateEntry.parser(), entry.getCommand()).getReconfiguration().getRemovedList().stream())
                 .toList();
     }
 
