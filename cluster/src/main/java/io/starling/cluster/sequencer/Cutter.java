@@ -37,6 +37,9 @@ final class Cutter {
     private static final long WATCHED_NANOS = MILLISECONDS.toNanos(50);
 
     private static final long UNWATCHED_NANOS = MILLISECONDS.toNanos(100);
+
+    /** By then each gateway that follows its cuts has sent enough beats to show that it keeps refusing. */
+    private static final long NEW_NANOS = MILLISECONDS.toNanos(500);
     /** While some shard stores nothing, every step must be kept. Past this many, only changes are committed. */
     private static final int MOST_UNSTORED_STEPS = 3_000;
 
@@ -60,6 +63,7 @@ final class Cutter {
     private long proposedNanos;
     private long publishedNanos;
     private boolean committedAny;
+    private long firstPublishedNanos;
 
     private record Proposal(long nonce, long previous, long majorityAgeNanos, Map<String, Long> asked) {}
 
@@ -199,6 +203,7 @@ final class Cutter {
                 previousSnapshot);
         sendStep(); // First, since every result waits for it.
         long now = env.nanos();
+        firstPublishedNanos = committedAny ? firstPublishedNanos : now;
         Advice advice = manager.advice();
         CutNotice common = CutNotice.newBuilder()
                 .setNumber(state.number())
@@ -207,6 +212,7 @@ final class Cutter {
                 .setMajorityAgeNanos(own.majorityAgeNanos)
                 .setSettled(state.commit().getSettled())
                 .setRefusing(logs.isAnyRefusing(now))
+                .setNewCutter(now - firstPublishedNanos < NEW_NANOS)
                 .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
                 .setRoundNanos(timetable.roundNanos())
                 .setCutterNanos(now)

@@ -74,9 +74,14 @@ final class Beats {
         } else if (report.hasCutOff()) {
             times.onCutOff(report.getCutOff());
         } else if (report.getBarrier()) {
-            barrierWanted = true;
-            rhythm.want();
+            wantBarrier();
         }
+    }
+
+    /** Something waits for a cut that answers the next beat. */
+    void wantBarrier() {
+        barrierWanted = true;
+        rhythm.want();
     }
 
     /** Something waits for the next beat. */

@@ -20,9 +20,6 @@ import java.util.function.DoubleConsumer;
 final class RequestQueue implements PackedRequest.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
-    /** For so long a sender counts as behind after it has said so. */
-    private static final long BEHIND_NANOS = 500_000_000;
-
     private static final int SPARE_BYTES = 16 << 20;
 
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
@@ -30,6 +27,7 @@ final class RequestQueue implements PackedRequest.Listener {
 
     private final Env env;
     private final Lease lease;
+    private final SendersBehind behind;
     private final Runnable onArrivals;
     private final Admission admission;
     private final Refusals refusals = new Refusals();
@@ -41,7 +39,6 @@ final class RequestQueue implements PackedRequest.Listener {
     private final LongAdder offered = new LongAdder();
 
     private volatile long newestSnapshot;
-    private volatile long behindUntilNanos;
 
     /** Whether it has refused for want of a lease. */
     private volatile boolean unavailable;
@@ -53,11 +50,11 @@ final class RequestQueue implements PackedRequest.Listener {
     private final DoubleConsumer openRows;
 
     /** {@code onArrivals} runs on the actor's thread. */
-    RequestQueue(Env env, Lease lease, Runnable onArrivals) {
+    RequestQueue(Env env, Lease lease, SendersBehind behind, Runnable onArrivals) {
         this.env = env;
         this.lease = lease;
         admission = new Admission(env.nanos());
-        behindUntilNanos = env.nanos();
+        this.behind = behind;
         this.onArrivals = onArrivals;
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");
         refused = env.meters().counter("writes_refused_total", "Writes refused at the door.");
@@ -68,13 +65,19 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
-        if (request.isBehind() && arrival.kind() != Arrival.Kind.BULK) {
-            behindUntilNanos = env.nanos() + BEHIND_NANOS;
+        boolean isBehind = request.isBehind() && arrival.kind() != Arrival.Kind.BULK;
+        if (isBehind) {
+            behind.onWord();
             announce();
         }
         int count = request.count();
         if (count == 0) {
-            reply.accept(new EncodedReply(request).finish());
+            ByteString empty = new EncodedReply(request).finish();
+            if (isBehind) {
+                behind.answerOncePassedOn(() -> reply.accept(empty));
+            } else {
+                reply.accept(empty);
+            }
             return;
         }
         long now = env.nanos();
@@ -141,7 +144,7 @@ final class RequestQueue implements PackedRequest.Listener {
     }
 
     boolean hasSenderBehind(long nowNanos) {
-        return behindUntilNanos - nowNanos > 0;
+        return behind.any(nowNanos);
     }
 
     void drainTo(GatewayLog writer) {
@@ -159,6 +162,7 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Comes after the lease has had the cut. */
     void onNotice(CutNotice notice) {
+        behind.onNotice(notice);
         unavailable |= lease.isCutOff();
         if (unavailable && lease.refusal(env.nanos()).isEmpty()) {
             unavailable = false;

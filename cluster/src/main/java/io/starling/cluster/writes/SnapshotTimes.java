@@ -40,7 +40,7 @@ final class SnapshotTimes {
             cut.setCoveredNanos(asked.removeFirst().nanos);
         }
         return cut.setSnapshot(notice.getSnapshot())
-                .setShedding(notice.getRefusing())
+                .setShedding(notice.getRefusing() || (notice.getNewCutter() && cut.getShedding()))
                 .setCutOff(notice.getTrailing() ? TRAILING : cutOff)
                 .build();
     }

@@ -43,7 +43,7 @@ public final class WriteRouter implements Actor, WritePort {
     public WriteRouter(Env env) {
         this.env = env;
         rate = new OfferedRate(env, TICK_NANOS);
-        requests = new RequestQueue(env, lease, this::onArrivals);
+        requests = new RequestQueue(env, lease, new SendersBehind(env, this::wantCut), this::onArrivals);
         log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
         beats = new Beats(env, requests, log, times);
         reads = new LedgerReads(env, shardMap, lease);
@@ -116,6 +116,10 @@ public final class WriteRouter implements Actor, WritePort {
         requests.onNotice(notice);
         reads.onCut(cut);
         beats.onNotice(from, notice);
+    }
+
+    private void wantCut() {
+        beats.wantBarrier();
     }
 
     private long followingRoundNanos() {
