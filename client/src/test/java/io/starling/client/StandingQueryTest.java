@@ -505,6 +505,18 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void aResultOfTheFormerClusterIsStaleThoughTheNewOnesClockIsBehind() {
+        snapshot += 1_000_000;
+        pass(100);
+        both.forEach(gateway -> gateway.status = ScriptedGateway.cluster("restored", first.node(), second.node()));
+        snapshot = 1000;
+        pass(2500);
+
+        assertThat(query.result().stale()).isTrue();
+        assertThat(heard).endsWith("stale");
+    }
+
+    @Test
     void anAreaThatEndsEveryStreamFails() {
         query.replace(Queries.circle(13.4, 52.5, 1e6).build());
         for (ScriptedGateway gateway : List.of(home, spare)) {
