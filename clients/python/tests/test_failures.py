@@ -89,6 +89,11 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             await self.outcomes(writes)
             self.assertEqual([request[-1] for request in self.sent[-2:]], writes[-2:])
 
+    async def test_nor_a_report_that_has_gone_ahead_itself(self):
+        self.replies, late = [["applied"] * 1000] * 1000, {**REMOVAL, "seq": 2000}
+        await self.outcomes([*FLAPS, {**TAGGED, "seq": 3000}, late])
+        self.assertEqual(self.sent[-1], [late])
+
     async def test_no_write_is_sent_behind_one_that_failed(self):
         self.replies = [None]
         self.assertEqual(await self.outcomes([TAGGED, PLAIN]), ["unknown", "refused"])

@@ -31,6 +31,8 @@ export function* requests(writes: readonly Write[]): Generator<number[]> {
   for (const [place, write] of writes.entries()) {
     const [before, earlier] = last.get(write.id) ?? [-1, ALONE];
     const later = precedence(write);
+    const ahead = leaders.get(write.id)?.filter((each) => precedence(each.write) > later) ?? [];
+    for (const each of ahead) if (write.op !== 'mark' && isNewer(write, each.overtaken)) each.overtaken = write;
     const leader = leaders.get(write.id)?.find((each) => precedence(each.write) === later);
     if (leader && write.op !== 'mark' && mayJoin(write, leader)) {
       rounds[leader.round]!.push(place);
@@ -39,8 +41,6 @@ export function* requests(writes: readonly Write[]): Generator<number[]> {
     const round = mayFollow(later, earlier) ? before : before + 1;
     if (write.op === 'mark') leaders.delete(write.id);
     else if (round >= LONG_CHAIN) {
-      const ahead = leaders.get(write.id)?.filter((each) => precedence(each.write) > later) ?? [];
-      for (const each of ahead) if (isNewer(write, each.overtaken)) each.overtaken = write;
       leaders.set(write.id, later === TAGGED || later === REMOVAL ? [...ahead, { round, write }] : ahead);
     }
     last.set(write.id, [round, later]);

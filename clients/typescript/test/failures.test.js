@@ -96,6 +96,13 @@ test('reports that take turns with removals need few requests', async () => {
   assert.equal(requests.flatMap(({ writes }) => writes).length, FLAPS.length);
 });
 
+test('a removal overtakes no newer report that has gone ahead itself', async () => {
+  [replies, requests] = [Array(1000).fill(Array(1000).fill('applied')), []];
+  const late = { ...REMOVAL, seq: 2000 };
+  await outcomes(...FLAPS, { ...TAGGED, seq: 3000 }, late);
+  assert.deepEqual(requests.at(-1).writes, [late]);
+});
+
 test('a removal overtakes no newer report and no mark', async () => {
   for (const all of [
     [...FLAPS, REMOVAL],

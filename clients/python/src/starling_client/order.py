@@ -33,6 +33,9 @@ def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
         id, later, version = object_of(write), precedence(write), version_of(write)
         number, earlier = last.get(id, (-1, ALONE))
         ahead = leaders.get(id, {})
+        for kind, other in ahead.items():
+            if kind > later:
+                other.overtaken = max(other.overtaken, version)
         if (leader := ahead.get(later)) and (version > leader.overtaken or version == leader.version):
             rounds[leader.round].append(place)
             continue
@@ -40,8 +43,6 @@ def requests(writes: Sequence[Write]) -> Iterator[list[int]]:
             number += 1
         if number >= LONG_CHAIN:
             ahead = leaders[id] = {kind: leader for kind, leader in ahead.items() if kind > later}
-            for leader in ahead.values():
-                leader.overtaken = max(leader.overtaken, version)
             if later in (TAGGED, REMOVAL):
                 ahead[later] = Leader(number, version)
         last[id] = number, later
