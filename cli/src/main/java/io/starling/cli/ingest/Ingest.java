@@ -68,6 +68,7 @@ public final class Ingest {
                 Producer<byte[], byte[]> producer = kafka.producer();
                 Topics topics = kafka.topics();
                 Survey survey = new Survey(kafka::topics, lag)) {
+            lag.onFirstQuestion(System.nanoTime());
             for (String topic : kafka.topics) {
                 if (consumer.partitionsFor(topic, BROKERS_PATIENCE).isEmpty()) {
                     throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));

@@ -46,9 +46,14 @@ public final class Lag {
     private final Map<TopicPartition, Partition> partitions = new HashMap<>();
     private long wayNanos = LONGEST_WAY_NANOS;
     private @Nullable Long newestAskedNanos;
+    private boolean listed;
+    private @Nullable Long firstAskedNanos;
 
-    /** Also true while the brokers do not say where the partitions end. */
+    /** Also true while the brokers do not say which partitions there are, or where they end. */
     public synchronized boolean isBehind(long nowNanos) {
+        if (!listed) {
+            return firstAskedNanos != null && nowNanos - firstAskedNanos >= OTHERS_NANOS;
+        }
         return partitions.values().stream()
                 .anyMatch(each -> nowNanos - each.caughtUpNanos >= (each.own ? OWN_NANOS : OTHERS_NANOS));
     }
@@ -58,8 +63,13 @@ public final class Lag {
         return partitions.values().stream().allMatch(each -> each.done >= each.firstEnd);
     }
 
+    synchronized void onFirstQuestion(long nowNanos) {
+        firstAskedNanos = nowNanos;
+    }
+
     /** Takes all partitions of the topics. One that this process reads is behind until it is known not to be. */
     synchronized void track(Set<TopicPartition> all, long nowNanos) {
+        listed = true;
         partitions.keySet().retainAll(all);
         for (TopicPartition partition : all) {
             partitions.computeIfAbsent(partition, unknown -> {

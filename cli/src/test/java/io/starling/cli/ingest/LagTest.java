@@ -32,6 +32,14 @@ class LagTest {
     }
 
     @Test
+    void isBehindWhileTheBrokersAreSilentFromItsStart() {
+        var starting = new Lag();
+        starting.onFirstQuestion(0);
+        assertThat(starting.isBehind(Lag.OTHERS_NANOS - 1)).isFalse();
+        assertThat(starting.isBehind(Lag.OTHERS_NANOS)).isTrue();
+    }
+
+    @Test
     void aQuietPartitionIsBehindOnlyOnceTheBrokersAreSilent() {
         lag.onOwn(Map.of(FIXES, 7L));
         lag.onEnds(Map.of(FIXES, 7L), 5000 * MILLI, 5000 * MILLI);
