@@ -18,6 +18,7 @@ import io.starling.model.BadInput;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -40,6 +41,10 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // A node that returns under its old name may have a new address, and the JVM would keep the old one for 30 s.
+        // It reads these once, at its first look-up.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         Logs.toConsole();
         for (String argument : args) {
             if (argument.indexOf(UNREADABLE) >= 0) {

@@ -12,7 +12,6 @@ import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.Security;
 import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -32,9 +31,6 @@ public final class NodeProcess {
     /** Starts the node, which joins its cluster in the background. */
     public NodeProcess(NodeConfig config) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(thread.getName(), failure));
-        // A node that returns under its old name may have a new address, and the JVM would keep the old one for 30 s.
-        Security.setProperty("networkaddress.cache.ttl", "1");
-        Security.setProperty("networkaddress.cache.negative.ttl", "1");
 
         HeapSizer.start(!config.listeners().nodes().getAddress().isLoopbackAddress());
 
