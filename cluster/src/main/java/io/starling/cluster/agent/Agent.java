@@ -1,7 +1,6 @@
 package io.starling.cluster.agent;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Actor;
@@ -45,12 +44,10 @@ public final class Agent implements Actor {
     private final AdminCalls admin;
     private final Reach reach;
 
+    private final KeptTime time = new KeptTime();
+
     private Poll poll = Poll.getDefaultInstance();
     private long view;
-    /** The snapshot time less this process's monotonic time, once a leader has told it. */
-    private long timeOffsetMicros;
-
-    private boolean knowsTime;
     private long lateNanos;
     private long keepAliveNanos;
     private boolean urgent;
@@ -141,8 +138,7 @@ public final class Agent implements Actor {
         }
         urgent = true;
         if (next.getTime() != 0) {
-            knowsTime = true;
-            timeOffsetMicros = next.getTime() - NANOSECONDS.toMicros(env.nanos());
+            time.onTold(next.getTime(), env.nanos());
         }
         if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view) {
             if (border.cluster() == 0) {
@@ -201,7 +197,7 @@ public final class Agent implements Actor {
                 .setTerm(poll.getTerm())
                 .setPolledNanos(poll.getSentNanos())
                 .setWallMicros(env.wallMicros())
-                .setTime(knowsTime ? timeOffsetMicros + NANOSECONDS.toMicros(now) : 0)
+                .setTime(time.micros(now))
                 .setView(view)
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));
