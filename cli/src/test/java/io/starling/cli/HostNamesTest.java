@@ -30,7 +30,7 @@ class HostNamesTest {
         private static void lookUpAt(String address) {
             try {
                 Files.writeString(Path.of(System.getProperty(HOSTS_FILE)), address + " moved.test\n");
-                System.out.println(InetAddress.getByName("moved.test").getHostAddress());
+                System.out.println(InetAddress.getAllByName("moved.test")[0].getHostAddress());
             } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
             }
