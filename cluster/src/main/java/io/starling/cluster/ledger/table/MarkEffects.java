@@ -48,11 +48,19 @@ final class MarkEffects {
             if (verdict.outcome != Outcome.REFUSED) {
                 Reason kept = row.format < 3 ? Reason.NO_REASON : verdict.reason;
                 table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, operation));
+                if (release && mark.getRenew()) {
+                    table.keys.add(
+                            nameOfExpiry(row, bytes, operation),
+                            new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, verdict.expires));
+                }
             }
             answer(table, mark, verdict, table.snapshot);
         } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {
             long expires =
                     mark.getAddCount() == 0 && !mark.getRenew() ? ObjectState.NEVER : expiry(row, first.snapshot());
+            MarkKeys.FirstUse renewal =
+                    release && mark.getRenew() ? table.keys.find(nameOfExpiry(row, bytes, operation), table.snapshot) : null;
+            expires = renewal == null ? expires : renewal.operation();
             answer(table, mark, new Verdict(first.outcome(), first.reason(), expires), first.snapshot());
         } else {
             exceptions.invalid(RowResult.Fault.KEY_REUSED);
@@ -66,6 +74,11 @@ final class MarkEffects {
     /** The hash covers the given key. So a release never meets the key of another mark, such as that of its claim. */
     private static ByteString keyOfRelease(long operation) {
         return ByteString.copyFromUtf8(HexFormat.of().toHexDigits(operation));
+    }
+
+    /** A renewal shortens nothing, so its row does not tell the expiry. A second key has that in place of an operation. */
+    private static byte[] nameOfExpiry(Row row, byte[] bytes, long operation) {
+        return MarkKeys.name(bytes, row.idOffset, row.idLength, keyOfRelease(~operation));
     }
 
     private void answer(Table table, Mark mark, Verdict verdict, long snapshot) {

@@ -104,6 +104,17 @@ class MarksTest {
     }
 
     @Test
+    void theRetryOfARenewalThatAlsoDropsGetsTheFirstExpiry() {
+        String both = MARK + "ttl_seconds:30 mark{drop:'%s' holder:'ride' renew:true key:'%1$s'}";
+        table.write(MARK + "ttl_seconds:600 mark{add:'claimed' add:'waiting' holder:'ride' key:'1'}");
+        for (String dropped : List.of("waiting", "claimed")) {
+            List<Result> first = table.results(both.formatted(dropped));
+            table.reload();
+            assertThat(table.results(both.formatted(dropped))).isEqualTo(first);
+        }
+    }
+
+    @Test
     void aReleaseMayHaveTheKeyOfItsClaim() {
         assertThat(table.write(HOLD.formatted("ride"), RELEASE.formatted("ride"), HOLD.formatted("ride")))
                 .containsOnly(APPLIED);
