@@ -3,28 +3,28 @@ package io.starling.cluster.consensus;
 import io.starling.cluster.env.Notes;
 
 /**
- * Whether this node's log is known not to be an old one. One of two voters must know that before it goes on alone: its
- * partner's node is also empty if the cluster has long grown past both, and that node was taken out in good order.
+ * Whether this node's log is known not to be an old one. One of two voters must know that before it goes on alone, or
+ * starts again alone: its partner's node is also empty if the cluster has long grown past both, and that node was taken
+ * out in good order.
  */
 final class Freshness {
     private final Notes notes;
     private final Warnings warnings;
-    private boolean vouchedFor;
+    private final boolean vouchedFor;
     private boolean proven;
 
     Freshness(Notes notes, Warnings warnings) {
         this.notes = notes;
         this.warnings = warnings;
         vouchedFor = notes.read(name()).orElse(0) == 1;
+        if (vouchedFor) {
+            notes.write(name(), 0); // The operator's word is for one start.
+        }
     }
 
-    /** This process has seen its group commit. That also spends the operator's word, which was for one start. */
+    /** This process has seen its group commit. */
     void onCommit() {
         proven = true;
-        if (vouchedFor) {
-            vouchedFor = false;
-            notes.write(name(), 0);
-        }
     }
 
     /** If not, it tells the operator. */

@@ -408,7 +408,8 @@ public final class RaftConsensus implements Consensus {
         boolean asFounded = Forks.isAlone(self, file.identity().getFounders());
         return hasListened()
                 && (!asFounded || comparison.heardFromAll(seeds))
-                && !growth.outdates(group(), file.roster());
+                && !growth.outdates(group(), file.roster())
+                && (!file.roster().getOutlived() || freshness.isKnown());
     }
 
     private void start(Floor floor, boolean founder) {

@@ -142,7 +142,7 @@ final class Steering {
         roster.getLearnersList().stream()
                 .filter(learner -> !learner.equals(seat))
                 .forEach(rest::addLearners);
-        return rest;
+        return rest.setOutlived(rest.getVotersCount() == 1 && (roster.getOutlived() || roster.getVotersCount() > 1));
     }
 
     private boolean isWorse(Seat seat, @Nullable Seat other) {

@@ -63,7 +63,8 @@ class SafetyTest {
             String note = "newest-" + node.notes.owner();
             if (node.notes.named.contains(note) && !node.name().equals(badDisk)) {
                 assertThat(group.replicas.get(node.name()).consensus.voters())
-                        .containsExactlyInAnyOrder(node.name(), badDisk);
+                        .contains(node.name())
+                        .isSubsetOf(node.name(), badDisk);
                 node.crash();
                 node.notes.write(note, 1);
                 group.start(node.name());

@@ -176,6 +176,62 @@ class SecondHistoryTest {
     }
 
     @Test
+    void norDoesOneThatIsRolledBackToWhenItHadOutlivedItsPartner() {
+        var cluster = new TestCluster(SEEDS.subList(0, 2));
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        SimNode voter = cluster.world.node(name(0));
+        Runnable older = outliveThePartner(cluster);
+        IntStream.of(1, 2, 3).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+        cluster.drain(1);
+        cluster.await(s -> s.getNodes(1).getDrained());
+        cluster.place(100, 10);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        cluster.world.node(name(1)).wipe();
+        older.run();
+        voter.notes.lose();
+
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        IntStream.of(2, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
+    @Test
+    void aVoterThatHasOutlivedItsPartnerRestartsOnItsOperatorsWord() {
+        var cluster = new TestCluster(SEEDS.subList(0, 2));
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        cluster.place(100, 10);
+        SimNode voter = cluster.world.node(name(0));
+        outliveThePartner(cluster).run();
+
+        voter.notes.write("newest-" + voter.notes.owner(), 1);
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+        assertThat(voter.notes.read("newest-" + voter.notes.owner())).hasValue(0);
+    }
+
+    /** The second node comes back empty, and fails again before it has a seat. Returns the first one's folder of then. */
+    private static Runnable outliveThePartner(TestCluster cluster) {
+        SimNode partner = cluster.world.node(name(1));
+        partner.wipe();
+        cluster.world.network().tap((from, to, message) -> message.getConsensus().getStanding().getInvite() ? null : message);
+        cluster.start(1);
+        cluster.world.runFor(millis(3_000));
+        partner.wipe();
+        cluster.world.network().tap((from, to, message) -> message);
+        cluster.world.runFor(millis(1_000));
+        return cluster.world.node(name(0)).backUp();
+    }
+
+    @Test
     void aRestartedVoterOfTwoGoesOnBesideAnEmptyPartnerOnceForEachWordOfItsOperator() {
         var cluster = new TestCluster(SEEDS.subList(0, 2));
         IntStream.of(0, 1).forEach(cluster::start);
