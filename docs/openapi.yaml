@@ -59,6 +59,11 @@ paths:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
   /v1/watch:
+    parameters:
+      - name: reports
+        in: query
+        description: True if a member's report counts as a move even where it changes no position, tag or mark.
+        schema: {type: boolean, default: false}
     get:
       operationId: watchOnWebSocket
       summary: The lines of the POST, both ways on a WebSocket, and also {"leaving":true}. Needs the role read.

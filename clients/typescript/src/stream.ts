@@ -96,7 +96,7 @@ export class Stream {
     if (!headers) return identity.trouble;
     if (this.#watches.size === 0) return 'no watch is left';
     const { cluster } = identity;
-    const socket = new WebSocket(`${url}/v1/watch`, { headers, maxPayload: 0 });
+    const socket = new WebSocket(`${url}/v1/watch?reports=true`, { headers, maxPayload: 0 });
     this.#socket = socket;
     this.#progress = { ...this.#progress, freshUntil: -Infinity };
     let deadline = performance.now() + this.#patienceMs;

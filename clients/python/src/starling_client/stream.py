@@ -126,7 +126,8 @@ class Stream:
                     leave_at(loop.time() + self._patience)
 
         async with asyncio.timeout_at(deadline) as timer:
-            socket = await self._nodes.session.ws_connect(f"{url}/v1/watch", max_msg_size=0, headers=headers)
+            socket = await self._nodes.session.ws_connect(
+                f"{url}/v1/watch?reports=true", max_msg_size=0, headers=headers)
             self._progress, self._ping_times, lines = Progress(), {}, 0
             self._outbox = {name: state.line for name, state in self._watches.items()}
             self._opened_at, self._awaited = time.monotonic(), set(self._watches)

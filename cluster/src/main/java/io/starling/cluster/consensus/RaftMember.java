@@ -307,7 +307,11 @@ final class RaftMember {
         }
         enter(Math.max(Math.max(afterTerm, file.term()), election.spentTerm()) + 1);
         long index = file.lastIndex() + 1;
-        var roster = Roster.newBuilder().setIndex(index).setTerm(file.term()).setOutlived(true).addVoters(self);
+        var roster = Roster.newBuilder()
+                .setIndex(index)
+                .setTerm(file.term())
+                .setOutlived(true)
+                .addVoters(self);
         file.voteFor(self);
         file.append(RaftEntry.newBuilder()
                 .setTerm(file.term())

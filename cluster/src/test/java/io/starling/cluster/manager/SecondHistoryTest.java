@@ -222,7 +222,9 @@ class SecondHistoryTest {
     private static Runnable outliveThePartner(TestCluster cluster) {
         SimNode partner = cluster.world.node(name(1));
         partner.wipe();
-        cluster.world.network().tap((from, to, message) -> message.getConsensus().getStanding().getInvite() ? null : message);
+        cluster.world
+                .network()
+                .tap((from, to, message) -> message.getConsensus().getStanding().getInvite() ? null : message);
         cluster.start(1);
         cluster.world.runFor(millis(3_000));
         partner.wipe();

@@ -37,6 +37,7 @@ class HttpWatchTest {
     private Served.Watcher reader;
     private QueryPort.Subscriber gateway;
     private long snapshot;
+    private String parameters = "";
 
     @AfterEach
     void stop() throws Exception {
@@ -47,7 +48,7 @@ class HttpWatchTest {
     /** Returns what the gateway was asked. */
     private WatchOp open(String options) throws Exception {
         served = new Served(cluster.ports(), Access.open(), null, 8 << 20, 10);
-        reader = served.watch(CIRCLE + options + "}");
+        reader = served.watch(parameters, CIRCLE + options + "}");
         gateway = cluster.subscribers.take();
         WatchOp op = cluster.watchRequests.take().getOps(0);
         gateway.frame(WatchFrame.newBuilder()
@@ -118,6 +119,19 @@ class HttpWatchTest {
         assertThat(reader.news()).contains("\"snapshot\":3,", "\"tags\":[],\"marks\":[\"free\"]");
         send(Change.newBuilder().addMoved(parked.addTags("van")), false);
         assertThat(reader.news()).contains("\"tags\":[\"van\"]");
+    }
+
+    @Test
+    void soIsEachOfItsReportsToAStreamThatAsksForThose() throws Exception {
+        parameters = "?reports=true";
+        open(",\"changes\":true,\"moves\":true");
+        Member.Builder parked = member(1, "", 1).toBuilder();
+        send(reset(parked.clone().setId("a").build()), false);
+        reader.news();
+        send(reset(parked.clone().setId("a").build()), false);
+        send(Change.newBuilder().addMoved(parked.setSeq(2)), false);
+        send(Change.newBuilder().addMoved(parked.clone().setSeq(3).addTags("van")), false);
+        assertThat(reader.news()).contains("\"snapshot\":3,", "\"seq\":2,");
     }
 
     @ParameterizedTest

@@ -123,7 +123,11 @@ final class Served implements AutoCloseable {
     }
 
     Watcher watch(String body) throws Exception {
-        var request = request("/v1/watch").POST(HttpRequest.BodyPublishers.ofString(body));
+        return watch("", body);
+    }
+
+    Watcher watch(String parameters, String body) throws Exception {
+        var request = request("/v1/watch" + parameters).POST(HttpRequest.BodyPublishers.ofString(body));
         return new Watcher(HTTP.send(request.build(), HttpResponse.BodyHandlers.ofInputStream())
                 .body());
     }

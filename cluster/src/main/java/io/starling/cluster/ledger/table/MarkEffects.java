@@ -58,8 +58,9 @@ final class MarkEffects {
         } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {
             long expires =
                     mark.getAddCount() == 0 && !mark.getRenew() ? ObjectState.NEVER : expiry(row, first.snapshot());
-            MarkKeys.FirstUse renewal =
-                    release && mark.getRenew() ? table.keys.find(nameOfExpiry(row, bytes, operation), table.snapshot) : null;
+            MarkKeys.FirstUse renewal = release && mark.getRenew()
+                    ? table.keys.find(nameOfExpiry(row, bytes, operation), table.snapshot)
+                    : null;
             expires = renewal == null ? expires : renewal.operation();
             answer(table, mark, new Verdict(first.outcome(), first.reason(), expires), first.snapshot());
         } else {

@@ -25,10 +25,17 @@ final class HeldResult {
      * @param ranked a nearest query
      * @param measured a query with a centre
      * @param moves whether a new position, tag or mark is news
+     * @param reports whether any new report is news too, where moves are
      * @param changes whether lines after the first hold only the news
      */
     record Wishes(
-            String name, @Nullable Long version, boolean ranked, boolean measured, boolean moves, boolean changes) {}
+            String name,
+            @Nullable Long version,
+            boolean ranked,
+            boolean measured,
+            boolean moves,
+            boolean reports,
+            boolean changes) {}
 
     /** Shows where a key's search starts. */
     private static final class ByKey extends Int2ObjectOpenHashMap<byte[]> {
@@ -66,6 +73,7 @@ final class HeldResult {
     final String name;
     final boolean ranked;
     final boolean moves;
+    final boolean reports;
     final boolean changes;
 
     /** How each of its lines starts. */
@@ -89,6 +97,7 @@ final class HeldResult {
         ranked = wishes.ranked;
         measured = wishes.measured;
         moves = wishes.moves;
+        reports = wishes.reports;
         changes = wishes.changes;
         this.lineStart = lineStart;
     }

@@ -9,6 +9,7 @@ import io.starling.server.api.json.ReadyMembers;
 import it.unimi.dsi.fastutil.objects.ObjectOpenCustomHashSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Writes a result's line, if its {@link News} are any to the reader. It keeps nothing from one call to the next. */
@@ -61,7 +62,7 @@ final class ResultLines {
                 byte[] before = gone.isEmpty() ? null : gone.get(now);
                 if (before == null) {
                     entered.add(now);
-                } else if (gone.remove(before) && result.moves && !ReadyMembers.samePlaceAndLabels(before, now)) {
+                } else if (gone.remove(before) && result.moves && differ(result, before, now)) {
                     moved.add(now);
                 }
             }
@@ -71,6 +72,10 @@ final class ResultLines {
                 left.add(news.gone.get(i));
             }
         }
+    }
+
+    private static boolean differ(HeldResult result, byte[] before, byte[] now) {
+        return !(result.reports ? Arrays.equals(before, now) : ReadyMembers.samePlaceAndLabels(before, now));
     }
 
     private void writeWhole(HeldResult result, News news, LineOutput output) throws IOException {

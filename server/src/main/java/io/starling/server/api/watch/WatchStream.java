@@ -2,6 +2,7 @@ package io.starling.server.api.watch;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
@@ -50,6 +51,7 @@ public final class WatchStream implements QueryPort.Subscriber {
     private final Rounds rounds;
     private volatile QueryPort.@Nullable Stream gateway;
     private final BooleanSupplier leaving;
+    private final boolean reports;
     private boolean heard;
     private boolean saidLeaving;
 
@@ -57,6 +59,7 @@ public final class WatchStream implements QueryPort.Subscriber {
     public WatchStream(String id, Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
         this.leaving = leaving;
         this.id = id;
+        reports = new QueryStringDecoder(exchange.request.uri()).rawQuery().equals("reports=true");
         this.exchange = exchange;
         lines = new WatchLines(exchange.memory);
         rounds = new Rounds(exchange, lines, this::write);
@@ -135,6 +138,7 @@ public final class WatchStream implements QueryPort.Subscriber {
                 query.hasNearest(),
                 ResultWriter.isMeasured(query),
                 watch.getMoves() || query.hasNearest() || query.hasIds(),
+                reports,
                 watching.changes()));
     }
 

@@ -40,7 +40,7 @@ class WatchLinesTest {
         var frames = new Frames();
         for (int number = 0; number < QUERIES; number++) {
             lines.expect(new WatchLines.Watched(
-                    new HeldResult.Wishes("" + number, null, number < 2, true, true, number % 2 == 0)));
+                    new HeldResult.Wishes("" + number, null, number < 2, true, true, false, number % 2 == 0)));
             frames.add(WatchFrame.newBuilder()
                     .addResults(Result.newBuilder().setNumber(number))
                     .addReceipts(Receipt.newBuilder().setNumber(number))
