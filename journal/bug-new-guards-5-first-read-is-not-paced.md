@@ -38,7 +38,7 @@ allowance come on top of the 150 ms of patience. A patience of 50 ms got more wr
 **Cost.** In a flood, a connection's first write may be refused where it was late before, and the time may trail by 150 ms.
 
 **What is left.** Before it is read, a new writer is like any other new connection. A flood that fills the cores can get its
-writes refused, and results are then rightly stale. Through a node that stands by it takes less. One token can still take all of a node's connections.
+writes refused, and results are then rightly stale. Through a node that stands by it takes less.
 
 **Tests.** `FloodTest`, `ListenerTest`, `LineTest` and `StrangersTest.atTheLimitOfConnectionsTheOldestWithoutARoleMakesWay`.
-`FloodTest.aFirstWriteIsTakenInAnyFlood` and `StrangersTest.oneTokenLeavesConnectionsForOthers` are expected to fail.
+`FloodTest.aFirstWriteIsTakenInAnyFlood` is expected to fail.

@@ -92,6 +92,12 @@ public final class Access implements Authority {
         return Sets.intersection(roles, rolesOfDigest(digest, connection)).immutableCopy();
     }
 
+    @Override
+    public String holderOf(Channel connection) {
+        Map<String, Set<Role>> shown = connection.attr(SHOWN).get();
+        return shown == null ? "" : shown.keySet().stream().findAny().orElse("");
+    }
+
     /** Looks at the tokens file each second, until the result is shut down, and complains while it is not in force. */
     public ScheduledExecutorService reportTo(AdminPort admin) {
         var timer = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tokens", true));

@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
+import io.starling.server.api.guard.Places;
 import io.starling.server.api.http.Goodbye;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
@@ -46,6 +47,9 @@ final class SharedPort {
 
     private static final int SCRAPE_SECONDS = 10;
 
+    /** The holder of the links from nodes that stand by. */
+    private static final String NODES = "nodes";
+
     private final ChannelGroup connections = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE, true);
     private final @Nullable Tls tls;
     private final int mostConnections;
@@ -56,7 +60,7 @@ final class SharedPort {
     private final Runnable whileCalled;
     private final Access access;
     private final Semaphore scrapers = new Semaphore(MOST_SURPLUS_SCRAPERS);
-    private final Strangers strangers = new Strangers();
+    private final Places places;
     private int tokensVersion;
     private volatile boolean ticking;
     private boolean accepted;
@@ -77,6 +81,7 @@ final class SharedPort {
         this.partings = partings;
         this.tls = tls;
         this.mostConnections = mostConnections;
+        places = new Places(mostConnections);
         this.http = http;
     }
 
@@ -116,11 +121,7 @@ final class SharedPort {
     }
 
     private boolean findsPlace(Connection connection) {
-        boolean found = connections.size() <= mostConnections || strangers.endOldest();
-        if (found && !access.isOpen()) {
-            strangers.add(connection);
-        }
-        return found;
+        return access.isOpen() ? connections.size() <= mostConnections : places.enter(connection);
     }
 
     void hangUp() {
@@ -241,6 +242,7 @@ final class SharedPort {
                     context.pipeline().addAfter(context.name(), null, new StreamOpenings(way.gateway()));
                     way = null;
                     connection.endPacing();
+                    Places.onPassed(connection);
                     context.pipeline().remove(this);
                 } else {
                     serve(opening == PRI);
@@ -282,7 +284,7 @@ final class SharedPort {
 
         /** A node that stands by takes none, so no two can pass to each other. Nor does one that refuses. */
         private void takeLink(ChannelHandlerContext context, ByteBuf rest) {
-            if (surplus || standby.isOn() || partings.isOn()) {
+            if (surplus || standby.isOn() || partings.isOn() || Places.take(connection, () -> NODES).isPresent()) {
                 drop(rest);
                 return;
             }
@@ -319,7 +321,7 @@ final class SharedPort {
                 return;
             }
             refused = true;
-            String reason = "this node is at its limit of " + mostConnections + " connections; use another node";
+            String reason = Places.refusal(mostConnections);
             context.writeAndFlush(isGrpc ? goAway(reason) : unavailable(reason));
         }
     }

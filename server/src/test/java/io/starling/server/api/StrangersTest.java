@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What callers can make a node hold before a request's role is known. All the buffers have 512 KiB. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -129,9 +128,6 @@ class StrangersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hole-1: one token can take all of a node's connections",
-            withExceptions = AssertionError.class)
     void oneTokenLeavesConnectionsForOthers() throws Exception {
         try (var full = new Served(cluster.ports(), access, null, 512 << 10, 2);
                 Socket first = full.connect();

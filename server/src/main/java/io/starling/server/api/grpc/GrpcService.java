@@ -36,6 +36,7 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.MeantCluster;
+import io.starling.server.api.guard.Places;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.guard.Workers;
@@ -195,7 +196,15 @@ public final class GrpcService {
             if (stranger.isPresent()) {
                 return refuse(call, Status.UNAVAILABLE.withDescription(stranger.get()));
             }
-            connectionOf(call).onAdmitted();
+            Connection connection = connectionOf(call);
+            Optional<String> full = Places.take(connection, () -> authority.holderOf(connection));
+            if (full.isPresent()) {
+                connection.post(() -> {
+                    var unused = connection.close();
+                });
+                return refuse(call, Status.UNAVAILABLE.withDescription(full.get()));
+            }
+            connection.onAdmitted();
             Call<T> started;
             try {
                 started = maker.apply(new Call.Start(call, headers, memory, workers));

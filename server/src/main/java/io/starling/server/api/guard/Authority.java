@@ -13,6 +13,9 @@ public interface Authority {
      */
     Set<Role> rolesOf(@Nullable String authorization, Channel connection);
 
+    /** Stands for a good token that the connection has shown. */
+    String holderOf(Channel connection);
+
     /** Whether callers without a token may do anything. */
     boolean isOpen();
 

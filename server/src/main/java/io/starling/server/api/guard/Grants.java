@@ -1,6 +1,7 @@
 package io.starling.server.api.guard;
 
 import com.google.common.hash.Hashing;
+import io.starling.model.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.Map;
@@ -13,9 +14,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roles by {@link #digest}, or null if anyone may do anything
  * @param origins the other sites whose pages may call
+ * @param connections its limit of those
  */
-public record Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins) {
+public record Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins, int connections) {
     private static final Set<Role> ALL_ROLES = Set.copyOf(EnumSet.allOf(Role.class));
+
+    public Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins) {
+        this(roles, origins, Limits.CONNECTIONS);
+    }
+
+    public Grants upTo(int mostConnections) {
+        return new Grants(roles, origins, mostConnections);
+    }
 
     public static String digest(String token) {
         return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();

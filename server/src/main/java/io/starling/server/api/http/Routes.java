@@ -28,6 +28,7 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.MeantCluster;
+import io.starling.server.api.guard.Places;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
@@ -52,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class Routes {
     private static final String OBJECTS = "/v1/objects/";
     private static final String STREAMS = "/v1/watch/";
+    private static final String METRICS = "/metrics";
     private static final Set<String> QUICK = Set.of(WriteBody.PATH, "/v1/query", WatchStream.PATH, "/readyz");
 
     private record Route(HttpMethod method, @Nullable Role role, Exchange.Use<Exchange> handler) {}
@@ -122,6 +124,7 @@ final class Routes {
             checkSite(exchange);
             checkCluster(exchange); // Before the role, so that another cluster's tokens are no final error.
             checkRole(exchange, route.role());
+            checkPlace(exchange, path);
             exchange.onAdmitted();
             if (route.role() == Role.WRITE) {
                 exchange.expectWrites(WriteBody.isLive(request));
@@ -171,7 +174,7 @@ final class Routes {
             case WatchStream.PATH -> new Route(POST, Role.READ, exchange -> watch(exchange, () -> false));
             case "/v1/status" -> new Route(GET, Role.STATUS, this::status);
             case "/v1/drain" -> new Route(POST, Role.ADMIN, this::drain);
-            case "/metrics" -> new Route(GET, Role.READ, this::metrics);
+            case METRICS -> new Route(GET, Role.READ, this::metrics);
             case "/readyz" -> new Route(GET, null, this::ready);
             case "/settledz" -> new Route(GET, null, settling::answer);
             default -> {
@@ -234,6 +237,16 @@ final class Routes {
                     roles.isEmpty() ? HttpResponseStatus.UNAUTHORIZED : HttpResponseStatus.FORBIDDEN,
                     Authority.denial(roles, needed));
         }
+    }
+
+    /** The metrics matter most at the limit of connections, so one scrape needs no place. */
+    private void checkPlace(Exchange exchange, String path) {
+        Places.take(exchange.channel, () -> authority.holderOf(exchange.channel)).ifPresent(reason -> {
+            exchange.response.closeAfterwards();
+            if (!path.equals(METRICS)) {
+                throw Refusal.unavailable(reason);
+            }
+        });
     }
 
     private void write(Exchange exchange) {

@@ -10,6 +10,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.AttributeKey;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
+import io.starling.server.api.guard.Places;
 import io.starling.server.api.intake.Connection;
 import java.util.Map;
 import java.util.Set;
@@ -63,7 +64,8 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
             passed.attr(PASSED_BY).set(end);
             end.carried.add(passed);
             passed.closeFuture().addListener(unused -> end.carried.remove(passed));
-            return end.link.isOpen();
+            Places places = end.places;
+            return end.link.isOpen() && (places == null || places.enter(passed));
         }
     }
 
@@ -71,6 +73,9 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     private final Connection link;
     private final Set<Connection> carried = ConcurrentHashMap.newKeySet();
     private volatile Grants grants = new Grants(Map.of(), Set.of());
+
+    /** Those of the other node, if it has tokens. It cannot tell whose its callers are. */
+    private volatile @Nullable Places places;
 
     private LinkEnd(All all, Connection link) {
         this.all = all;
@@ -88,6 +93,9 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
         if (!LinkMessages.isQuestion(message)) {
             long id = message.readLong();
             grants = LinkMessages.readGrants(message);
+            if (places == null && grants.roles() != null) {
+                places = new Places(grants.connections());
+            }
             all.byId.put(id, this);
             carried.forEach(all.recheck);
         } else if (link.isWritable()) {

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /**
  * What a node that stands by sends on a link, each message after its length. A question is empty or all padding, which
  * comes back after the answer. Any other has the link's id and lines of words: the origins, then {@code open} or {@code
- * tokens}, then each digest with its roles.
+ * tokens} with the limit of connections, then each digest with its roles.
  */
 final class LinkMessages {
     private static final String OPEN = "open";
@@ -37,7 +37,7 @@ final class LinkMessages {
         if (roles == null) {
             text.append(OPEN);
         } else {
-            text.append("tokens");
+            text.append("tokens ").append(grants.connections());
             roles.forEach((digest, held) -> {
                 text.append('\n').append(digest);
                 held.forEach(role -> text.append(' ').append(role.name()));
@@ -59,6 +59,9 @@ final class LinkMessages {
         for (List<String> words : lines.subList(2, lines.size())) {
             roles.put(words.get(0), words.stream().skip(1).map(Role::valueOf).collect(Collectors.toSet()));
         }
-        return new Grants(lines.get(1).contains(OPEN) ? null : roles, Set.copyOf(lines.get(0)));
+        Set<String> origins = Set.copyOf(lines.get(0));
+        return lines.get(1).contains(OPEN)
+                ? new Grants(null, origins)
+                : new Grants(roles, origins, Integer.parseInt(lines.get(1).get(1)));
     }
 }
