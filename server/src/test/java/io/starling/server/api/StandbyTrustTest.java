@@ -100,6 +100,16 @@ class StandbyTrustTest {
     }
 
     @Test
+    void aWebSocketUnderTlsGetsItsFirstLine() throws Exception {
+        Tls tls = issue("ours");
+        try (var gateway = serve(far, Access.open(), tls);
+                var node = standBy(serve(near, Access.open(), tls), gateway.port);
+                Socket client = node.connect(tls)) {
+            assertThat(Served.openWebSocket(client, "")).hasSize(36);
+        }
+    }
+
+    @Test
     @ExpectedToFail(
             value =
                     "other-13: no certificate can be revoked, so a key that has leaked passes for a node until it expires",

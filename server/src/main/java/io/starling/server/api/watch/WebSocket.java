@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import io.netty.util.ReferenceCountUtil;
 import io.starling.model.BadInput;
@@ -52,7 +53,10 @@ public final class WebSocket extends ChannelDuplexHandler {
 
     private final HttpRequest request;
     private final Exchange exchange;
-    private boolean upgraded;
+
+    /** Set by the handshake. What is written from here passes HTTP's encoder by, which stays until its response has left. */
+    private @Nullable ChannelHandlerContext frames;
+
     private boolean closing;
 
     public WebSocket(Exchange exchange) {
@@ -130,18 +134,19 @@ public final class WebSocket extends ChannelDuplexHandler {
                     request.headers(),
                     EmptyHttpHeaders.INSTANCE);
             new Handshaker().handshake(context.channel(), whole, null, promise);
-            upgraded = true; // Only now, since the handshake's own response comes through here.
-        } else if (!upgraded || !(message instanceof HttpContent piece)) {
+            // Only now, since the handshake's own response comes through here.
+            frames = context.pipeline().context(WebSocketFrameEncoder.class);
+        } else if (frames == null || !(message instanceof HttpContent piece)) {
             context.write(message, promise);
         } else if (closing) {
             piece.release();
             promise.setSuccess();
         } else if (piece instanceof LastHttpContent) {
             closing = true;
-            context.write(piece.content(), context.voidPromise());
+            frames.write(piece.content(), context.voidPromise());
             context.write(new CloseWebSocketFrame(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE), promise);
         } else {
-            context.write(piece.content(), promise);
+            frames.write(piece.content(), promise);
         }
     }
 
