@@ -100,7 +100,8 @@ public final class ApiServer implements AutoCloseable {
         var owners = new StreamOwners(setup.publicAddress(), ports.admin(), tls);
         HttpApi http =
                 new HttpApi(ports, setup.access(), memory, workers, owners, setup.metricsText(), grpc::overHttp1);
-        Standby standby = new Standby(ports.admin(), () -> setup.access().grants().upTo(mostConnections), toNodes, workers, loops);
+        Standby standby = new Standby(
+                ports.admin(), () -> setup.access().grants().upTo(mostConnections), toNodes, workers, loops);
         SharedPort port = new SharedPort(
                 tls, mostConnections, http::install, standby, new Partings(ports), loops::nanos, setup.access(), () -> {
                     grpc.followReadiness();

@@ -140,7 +140,9 @@ class PlacesTest {
         var response = new StringBuilder();
         try {
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));
-            for (int read; response.indexOf("}\n") < 0 && (read = socket.getInputStream().read()) >= 0; ) {
+            for (int read;
+                    response.indexOf("}\n") < 0
+                            && (read = socket.getInputStream().read()) >= 0; ) {
                 response.append((char) read);
             }
         } catch (SocketException reset) {

@@ -37,7 +37,9 @@ public final class Places {
     private final class Guest {
         final Connection connection;
         final long number = entered++;
-        @Nullable NavigableSet<Guest> group;
+
+        @Nullable
+        NavigableSet<Guest> group;
 
         Guest(Connection connection) {
             this.connection = connection;

@@ -241,12 +241,13 @@ final class Routes {
 
     /** The metrics matter most at the limit of connections, so one scrape needs no place. */
     private void checkPlace(Exchange exchange, String path) {
-        Places.take(exchange.channel, () -> authority.holderOf(exchange.channel)).ifPresent(reason -> {
-            exchange.response.closeAfterwards();
-            if (!path.equals(METRICS)) {
-                throw Refusal.unavailable(reason);
-            }
-        });
+        Places.take(exchange.channel, () -> authority.holderOf(exchange.channel))
+                .ifPresent(reason -> {
+                    exchange.response.closeAfterwards();
+                    if (!path.equals(METRICS)) {
+                        throw Refusal.unavailable(reason);
+                    }
+                });
     }
 
     private void write(Exchange exchange) {
