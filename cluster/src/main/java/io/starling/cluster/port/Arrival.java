@@ -36,6 +36,11 @@ public record Arrival(long earliestNanos, Kind kind, int passer) {
         return kind != Kind.BULK && kind != Kind.OBSTRUCTED;
     }
 
+    /** Whether it came too late through a node that stands by, for the gateway or for its sender's patience. */
+    public boolean isLateAndPassed() {
+        return kind == Kind.DELAYED || (kind == Kind.OVERDUE && passer != 0);
+    }
+
     /** Why the request must be refused unopened, or empty. {@link Intake} has not waited for such a one. */
     public Optional<String> refusal() {
         return switch (kind) {

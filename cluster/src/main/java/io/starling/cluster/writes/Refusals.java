@@ -18,6 +18,15 @@ final class Refusals {
     /** Clients and balancers leave an unready node within two seconds, and a slow failover has ended by then too. */
     private static final long STAYING_NANOS = MILLISECONDS.toNanos(10_000);
 
+    /**
+     * A balancer spreads one sender's tries over many nodes that stand by, so each is late only this seldom. It is under the
+     * minute without callers after which such a node may refuse a first write.
+     */
+    private static final long SPREAD_NANOS = MILLISECONDS.toNanos(45_000);
+
+    /** So many requests in time show that such a node's late ones were a hiccup. */
+    private static final int LEAST_IN_TIME = 3;
+
     /** Two may be chance. */
     private static final int LEAST_DELAYED_BURSTS = 3;
 
@@ -29,9 +38,14 @@ final class Refusals {
     /** By the node that passed the writes on, since each may refuse its first ones with no fault. */
     private final Map<Integer, Delays> delays = new HashMap<>();
 
-    private record Delays(int bursts, long lastNanos) {
+    /** @param inTime how many of that node's requests have not been late since the last that was */
+    private record Delays(int bursts, long lastNanos, int inTime) {
         boolean isForgotten(long nowNanos) {
-            return nowNanos - lastNanos > FORGET_NANOS;
+            return nowNanos - lastNanos > (inTime < LEAST_IN_TIME ? SPREAD_NANOS : FORGET_NANOS);
+        }
+
+        boolean keepComing(long nowNanos) {
+            return bursts >= LEAST_DELAYED_BURSTS && nowNanos - lastNanos <= FORGET_NANOS;
         }
     }
 
@@ -50,7 +64,12 @@ final class Refusals {
         delays.values().removeIf(old -> old.isForgotten(nowNanos));
         Delays before = delays.get(passer);
         int bursts = before == null ? 1 : before.bursts + (nowNanos - before.lastNanos > QUIET_NANOS ? 1 : 0);
-        delays.put(passer, new Delays(bursts, nowNanos));
+        delays.put(passer, new Delays(bursts, nowNanos, 0));
+    }
+
+    synchronized void onPassedInTime(int passer) {
+        delays.computeIfPresent(
+                passer, (same, old) -> new Delays(old.bursts, old.lastNanos, Math.min(LEAST_IN_TIME, old.inTime + 1)));
     }
 
     synchronized void onApplied() {
@@ -65,8 +84,7 @@ final class Refusals {
 
     synchronized boolean keepComing(long nowNanos) {
         return (!isOver(nowNanos) && lastNanos - firstNanos > BURST_NANOS)
-                || delays.values().stream()
-                        .anyMatch(of -> of.bursts >= LEAST_DELAYED_BURSTS && !of.isForgotten(nowNanos));
+                || delays.values().stream().anyMatch(of -> of.keepComing(nowNanos));
     }
 
     /** Whether they have kept coming for so long that their sender evidently does not go elsewhere. */

@@ -92,7 +92,7 @@ final class RequestQueue implements PackedRequest.Listener {
             refused.accept(count);
             if (arrival.isAwaited() && lease.hasServed()) {
                 refusals.onRefused(now);
-                if (arrival.kind() == Arrival.Kind.DELAYED) {
+                if (arrival.isLateAndPassed()) {
                     refusals.onDelayed(arrival.passer(), now);
                 }
                 announce();
@@ -103,6 +103,9 @@ final class RequestQueue implements PackedRequest.Listener {
                             .orElse("The cluster is overloaded. Send the writes again after the delay."),
                     outage.isPresent() ? UNAVAILABLE_RETRY_MS : PackedRequest.RETRY_AFTER_MS));
             return;
+        }
+        if (arrival.passer() != 0 && arrival.kind() == Arrival.Kind.LIVE && count > 0) {
+            refusals.onPassedInTime(arrival.passer());
         }
         var outcomes = new EncodedReply(request);
         SortedRows rows = count < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();

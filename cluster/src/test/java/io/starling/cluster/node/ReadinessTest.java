@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -249,6 +250,29 @@ class ReadinessTest {
         for (int passer = 1; passer <= 8; passer++) {
             nodes.send(victim, ++seq, Arrival.Kind.DELAYED, passer, outcome -> {});
             write(Arrival.Kind.LIVE, 600, () -> assertThat(shedding).isFalse());
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DELAYED", "OVERDUE"})
+    void aSenderWhoIsLateAtSeveralNodesThatStandByInTurnMakesResultsStale(Arrival.Kind kind) {
+        for (int attempt = 0; attempt < 16; attempt++) {
+            nodes.send(victim, ++seq, kind, 1 + attempt % 4, outcome -> {});
+            write(Arrival.Kind.LIVE, 700, () -> {});
+            assertThat(shedding).isEqualTo(attempt >= 8);
+        }
+        write(Arrival.Kind.LIVE, 1500, () -> {});
+        assertThat(shedding).isFalse();
+    }
+
+    @Test
+    void hiccupsOfANodeThatStandsByAndMostlyPassesInTimeMakeNothingStale() {
+        for (int hiccup = 0; hiccup < 5; hiccup++) {
+            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, 1, outcome -> {});
+            for (int i = 0; i < 3; i++) {
+                nodes.send(victim, ++seq, Arrival.Kind.LIVE, 1, outcome -> {});
+                write(Arrival.Kind.LIVE, 1000, () -> assertThat(shedding).isFalse());
+            }
         }
     }
 

@@ -224,8 +224,8 @@ final class SharedPort {
             }
             int opening = in.getInt(in.readerIndex());
             if (mayBeNode && opening == StampedBytes.OPENING) {
-                if (in.readableBytes() >= Integer.BYTES + Long.BYTES) {
-                    takePassed(context, in.skipBytes(Integer.BYTES).readLong(), in);
+                if (in.readableBytes() >= StampedBytes.OPENING_BYTES) {
+                    takePassed(context, in.skipBytes(Integer.BYTES).readLong(), in.readInt(), in);
                 }
             } else if (mayBeNode && opening == GatewayLink.OPENING) {
                 in.skipBytes(Integer.BYTES);
@@ -273,8 +273,8 @@ final class SharedPort {
         }
 
         /** The caller's own first bytes follow, inside the stamps. */
-        private void takePassed(ChannelHandlerContext context, long link, ByteBuf rest) {
-            if (!links.carry(link, connection)) {
+        private void takePassed(ChannelHandlerContext context, long link, int number, ByteBuf rest) {
+            if (!links.carry(link, number, connection)) {
                 drop(rest);
                 return;
             }

@@ -22,14 +22,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whose doing it is that passed writes are late. The test plays the node that stands by, and moves the gateway's clock. */
 @Timeout(Served.PATIENCE_SECONDS)
 class PassedBacklogTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
     private static final long LINK = 7;
+    private static final int NUMBER = 3;
     private static final String QUERY = post("/v1/query", "{\"ids\":[\"car\"]}");
     private static final String WRITE =
             post("/v1/write", "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n");
@@ -43,8 +45,11 @@ class PassedBacklogTest {
         asker.shutdownNow();
     }
 
-    @Test
-    void whatWaitedAtTheOtherNodeBehindUnreadRepliesIsItsSendersOwnDoing() throws Exception {
+    /** The gateway's socket is just as full if the link is narrow. Only the other node knows that the sender stalls. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatWaitedAtTheOtherNodeBehindUnreadRepliesIsItsSendersOwnDoing(boolean stalls) throws Exception {
+        Kind blame = stalls ? Kind.OBSTRUCTED : Kind.DELAYED;
         var member = Member.newBuilder().setId("x".repeat(64)).build();
         cluster.answer = Answer.newBuilder()
                 .addAllMembers(Collections.nCopies(200_000, member))
@@ -56,25 +61,33 @@ class PassedBacklogTest {
             keepOpen(link);
             var replies = new BufferedReader(new InputStreamReader(passed.getInputStream(), ISO_8859_1));
             passed.getOutputStream()
-                    .write(ByteBuffer.allocate(12)
+                    .write(ByteBuffer.allocate(StampedBytes.OPENING_BYTES)
                             .putInt(StampedBytes.OPENING)
                             .putLong(LINK)
+                            .putInt(NUMBER)
                             .array());
 
             // The answer is too large for the sockets, and is not read for a second.
             pass(passed, 0, QUERY + WRITE);
             assertThat(replies.readLine()).contains("200 OK");
             passTo(SECOND);
+            if (stalls) {
+                reportStall(link);
+            }
             while (!replies.readLine().contains("outcome")) {}
-            assertThat(kinds.take()).isEqualTo(Kind.OBSTRUCTED);
+            assertThat(kinds.take()).isEqualTo(blame);
 
             passTo(2 * SECOND);
             pass(passed, SECOND / 2, WRITE);
-            assertThat(kinds.take()).as("it came meanwhile").isEqualTo(Kind.OBSTRUCTED);
+            assertThat(kinds.take()).as("it came meanwhile").isEqualTo(blame);
 
             passTo(4 * SECOND);
             pass(passed, 3 * SECOND, WRITE);
             assertThat(kinds.take()).as("it came afterwards").isEqualTo(Kind.DELAYED);
+
+            passTo(12 * SECOND);
+            pass(passed, SECOND / 2, WRITE);
+            assertThat(kinds.take()).as("the backlog does not end").isEqualTo(Kind.DELAYED);
         }
     }
 
@@ -95,6 +108,23 @@ class PassedBacklogTest {
             }
         };
         var unused = asker.scheduleWithFixedDelay(ask, 0, 50, TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns once the gateway has heard it, which its answer to the only padded question shows. */
+    private void reportStall(Socket link) throws Exception {
+        byte[] messages = ByteBuffer.allocate(29)
+                .putInt(5)
+                .putInt(NUMBER)
+                .put((byte) 1)
+                .putInt(2 * Long.BYTES)
+                .put((byte) 0xfe)
+                .array();
+        asker.submit(() -> {
+                    link.getOutputStream().write(messages);
+                    return null;
+                })
+                .get();
+        while (link.getInputStream().readNBytes(2 * Long.BYTES)[0] != (byte) 0xfe) {}
     }
 
     private static void pass(Socket passed, long stampNanos, String text) throws IOException {

@@ -45,7 +45,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private volatile long firstTurn = Long.MAX_VALUE;
     private long earliestNanos;
     private long passedOverNanos;
-    private @Nullable Stamps stamps;
+    private volatile @Nullable Stamps stamps;
     private boolean reading = true;
     private final Pace pace;
     private boolean paced = true;
@@ -117,6 +117,13 @@ public final class Connection extends NioSocketChannel implements Backlog {
         holdAllowance();
         stamps = new Stamps(this, passer);
         return stamps::onStamp;
+    }
+
+    /** The node that passes it on says that its caller keeps replies waiting. Any thread may call. */
+    public void onCallerStalled() {
+        if (stamps != null) {
+            stamps.onCallerStalled();
+        }
     }
 
     /** Has the listener's bootstrap add its handlers now, as it would have done at the accept. */
@@ -300,10 +307,19 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return stamps != null && stamps.areLate();
     }
 
-    /** A backlog that was passed over reaches back into the sockets of a node that stands by. */
+    /** The backlog of a caller who has stalled reaches back into the sockets of a node that stands by. */
     boolean isPassedOver() {
         return earliestNanos < passedOverNanos
-                || (wasDelayedElsewhere() && passedOverNanos != openedNanos && earliestNanos() < passedOverNanos);
+                || (stamps != null
+                        && stamps.hasCallerStalled()
+                        && stamps.areLate()
+                        && passedOverNanos != openedNanos
+                        && earliestNanos() < passedOverNanos);
+    }
+
+    /** Whether its own backlog is its caller's doing. If it was passed on, the link may be to blame instead. */
+    boolean answersForItsBacklog() {
+        return stamps == null || stamps.hasCallerStalled();
     }
 
     /** Nobody has waited for it until now. */

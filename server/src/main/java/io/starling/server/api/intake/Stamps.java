@@ -11,6 +11,9 @@ final class Stamps implements Backlog {
     /** After this long without bytes, nobody waits for the passing node. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Time enough to work off what the sockets held when a caller read on. */
+    private static final long EXCUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** Tells that node from others. */
     final int passer;
 
@@ -18,6 +21,7 @@ final class Stamps implements Backlog {
     private long stampNanos = Long.MIN_VALUE;
     private long heardNanos;
     private boolean firstOfRead = true;
+    private volatile long excusedNanos = Long.MIN_VALUE;
 
     Stamps(Connection connection, int passer) {
         this.passer = passer;
@@ -36,6 +40,16 @@ final class Stamps implements Backlog {
             stampNanos = Math.min(nanos, heardNanos);
             connection.track(this);
         }
+    }
+
+    /** Any thread may call. */
+    void onCallerStalled() {
+        excusedNanos = connection.loop().clock.getAsLong() + EXCUSE_NANOS;
+    }
+
+    /** Only the passing node can tell a caller who does not read from a link that is slow. */
+    boolean hasCallerStalled() {
+        return connection.loop().clock.getAsLong() < excusedNanos;
     }
 
     long earliestNanos() {

@@ -73,7 +73,10 @@ public final class Writer {
             return Arrival.Kind.OVERDUE;
         }
         if (connection.isPassedOver()) {
-            return connection.wasCrowdedOut() ? Arrival.Kind.OVERDUE : Arrival.Kind.OBSTRUCTED;
+            if (connection.wasCrowdedOut()) {
+                return Arrival.Kind.OVERDUE;
+            }
+            return connection.answersForItsBacklog() ? Arrival.Kind.OBSTRUCTED : Arrival.Kind.DELAYED;
         }
         return connection.wasDelayedElsewhere() ? Arrival.Kind.DELAYED : Arrival.Kind.LIVE;
     }

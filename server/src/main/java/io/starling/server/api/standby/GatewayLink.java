@@ -9,19 +9,21 @@ import io.netty.util.concurrent.EventExecutor;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
+import io.starling.server.api.guard.Holdings;
 import io.starling.server.net.Mtu;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which a node that stands by asks one gateway for its clock, again and again. When the answers stop,
- * it hangs up on the callers that it has passed there. While they are too slow for any write it tells its callers to
+ * it hangs up on the callers that it has passed there. While they are too slow for a first write it tells its callers to
  * leave, but passes the writes of those who stay, whose refusals make results stale. It lives on the accepting loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
@@ -40,7 +42,7 @@ public final class GatewayLink {
     /** A write that takes longer to the gateway is refused. */
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
 
-    /** After so long without a quick answer the link is slow, and after ten times as long another gateway is tried. */
+    /** The link is slow once it has been too slow for first writes this long, and ends after ten times as long for all. */
     private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
@@ -70,8 +72,34 @@ public final class GatewayLink {
      *
      * @param clock the clock of arrivals
      * @param pollAll has every loop poll, by which it can tell a quiet spell from a pause
+     * @param trips how many round trips old a new caller's first write is at the gateway. Unless a handshake holds it back,
+     *     it also waits for its connection there.
      */
-    record Home(AdminPort admin, Supplier<Grants> grants, EventExecutor loop, LongSupplier clock, Runnable pollAll) {}
+    record Home(
+            AdminPort admin,
+            Supplier<Grants> grants,
+            EventExecutor loop,
+            LongSupplier clock,
+            Runnable pollAll,
+            int trips) {}
+
+    private static final class Caller {
+        final Channel channel;
+        final int number;
+        boolean keptWaiting;
+
+        Caller(Channel channel, int number) {
+            this.channel = channel;
+            this.number = number;
+        }
+
+        /** A reply may wait at one look for the quickest reader. */
+        boolean stalls() {
+            boolean before = keptWaiting;
+            keptWaiting = Holdings.unsentBytes(channel) > 0;
+            return before && keptWaiting;
+        }
+    }
 
     /** The first half of each link's id, by which a gateway knows this node again. */
     private static final int PROCESS = new SecureRandom().nextInt();
@@ -83,13 +111,16 @@ public final class GatewayLink {
     private final Runnable onOver;
 
     /** Each connection to the gateway, with its caller. */
-    private final Map<Channel, Channel> carried = new ConcurrentHashMap<>();
+    private final Map<Channel, Caller> carried = new ConcurrentHashMap<>();
+
+    private final AtomicInteger numbers = new AtomicInteger();
 
     private @Nullable Channel channel;
     private @Nullable Grants told;
     private long heardNanos;
     private long usedNanos;
     private long quickNanos;
+    private long usableNanos;
     private long askedNanos;
     private long paddedNanos;
     private int paddingBytes;
@@ -109,6 +140,7 @@ public final class GatewayLink {
         heardNanos = nanos();
         usedNanos = heardNanos;
         quickNanos = heardNanos;
+        usableNanos = heardNanos;
         home.loop.schedule(this::tick, ASK_NANOS, TimeUnit.NANOSECONDS);
     }
 
@@ -147,6 +179,13 @@ public final class GatewayLink {
             told = now;
             gateway.write(LinkMessages.grants(id, now));
         }
+        List<Integer> stalled = carried.values().stream()
+                .filter(Caller::stalls)
+                .map(caller -> caller.number)
+                .toList();
+        if (!stalled.isEmpty()) {
+            gateway.write(LinkMessages.stalls(stalled));
+        }
         askedNanos = nanos();
         boolean padded = !answered || (!carried.isEmpty() && askedNanos - paddedNanos >= PAD_NANOS);
         paddedNanos = padded ? askedNanos : paddedNanos;
@@ -177,13 +216,15 @@ public final class GatewayLink {
         idleNanos = LINGER_NANOS;
     }
 
-    /** Ties a connection to the link's life. Any thread may call. */
-    void carry(Channel caller, Channel gateway) {
-        carried.put(gateway, caller);
+    /** Ties a connection to the link's life, and returns its number. Any thread may call. */
+    int carry(Channel caller, Channel gateway) {
+        int number = numbers.incrementAndGet();
+        carried.put(gateway, new Caller(caller, number));
         gateway.closeFuture().addListener(unused -> carried.remove(gateway));
         if (over) {
             gateway.close();
         }
+        return number;
     }
 
     /** The least that the gateway's clock showed when this node's showed this. Any thread may ask. */
@@ -198,7 +239,9 @@ public final class GatewayLink {
         }
         heardNanos = nanos();
         home.loop.schedule(() -> ask(gateway), ASK_NANOS - (heardNanos - askedNanos), TimeUnit.NANOSECONDS);
-        boolean quick = heardNanos - askedNanos <= QUICK_NANOS;
+        boolean usable = heardNanos - askedNanos <= QUICK_NANOS;
+        usableNanos = usable ? heardNanos : usableNanos;
+        boolean quick = (heardNanos - askedNanos) * home.trips <= QUICK_NANOS;
         quickNanos = quick ? heardNanos : quickNanos;
         if (!up || theirNanos >= best.leastAt(heardNanos)) {
             best = new Reading(theirNanos, heardNanos);
@@ -218,7 +261,7 @@ public final class GatewayLink {
         usedNanos = carried.isEmpty() ? usedNanos : nowNanos;
         if (over
                 || nowNanos - heardNanos > (up ? SILENCE_NANOS : FIRST_SILENCE_NANOS)
-                || nowNanos - quickNanos > 10 * SLOW_NANOS
+                || nowNanos - usableNanos > 10 * SLOW_NANOS
                 || nowNanos - usedNanos > idleNanos) {
             end();
             return;
@@ -242,7 +285,7 @@ public final class GatewayLink {
         if (!over) {
             over = true;
             carried.forEach((gateway, caller) -> {
-                caller.close();
+                caller.channel.close();
                 gateway.close();
             });
             onOver.run();

@@ -13,6 +13,7 @@ import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.intake.Connection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -56,14 +57,14 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
         }
 
         /** Returns false if there is no such link. */
-        public boolean carry(long id, Connection passed) {
+        public boolean carry(long id, int number, Connection passed) {
             LinkEnd end = byId.get(id);
             if (end == null) {
                 return false;
             }
             passed.attr(PASSED_BY).set(end);
-            end.carried.add(passed);
-            passed.closeFuture().addListener(unused -> end.carried.remove(passed));
+            end.carried.put(number, passed);
+            passed.closeFuture().addListener(unused -> end.carried.remove(number, passed));
             Places places = end.places;
             return end.link.isOpen() && (places == null || places.enter(passed));
         }
@@ -71,7 +72,7 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final All all;
     private final Connection link;
-    private final Set<Connection> carried = ConcurrentHashMap.newKeySet();
+    private final Map<Integer, Connection> carried = new ConcurrentHashMap<>();
     private volatile Grants grants = new Grants(Map.of(), Set.of());
 
     /** Those of the other node, if it has tokens. It cannot tell whose its callers are. */
@@ -90,14 +91,19 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf message) {
-        if (!LinkMessages.isQuestion(message)) {
+        if (LinkMessages.isStalls(message)) {
+            LinkMessages.readStalls(message)
+                    .map(carried::get)
+                    .filter(Objects::nonNull)
+                    .forEach(Connection::onCallerStalled);
+        } else if (!LinkMessages.isQuestion(message)) {
             long id = message.readLong();
             grants = LinkMessages.readGrants(message);
             if (places == null && grants.roles() != null) {
                 places = new Places(grants.connections());
             }
             all.byId.put(id, this);
-            carried.forEach(all.recheck);
+            carried.values().forEach(all.recheck);
         } else if (link.isWritable()) {
             context.writeAndFlush(Unpooled.wrappedBuffer(
                     Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()), message.retain()));
@@ -107,7 +113,7 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         all.byId.values().removeIf(this::equals);
-        carried.forEach(passed -> passed.abortAfter(0));
+        carried.values().forEach(passed -> passed.abortAfter(0));
     }
 
     @Override

@@ -11,14 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a node that stands by sends on a link, each message after its length. A question is empty or all padding, which
- * comes back after the answer. Any other has the link's id and lines of words: the origins, then {@code open} or {@code
+ * comes back after the answer. Stalls are the numbers of the callers who keep replies waiting. Any other has the link's id and lines of words: the origins, then {@code open} or {@code
  * tokens} with the limit of connections, then each digest with its roles.
  */
 final class LinkMessages {
     private static final String OPEN = "open";
+    private static final byte STALLS_END = 1;
 
     private LinkMessages() {}
 
@@ -29,6 +31,20 @@ final class LinkMessages {
     /** Grants end in a word, and padding in a zero. */
     static boolean isQuestion(ByteBuf message) {
         return !message.isReadable() || message.getByte(message.writerIndex() - 1) == 0;
+    }
+
+    static ByteBuf stalls(List<Integer> numbers) {
+        ByteBuf message = Unpooled.buffer().writeInt(numbers.size() * Integer.BYTES + 1);
+        numbers.forEach(message::writeInt);
+        return message.writeByte(STALLS_END);
+    }
+
+    static boolean isStalls(ByteBuf message) {
+        return message.isReadable() && message.getByte(message.writerIndex() - 1) == STALLS_END;
+    }
+
+    static Stream<Integer> readStalls(ByteBuf message) {
+        return Stream.generate(message::readInt).limit(message.readableBytes() / Integer.BYTES);
     }
 
     static ByteBuf grants(long id, Grants grants) {

@@ -15,16 +15,18 @@ import java.util.function.LongSupplier;
 
 /** A caller's bytes on their way to the gateway. They go in pieces, each after its stamp, whether the node is leaving, and its length. */
 public final class StampedBytes {
-    /** Starts a connection that was passed on, before its link's id. It is never passed again, whatever two nodes think of each other. */
+    /** Starts a connection that was passed on, before its link's id and its number there. It is never passed again, whatever two nodes think of each other. */
     public static final int OPENING = 0x50415353;
+
+    public static final int OPENING_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
 
     private static final int HEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
     private static final AttributeKey<Boolean> LEAVING = AttributeKey.valueOf("leaving");
 
     private StampedBytes() {}
 
-    static ByteBuf opening(long link) {
-        return Unpooled.buffer().writeInt(OPENING).writeLong(link);
+    static ByteBuf opening(long link, int number) {
+        return Unpooled.buffer().writeInt(OPENING).writeLong(link).writeInt(number);
     }
 
     static ChannelHandler encoder(LongSupplier stamp, BooleanSupplier leaving) {

@@ -103,7 +103,7 @@ public final class Standby {
         this.tls = tls;
         this.resolver = resolver;
         home = loops.acceptor();
-        ofLinks = new GatewayLink.Home(admin, grants, home, loops::nanos, loops::pollAll);
+        ofLinks = new GatewayLink.Home(admin, grants, home, loops::nanos, loops::pollAll, tls == null ? 2 : 1);
     }
 
     public boolean isOn() {
@@ -152,8 +152,7 @@ public final class Standby {
                 found.complete(null);
                 return;
             }
-            gateway.writeAndFlush(StampedBytes.opening(up.id));
-            up.carry(caller, gateway);
+            gateway.writeAndFlush(StampedBytes.opening(up.id, up.carry(caller, gateway)));
             if (!found.complete(new Way(up, gateway))) {
                 gateway.close();
             }

@@ -13,6 +13,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.net.Mtu;
+import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ class GatewayLinkTest {
     private final EmbeddedChannel gateway = new EmbeddedChannel();
     private final EmbeddedChannel caller = new EmbeddedChannel();
     private final ByteBuf sent = Unpooled.buffer();
+    private final Set<Integer> stalled = new HashSet<>();
     private final GatewayLink link;
 
     private int nowMs;
@@ -44,7 +46,8 @@ class GatewayLinkTest {
                 () -> new Grants(null, Set.of()),
                 loop.eventLoop(),
                 () -> MILLISECONDS.toNanos(nowMs),
-                () -> polledMs = nowMs);
+                () -> polledMs = nowMs,
+                2);
         link = new GatewayLink("gateway:7000", home, () -> {}, () -> {});
         link.linger();
         link.onConnected(gateway);
@@ -102,6 +105,27 @@ class GatewayLinkTest {
         assertThat(caller.isOpen()).isTrue();
     }
 
+    @Test
+    void aLinkThatIsTooSlowOnlyForFirstWritesTellsCallersToLeaveAndLasts() {
+        link.carry(caller, new EmbeddedChannel());
+        roundTripMs = Limits.STANDBY_WAIT_MS / 2;
+        runFor(2000);
+        assertThat(link.isLeaving()).isFalse();
+        roundTripMs++;
+        runFor(20_000);
+        assertThat(link.isLeaving()).isTrue();
+        assertThat(caller.isOpen()).isTrue();
+    }
+
+    @Test
+    void theGatewayHearsOfACallerWhoKeepsAReplyWaiting() {
+        link.carry(new EmbeddedChannel(), new EmbeddedChannel());
+        int number = link.carry(caller, new EmbeddedChannel());
+        var unused = caller.write(Unpooled.copyInt(0));
+        runFor(200);
+        assertThat(stalled).containsExactly(number);
+    }
+
     private void runFor(int ms) {
         for (int endMs = nowMs + ms; nowMs < endMs; ) {
             takeQuestion();
@@ -125,7 +149,9 @@ class GatewayLinkTest {
         }
         while (sent.isReadable()) {
             ByteBuf message = sent.readSlice(sent.readInt());
-            if (LinkMessages.isQuestion(message)) {
+            if (LinkMessages.isStalls(message)) {
+                LinkMessages.readStalls(message).forEach(stalled::add);
+            } else if (LinkMessages.isQuestion(message)) {
                 paddingBytes = message.readableBytes();
                 allPaddingBytes += paddingBytes;
                 answerMs = paddingBytes > largestBytes ? NEVER : nowMs + roundTripMs;
