@@ -42,10 +42,14 @@ final class CertsCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--days is " + days + ", and must be at least 1.");
         }
         List<List<String>> hostsByNode = nodes.stream().map(CertsCommand::hosts).toList();
+        if (hostsByNode.stream().map(this::folderOf).distinct().count() < hostsByNode.size()) {
+            throw new IllegalArgumentException(
+                    "Two nodes have the same first name, which names a node's folder. Put each one's own name first.");
+        }
         Certificates authority = Certificates.openAuthority(folder);
         String tokens = tokens();
         for (List<String> hosts : hostsByNode) {
-            Path own = folder.resolve(hosts.get(0).replace("*", "any"));
+            Path own = folderOf(hosts);
             authority.issue(own, hosts, Duration.ofDays(days));
             writeUnlessPresent(own.resolve("tokens"), tokens);
             System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, own.resolve("tokens"));
@@ -55,6 +59,10 @@ final class CertsCommand implements Callable<Integer> {
                 folder.resolve("ca.crt"));
         System.out.printf("Keep %s off the nodes: whoever has it can join the cluster.%n", folder.resolve("ca.key"));
         return 0;
+    }
+
+    private Path folderOf(List<String> hosts) {
+        return folder.resolve(hosts.get(0).replace("*", "any"));
     }
 
     /** An operator revokes and adds tokens in that file. */

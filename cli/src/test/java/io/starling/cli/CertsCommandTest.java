@@ -51,10 +51,26 @@ class CertsCommandTest {
         assertThatThrownBy(() -> certs(host)).hasMessageContaining("not a host's name");
     }
 
-    private void certs(String node) throws Exception {
+    @Test
+    void theAuthoritysKeyIsKeptIfItsCertificateIsMissing() throws Exception {
+        certs("a");
+        String key = Files.readString(folder.resolve("ca.key"));
+        Files.delete(folder.resolve("ca.crt"));
+
+        assertThatThrownBy(() -> certs("a")).hasMessageContainingAll("ca.crt", "missing");
+        assertThat(folder.resolve("ca.key")).hasContent(key);
+    }
+
+    @Test
+    void twoNodesCannotShareAFolder() {
+        assertThatThrownBy(() -> certs("lb,n1", "lb,n2")).hasMessageContaining("first name");
+        assertThat(folder).isEmptyDirectory();
+    }
+
+    private void certs(String... nodes) throws Exception {
         var command = new CertsCommand();
         command.folder = folder;
-        command.nodes = List.of(node);
+        command.nodes = List.of(nodes);
         command.call();
     }
 }
