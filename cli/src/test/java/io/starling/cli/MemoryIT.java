@@ -1,5 +1,6 @@
 package io.starling.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
@@ -9,6 +10,7 @@ import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResult;
 import io.starling.client.Writes;
+import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -33,6 +35,9 @@ class MemoryIT extends EndToEnd {
                             .getSeq())
                     .isEqualTo(2);
             assertThat(client.status().join().getProblemsList()).anyMatch(problem -> problem.contains("memory"));
+            assertThat(URI.create("http://127.0.0.1:" + starling.port + "/metrics").toURL().openStream())
+                    .asString(UTF_8)
+                    .containsPattern("(?m)^starling_writes_failed_total\\S* [1-9]");
         }
         assertThat(starling.run("forget --gone-for 60 --server 127.0.0.1:" + starling.port))
                 .contains("ids");

@@ -23,6 +23,7 @@ final class PackedRequest {
     private final Listener listener;
     private final Consumer<ByteString> reply;
     private boolean answered;
+    private int refusedRows;
 
     interface Listener {
         /** Comes just before the reply. The snapshot is 0 unless the ledger gave the outcomes. */
@@ -58,6 +59,11 @@ final class PackedRequest {
         return rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1);
     }
 
+    /** How many the ledger has refused for memory. */
+    int refusedRows() {
+        return refusedRows;
+    }
+
     /** Gives all rows the usual outcome. */
     void applied(long snapshot) {
         fill(Outcome.APPLIED, snapshot);
@@ -66,6 +72,7 @@ final class PackedRequest {
     /** Gives another to one of the shard's rows. */
     void except(int shard, int row, RowResult result) {
         int index = rows.write(shard, row);
+        refusedRows += result.outcome == Outcome.REFUSED ? 1 : 0;
         outcomes.set(index, result.outcome.getNumber(), result.snapshot);
         if (result.hasDetail()) {
             outcomes.add(result.detail().setIndex(index));

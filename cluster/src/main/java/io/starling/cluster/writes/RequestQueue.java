@@ -184,6 +184,7 @@ final class RequestQueue implements PackedRequest.Listener {
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {
             refusals.onApplied();
+            failed.accept(request.refusedRows());
         } else if (request.rows.bytes() > 0) {
             failed.accept(request.writes());
             if (request.isLive()) {
