@@ -35,7 +35,9 @@ class MemoryIT extends EndToEnd {
                             .getSeq())
                     .isEqualTo(2);
             assertThat(client.status().join().getProblemsList()).anyMatch(problem -> problem.contains("memory"));
-            assertThat(URI.create("http://127.0.0.1:" + starling.port + "/metrics").toURL().openStream())
+            assertThat(URI.create("http://127.0.0.1:" + starling.port + "/metrics")
+                            .toURL()
+                            .openStream())
                     .asString(UTF_8)
                     .containsPattern("(?m)^starling_writes_failed_total\\S* [1-9]");
         }

@@ -62,8 +62,9 @@ public final class Certificates {
             PrivateKey key = new JcaPEMKeyConverter().getPrivateKey(readPem(keyFile, PrivateKeyInfo.class));
             return new Certificates(readPem(certificateFile, X509CertificateHolder.class), key);
         } else if (Files.exists(keyFile)) {
-            throw new IOException(certificateFile + " is missing beside its key. Copy it back from any node's folder, or"
-                    + " delete " + keyFile + " to have a new authority made, which all nodes and clients then need.");
+            throw new IOException(
+                    certificateFile + " is missing beside its key. Copy it back from any node's folder, or" + " delete "
+                            + keyFile + " to have a new authority made, which all nodes and clients then need.");
         }
         KeyPair keys = newKeys();
         var name = new X500Name("CN=Starling authority " + Long.toHexString(new SecureRandom().nextLong()));
