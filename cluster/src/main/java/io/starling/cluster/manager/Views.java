@@ -61,8 +61,10 @@ final class Views {
     List<String> update() {
         byNode.keySet().removeIf(node -> configuration.member(node) == null);
         Relays groups = relaysAnew();
-        List<Region> regions =
-                configuration.regions().stream().map(RegionRecord::getRegion).toList();
+        List<Region> regions = configuration.regions().stream()
+                .map(RegionRecord::getRegion)
+                .filter(region -> !isFollowed(region.getOwner()))
+                .toList();
         Map<String, List<Region>> regionsByOwner = regions.stream()
                 .collect(Collectors.groupingBy(region -> region.getOwner().getNode()));
         List<Peer> gateways =
@@ -92,6 +94,11 @@ final class Views {
             }
         }
         return changed;
+    }
+
+    /** A lost region may stay on record for a while, and a gateway has only one link to each node's host. */
+    private boolean isFollowed(Peer process) {
+        return configuration.member(process.getNode()) != null && !configuration.isMember(process);
     }
 
     /** It stays the same list while it is equal, which spares comparing it for every member. */
