@@ -42,6 +42,9 @@ public final class Spread {
         }
     }
 
+    /** How many of the picked nodes may be on one machine, and in one zone. */
+    record Limits(int onMachine, int inZone) {}
+
     /** Larger nodes first. One that owns no regions has been set aside for other work. */
     static final Comparator<NodeRecord> LARGEST =
             Comparator.comparingInt(node -> node.getHosts() == 0 ? Integer.MIN_VALUE : -node.getHosts());
@@ -87,6 +90,17 @@ public final class Spread {
             Function<NodeRecord, Fitness> fitness,
             Collection<String> kept,
             Comparator<NodeRecord> preference) {
+        return pick(candidates, count, fitness, kept, preference, new Limits(count, count));
+    }
+
+    /** The same, but it passes over the nodes of a machine or zone that is at its limit, however fit they are. */
+    static List<NodeRecord> pick(
+            Collection<NodeRecord> candidates,
+            int count,
+            Function<NodeRecord, Fitness> fitness,
+            Collection<String> kept,
+            Comparator<NodeRecord> preference,
+            Limits limits) {
         List<NodeRecord> left = new ArrayList<>(candidates);
         List<NodeRecord> picked = new ArrayList<>();
         Map<String, Integer> byMachine = new HashMap<>();
@@ -102,8 +116,12 @@ public final class Spread {
             NodeRecord best = Collections.min(left, order);
             left.remove(best);
             picked.add(best);
-            byMachine.merge(best.getMachine(), 1, Integer::sum);
-            byZone.merge(best.getZone(), 1, Integer::sum);
+            if (byMachine.merge(best.getMachine(), 1, Integer::sum) == limits.onMachine()) {
+                left.removeIf(node -> node.getMachine().equals(best.getMachine()));
+            }
+            if (byZone.merge(best.getZone(), 1, Integer::sum) == limits.inZone()) {
+                left.removeIf(node -> node.getZone().equals(best.getZone()));
+            }
         }
         return picked;
     }

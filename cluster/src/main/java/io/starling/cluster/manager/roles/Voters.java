@@ -62,38 +62,33 @@ public final class Voters {
 
     public List<String> wanted(Situation situation) {
         List<String> voters = situation.voters();
-        List<NodeRecord> able = Spread.willingOrElse(
-                configuration.members().stream().filter(Voters::isWilling).toList(),
-                configuration.members().stream()
-                        .filter(node -> node.getMayVote() || voters.contains(Configuration.name(node)))
-                        .toList());
         // Any voter may come to lead, and a leader that shares its cores with other duties makes every cut late.
         Comparator<NodeRecord> preference = Spread.LARGEST
                 .thenComparing(node -> Relays.isCentral(node, configuration))
                 .thenComparing(Spread.among(voters))
                 .thenComparing(Spread.among(List.of(self)));
-        List<NodeRecord> fit = able.stream()
-                .filter(node -> node.getMayVote() && Fitness.of(node, voters) == Fitness.FIT)
+        // A node with no seat gets none while it is silent or about to restart.
+        List<NodeRecord> candidates = configuration.members().stream()
+                .filter(Voters::isWilling)
+                .filter(node -> voters.contains(Configuration.name(node))
+                        || (node.getHealth() != NodeRecord.Health.SILENT && node.getDrain() == NodeRecord.Drain.NONE))
                 .toList();
-        List<NodeRecord> picked = Spread.pick(fit, MANY, node -> Fitness.FIT, situation.kept(voters), preference);
-        if (!areMany(picked, able)) {
-            picked = Spread.pick(fit, MANY, node -> Fitness.FIT, List.of(), preference);
+        Function<NodeRecord, Fitness> fitness =
+                node -> node.getMayVote() ? Fitness.of(node, voters) : Fitness.DRAINING_HOLDER;
+        List<NodeRecord> fit = candidates.stream()
+                .filter(node -> fitness.apply(node) == Fitness.FIT)
+                .toList();
+        List<NodeRecord> picked =
+                Spread.pick(fit, MANY, fitness, situation.kept(voters), preference, limits(MANY, candidates));
+        if (picked.size() < MANY) {
+            // A slow voter delays no commit, and without it the others would outlive less.
+            picked = Spread.pick(candidates, MANY, fitness, List.of(), preference, limits(MANY, candidates));
         }
-        if (!areMany(picked, able)) {
-            // A slow voter delays no commit, and without it the others would be three.
-            List<NodeRecord> fitOrSeated = able.stream()
-                    .filter(node ->
-                            fit.contains(node) || (isWilling(node) && voters.contains(Configuration.name(node))))
-                    .toList();
-            picked = Spread.pick(fitOrSeated, MANY, node -> Fitness.of(node, voters), List.of(), preference);
+        if (picked.size() < MANY) {
+            picked = Spread.pick(candidates, FEW, fitness, List.of(), preference, limits(FEW, candidates));
         }
-        if (!areMany(picked, able)) {
-            picked = Spread.pick(
-                    able,
-                    FEW,
-                    node -> node.getMayVote() ? Fitness.of(node, voters) : Fitness.DRAINING_HOLDER,
-                    List.of(),
-                    preference);
+        if (picked.size() < FEW) {
+            picked = Spread.pick(able(voters), FEW, fitness, List.of(), preference);
         }
         Set<String> wanted = new TreeSet<>(Spread.names(picked));
         // A lost voter that nobody can replace keeps its seat, for when it returns. But the others cannot restart
@@ -112,15 +107,18 @@ public final class Voters {
         return node.getMayVote() && node.getDrain() != NodeRecord.Drain.FULL;
     }
 
-    /** Three are better than five where only they can outlive the loss of any machine or zone. */
-    private static boolean areMany(List<NodeRecord> picked, List<NodeRecord> able) {
-        return picked.size() == MANY
-                && !isLopsided(picked, able, NodeRecord::getMachine)
-                && !isLopsided(picked, able, NodeRecord::getZone);
+    private List<NodeRecord> able(List<String> voters) {
+        return Spread.willingOrElse(
+                configuration.members().stream().filter(Voters::isWilling).toList(),
+                configuration.members().stream()
+                        .filter(node -> node.getMayVote() || voters.contains(Configuration.name(node)))
+                        .toList());
     }
 
-    private static boolean isLopsided(
-            List<NodeRecord> picked, List<NodeRecord> able, Function<NodeRecord, String> domain) {
-        return Spread.isLopsided(picked, domain) && Spread.count(able, domain) >= FEW;
+    /** The loss of a machine or zone must leave a majority, wherever there are enough of them for that. */
+    private static Spread.Limits limits(int seats, List<NodeRecord> candidates) {
+        return new Spread.Limits(
+                Spread.count(candidates, NodeRecord::getMachine) >= FEW ? seats / 2 : seats,
+                Spread.count(candidates, NodeRecord::getZone) >= FEW ? seats / 2 : seats);
     }
 }
