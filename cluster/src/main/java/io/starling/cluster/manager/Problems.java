@@ -3,6 +3,7 @@ package io.starling.cluster.manager;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Replicas;
@@ -13,6 +14,8 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Shard;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Puts what is wrong with the cluster into words, the gravest first. */
@@ -24,12 +27,14 @@ final class Problems {
     private static final int MOST_NAMES = 12;
 
     private final Configuration configuration;
+    private final Roll roll;
     private final Links links;
     private final CutNews news;
     private final List<String> found = new ArrayList<>();
 
-    Problems(Configuration configuration, Links links, CutNews news) {
+    Problems(Configuration configuration, Roll roll, Links links, CutNews news) {
         this.configuration = configuration;
+        this.roll = roll;
         this.links = links;
         this.news = news;
     }
@@ -93,18 +98,26 @@ final class Problems {
     private void addSharedMachine() {
         int sharing = 0;
         int waiting = 0;
+        Set<String> awaited = new TreeSet<>();
         for (Shard shard : configuration.shards()) {
-            List<NodeRecord> answering = configuration.committers(shard).stream()
+            List<NodeRecord> committers = configuration.committers(shard);
+            List<NodeRecord> answering = committers.stream()
                     .filter(node -> isAnswering(Configuration.name(node)))
                     .toList();
+            List<NodeRecord> storing =
+                    answering.stream().filter(node -> !waitsForDisk(node)).toList();
             if (answering.size() > 1 && !configuration.needsTwoMachines(shard)) {
                 sharing++;
-            } else if (answering.size() > 1 && !Configuration.spansMachines(answering)) {
+            } else if (answering.size() > 1 && !Configuration.spansMachines(storing)) {
                 waiting++;
+                committers.stream()
+                        .filter(node -> !storing.contains(node))
+                        .forEach(node -> awaited.add(Configuration.name(node)));
             }
         }
         if (waiting > 0) {
-            found.add("Writes wait, since " + waiting + " shards have no copy that answers on a second machine.");
+            found.add("Writes wait, since " + waiting + " shards have no copy that answers on a second machine."
+                    + " Silent, or busy with a disk: " + some(List.copyOf(awaited)) + ".");
         }
         if (sharing > 0 && Spread.count(configuration.recentMembers(), NodeRecord::getMachine) > 1) {
             found.add(sharing + " shards commit on two copies that share a machine. Losing it would lose writes.");
@@ -181,6 +194,12 @@ final class Problems {
     private boolean isAnswering(String node) {
         NodeRecord member = configuration.member(node);
         return member != null && member.getHealth() != NodeRecord.Health.SILENT;
+    }
+
+    /** An outage has a line of its own. */
+    private boolean waitsForDisk(NodeRecord node) {
+        return configuration.outage().isEmpty()
+                && roll.of(node).filter(Contact::waitsForDisk).isPresent();
     }
 
     private static String some(List<String> names) {

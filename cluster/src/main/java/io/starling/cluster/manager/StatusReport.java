@@ -63,7 +63,7 @@ final class StatusReport {
                         .setSilentMs((int) Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000)));
             }
         }
-        List<String> problems = new Problems(configuration, planner.membership.links(), news)
+        List<String> problems = new Problems(configuration, roll, planner.membership.links(), news)
                 .of(
                         status,
                         wantedVoters,

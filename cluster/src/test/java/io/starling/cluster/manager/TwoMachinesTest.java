@@ -23,7 +23,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** On two machines a write is acknowledged only once both have it. */
 class TwoMachinesTest {
     private static final int STALL_MS = 20_000;
-    private static final String ONLY_IF_SILENT = "strict-1: the status says that writes wait only for a silent node";
 
     enum Fault {
         CUT_OFF,
@@ -77,13 +76,11 @@ class TwoMachinesTest {
         }
 
         @Test
-        @ExpectedToFail(value = ONLY_IF_SILENT, withExceptions = AssertionError.class)
         void theStatusSaysThatWritesWaitForAStalledDisk() {
             checkThatTheStatusSaysThatWritesWait(Fault.STALLED_DISK);
         }
 
         @Test
-        @ExpectedToFail(value = ONLY_IF_SILENT, withExceptions = AssertionError.class)
         void theStatusSaysThatWritesWaitForALongReplay() {
             checkThatTheStatusSaysThatWritesWait(Fault.LONG_REPLAY);
         }

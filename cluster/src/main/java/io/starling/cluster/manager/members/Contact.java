@@ -109,6 +109,11 @@ public final class Contact {
         return beat.getLedger().getSyncNanos() > STALLED_NANOS;
     }
 
+    /** Whether it stores no batch for now, since its disk has stalled or is still being read. */
+    public boolean waitsForDisk() {
+        return !beat.hasLedger() || hasStalledDisk();
+    }
+
     public @Nullable HostReport host() {
         return beat.hasHost() ? beat.getHost() : null;
     }

@@ -1,5 +1,6 @@
 package io.starling.cluster.manager.roles;
 
+import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
@@ -23,9 +24,7 @@ final class TwoMachines {
     /** Whether the node should give its copy to another, since its disk has stalled or is still being read. */
     boolean isStalled(NodeRecord node, Shard shard) {
         return configuration.outage().isEmpty()
-                && roll.of(node)
-                        .filter(contact -> !contact.beat().hasLedger() || contact.hasStalledDisk())
-                        .isPresent()
+                && roll.of(node).filter(Contact::waitsForDisk).isPresent()
                 && machinesOf(shard) == 2;
     }
 
