@@ -4,8 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.CrashLoops;
+import io.starling.cluster.manager.members.Lives;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.roles.CopyRoom;
 import io.starling.cluster.manager.roles.Gateways;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Situation;
@@ -51,6 +54,7 @@ final class Planner {
     Planner(
             Configuration configuration,
             Roll roll,
+            Lives lives,
             Views views,
             String self,
             long incarnation,
@@ -65,7 +69,9 @@ final class Planner {
         membersChangedNanos = nowNanos;
         roundNanos = nowNanos - ROUND_NANOS;
         restarted = !configuration.isMember(self, incarnation);
-        membership = new Membership(configuration, roll, self, nowNanos);
+        var crashLoops =
+                new CrashLoops(configuration, roll, lives, nodes -> CopyRoom.atMost(configuration, roll, nodes));
+        membership = new Membership(configuration, roll, crashLoops, self, nowNanos);
         replicas = new Replicas(configuration, roll, nowNanos);
         voters = new Voters(configuration, self);
         regions = new Regions(configuration, roll, nowNanos);

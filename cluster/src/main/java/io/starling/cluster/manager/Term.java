@@ -9,6 +9,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Lives;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Witnesses;
 import io.starling.cluster.state.Configuration;
@@ -82,7 +83,7 @@ final class Term {
         }
     }
 
-    Term(Env env, NodeSettings settings, long id, Elected elected, ClusterMeters meters) {
+    Term(Env env, NodeSettings settings, long id, Elected elected, Lives lives, ClusterMeters meters) {
         this.env = env;
         this.settings = settings;
         this.id = id;
@@ -99,7 +100,7 @@ final class Term {
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
         // The cuts wait for the first answers, and for nothing else.
         poll();
-        planner = new Planner(configuration, roll, views, settings.name(), env.incarnation(), env.random(), now);
+        planner = new Planner(configuration, roll, lives, views, settings.name(), env.incarnation(), env.random(), now);
         env.schedule(TICK_NANOS, this::tick);
     }
 

@@ -1,60 +1,71 @@
 package io.starling.cluster.manager.members;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
-import io.starling.cluster.wire.Peer;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
 
 /**
- * Finds the only node of a second machine while it keeps restarting. Every commit waits for it, and it is never silent for
- * long enough to be removed.
+ * Finds the nodes that keep restarting while commits need them for a second machine. They are never silent for long
+ * enough to be removed.
  */
-final class CrashLoops {
-    private static final long SHORT_LIFE_NANOS = SECONDS.toNanos(30);
-    private static final long LEAST_PROOF_NANOS = SECONDS.toNanos(8);
-
+public final class CrashLoops {
     private final Configuration configuration;
-    private final Map<String, Life> lives = new HashMap<>();
+    private final Roll roll;
+    private final Lives lives;
+    private final ToIntFunction<List<NodeRecord>> room;
 
-    /** @param proofNanos how long it must last to count again, or 0 if the one before it did not end early */
-    private record Life(Peer process, long startNanos, boolean restarted, long proofNanos) {}
-
-    CrashLoops(Configuration configuration) {
+    /** @param room how many copies some members could keep between them */
+    public CrashLoops(Configuration configuration, Roll roll, Lives lives, ToIntFunction<List<NodeRecord>> room) {
         this.configuration = configuration;
+        this.roll = roll;
+        this.lives = lives;
+        this.room = room;
     }
 
-    void survey(List<Contact> answering, long nowNanos) {
-        for (Contact contact : answering) {
-            Peer process = contact.node().getPeer();
-            Life before = lives.get(process.getNode());
-            if (before == null) {
-                lives.put(process.getNode(), new Life(process, nowNanos, false, 0));
-            } else if (!before.process.equals(process)) {
-                long lengthNanos = nowNanos - before.startNanos;
-                boolean early = before.restarted && lengthNanos < SHORT_LIFE_NANOS;
-                long proofNanos = early ? Math.max(LEAST_PROOF_NANOS, 2 * lengthNanos) : 0;
-                lives.put(process.getNode(), new Life(process, nowNanos, true, proofNanos));
-            }
-        }
+    void survey(long nowNanos) {
+        lives.survey(roll.answering(nowNanos), nowNanos);
     }
 
+    /** Whether the node loops, and the steady ones can commit on another machine but not on two. */
     boolean keepsOut(NodeRecord node, long nowNanos) {
-        String name = Configuration.name(node);
-        Life life = lives.get(name);
-        if (life == null || nowNanos - life.startNanos >= life.proofNanos) {
+        if (!node.getMayKeepCopies() || isSteady(node, nowNanos)) {
             return false;
         }
-        List<NodeRecord> others = configuration.members().stream()
-                .filter(member ->
-                        member.getMayKeepCopies() && !Configuration.name(member).equals(name))
+        List<NodeRecord> steady = configuration.members().stream()
+                .filter(member -> isSteady(member, nowNanos))
                 .toList();
-        return node.getMayKeepCopies()
-                && others.size() >= 2
-                && !Configuration.spansMachines(others)
-                && !others.get(0).getMachine().equals(node.getMachine());
+        Map<String, Long> keepersByMachine = steady.stream()
+                .filter(member -> member.getMayKeepCopies() && !isOn(member, node.getMachine()))
+                .collect(groupingBy(NodeRecord::getMachine, counting()));
+        return 2 * steady.size() > configuration.members().size()
+                && keepersByMachine.keySet().stream()
+                        .anyMatch(machine -> keepersByMachine.get(machine) >= 2 && !canPair(machine, steady));
+    }
+
+    /** Whether those of these nodes that are on other machines can keep a copy of every shard. */
+    private boolean canPair(String machine, List<NodeRecord> nodes) {
+        return room.applyAsInt(
+                        nodes.stream().filter(node -> !isOn(node, machine)).toList())
+                >= Shards.COUNT;
+    }
+
+    /** A member that has yet to prove itself counts once it has read its disk and has run for a while. */
+    private boolean isSteady(NodeRecord node, long nowNanos) {
+        String name = Configuration.name(node);
+        return !lives.isUnproven(name, nowNanos)
+                || (!lives.hasJustStarted(name, nowNanos)
+                        && roll.of(node)
+                                .filter(contact -> contact.beat().hasLedger())
+                                .isPresent());
+    }
+
+    private static boolean isOn(NodeRecord node, String machine) {
+        return node.getMachine().equals(machine);
     }
 }

@@ -38,11 +38,11 @@ public final class Membership {
     private final Set<String> leavers = new HashSet<>();
     private final Map<String, List<Long>> requestIds = new TreeMap<>();
 
-    public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
+    public Membership(Configuration configuration, Roll roll, CrashLoops crashLoops, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
         health = new Health(configuration, roll, leader, nowNanos);
-        crashLoops = new CrashLoops(configuration);
+        this.crashLoops = crashLoops;
     }
 
     public Links links() {
@@ -112,7 +112,7 @@ public final class Membership {
             long timeMicros,
             long nowNanos) {
         health.survey(news, nowNanos);
-        crashLoops.survey(roll.answering(nowNanos), nowNanos);
+        crashLoops.survey(nowNanos);
         proposedDrains = Map.of();
         List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
         int size = configuration.members().size();

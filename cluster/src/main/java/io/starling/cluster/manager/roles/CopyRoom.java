@@ -41,6 +41,18 @@ public final class CopyRoom {
         evenShare = forecast.evenShare(memories(keepers), copies() * Shards.COUNT);
     }
 
+    /** How many copies these members could keep between them, if commits depended on it. */
+    public static int atMost(Configuration configuration, Roll roll, List<NodeRecord> nodes) {
+        var room = new CopyRoom(configuration, roll, serving(configuration));
+        return room.atMost(room.keepers.stream().filter(nodes::contains).toList());
+    }
+
+    static List<NodeRecord> serving(Configuration configuration) {
+        return configuration.members().stream()
+                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
+                .toList();
+    }
+
     /**
      * Whether a keeper with so many copies may take one more. A third copy waits rather than get new ids refused for one
      * node's sake, but not in a cluster that is full throughout. An urgent one needs only to leave the node alive, if
@@ -54,10 +66,13 @@ public final class CopyRoom {
     }
 
     private boolean canPairAll() {
-        int copies = keepers.stream()
+        return atMost(keepers) >= Spread.LEAST_HOLDERS * Shards.COUNT;
+    }
+
+    private int atMost(List<NodeRecord> nodes) {
+        return nodes.stream()
                 .mapToInt(node -> room(node, Double.POSITIVE_INFINITY))
                 .sum();
-        return copies >= Spread.LEAST_HOLDERS * Shards.COUNT;
     }
 
     /** Whether the copies can be spread over machines and zones so that no node is nearly full. */

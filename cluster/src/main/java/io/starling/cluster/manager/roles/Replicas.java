@@ -73,10 +73,7 @@ public final class Replicas {
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL);
         List<NodeRecord> able = Spread.willingOrElse(
                 chosen, Stream.concat(chosen.stream(), drained).toList());
-        List<NodeRecord> serving = configuration.members().stream()
-                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
-                .toList();
-        var room = new CopyRoom(configuration, roll, serving, able);
+        var room = new CopyRoom(configuration, roll, CopyRoom.serving(configuration), able);
         weigh(able);
         countCopies();
         List<Shard> next = new ArrayList<>();
