@@ -2,6 +2,7 @@ package io.starling.cluster.manager;
 
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.manager.members.Contact;
+import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.CopyRoom;
 import io.starling.cluster.manager.roles.Feeders;
@@ -37,7 +38,30 @@ final class Drains {
         boolean hardy = rest.stream().filter(NodeRecord::getMayKeepCopies).count() >= Replicas.COPIES;
         int votes = hardy && member.getMayVote() ? Replicas.COPIES : 0;
         return obstacle(member, news, rest)
-                .or(() -> lack(rest, NodeRecord::getMayVote, votes, "three other nodes that may vote"));
+                .or(() -> lack(rest, NodeRecord::getMayVote, votes, "three other nodes that may vote"))
+                .or(() -> brokenLink(member, news, rest));
+    }
+
+    /** Once the node is gone, one end of a bad link may be out of the next leader's reach. */
+    private Optional<String> brokenLink(NodeRecord member, CutNews news, List<NodeRecord> rest) {
+        for (Links.Link link : planner.membership.links().bad()) {
+            List<NodeRecord> ends = configuration.membersAmong(List.of(link.one(), link.other()));
+            if (ends.size() == 2
+                    && rest.containsAll(ends)
+                    && ends.stream().allMatch(end -> isNeeded(end, member, news, rest))) {
+                return Optional.of("the link between %s and %s is bad, and the rest would need both. Mend it first"
+                        .formatted(link.one(), link.other()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isNeeded(NodeRecord node, NodeRecord drained, CutNews news, List<NodeRecord> rest) {
+        return obstacle(
+                        drained,
+                        news,
+                        rest.stream().filter(other -> !other.equals(node)).toList())
+                .isPresent();
     }
 
     /** Why a drain that has begun cannot end. A node that is silent is given the time to return. */

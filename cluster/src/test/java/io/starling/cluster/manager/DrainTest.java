@@ -197,6 +197,26 @@ class DrainTest {
                 .isNotEmpty();
     }
 
+    @ParameterizedTest(name = "node {0}")
+    @ValueSource(ints = {0, 1, 2})
+    void theOnlyNodeThatReachesBothEndsOfABadLinkIsRefused(int bridge) {
+        var cluster = new TestCluster(3);
+        int end = (bridge + 1) % 3;
+        cluster.world.network().cut(name(end), name((bridge + 2) % 3));
+        cluster.world.network().cut(name((bridge + 2) % 3), name(end));
+        for (int write = 0; write < 75; write++) {
+            cluster.place(10, 10);
+            cluster.world.runFor(millis(200));
+        }
+
+        NodeStatus node = cluster.drain(bridge).orElseThrow().getNodes(bridge);
+
+        assertThat(node.getDraining()).isFalse();
+        assertThat(node.getDrainObstacle()).contains("link");
+        cluster.drain(end);
+        cluster.await(s -> s.getNodesList().stream().anyMatch(NodeStatus::getDrained));
+    }
+
     @Test
     void copiesThatAreLeavingCommitAgainWhenAnotherDiskStalls() {
         var cluster = new TestCluster(3);
