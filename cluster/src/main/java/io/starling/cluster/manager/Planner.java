@@ -39,6 +39,7 @@ final class Planner {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final CrashLoops crashLoops;
     private final Views views;
     private final Gateways gateways;
     private final Outage outage;
@@ -69,8 +70,7 @@ final class Planner {
         membersChangedNanos = nowNanos;
         roundNanos = nowNanos - ROUND_NANOS;
         restarted = !configuration.isMember(self, incarnation);
-        var crashLoops =
-                new CrashLoops(configuration, roll, lives, nodes -> CopyRoom.atMost(configuration, roll, nodes));
+        crashLoops = new CrashLoops(configuration, roll, lives, () -> CopyRoom.atMost(configuration, roll));
         membership = new Membership(configuration, roll, crashLoops, self, nowNanos);
         replicas = new Replicas(configuration, roll, nowNanos);
         voters = new Voters(configuration, self);
@@ -133,7 +133,7 @@ final class Planner {
                 configuration.members().stream().map(this::memoryOf).toList());
         Situation situation = situation(news, nowNanos);
         gateways.plan(change, situation);
-        replicas.plan(change, news, membership.links(), situation);
+        replicas.plan(change, news, membership.links(), node -> isGivenUp(node, nowNanos), situation);
         views.relays().plan(change, situation);
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);
@@ -147,6 +147,12 @@ final class Planner {
                                 .toList(),
                         news.getLaggingVotersList()))
                 .ifPresent(advice::setSuccessor);
+    }
+
+    /** Whether the member's copies are waited for no longer, though it still answers. */
+    private boolean isGivenUp(NodeRecord member, long nowNanos) {
+        return !crashLoops.isSteady(member, nowNanos)
+                || roll.of(member).filter(Contact::hasLostDisk).isPresent();
     }
 
     Situation situation(CutNews news, long nowNanos) {

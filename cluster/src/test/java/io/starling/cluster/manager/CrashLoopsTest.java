@@ -65,6 +65,24 @@ class CrashLoopsTest {
         }
     }
 
+    @Test
+    void theOnlyHostIsNotKeptOut() {
+        var cluster = new TestCluster(1, node -> node < 2 ? "a" : "b", node -> "");
+        IntStream.of(1, 2).forEach(node -> cluster.start(node, node - 1));
+        cluster.world.runFor(millis(10_000));
+        cluster.world.node(name(0)).crash();
+        cluster.start(0, 0);
+        cluster.world.runFor(millis(10_000));
+        cluster.place(500, 10);
+
+        for (int life = 0; life < 3; life++) {
+            restart(cluster, 2, 1);
+            cluster.world.runFor(millis(4_000));
+
+            assertThat(cluster.seqsNear(10)).hasSize(500);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"aab", "abc"})
     void theStatusNamesThoseForWhoseDisksWritesWait(String machines) {

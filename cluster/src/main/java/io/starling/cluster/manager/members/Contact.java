@@ -109,6 +109,11 @@ public final class Contact {
         return beat.getLedger().getSyncNanos() > STALLED_NANOS;
     }
 
+    /** Whether its disk has stalled for as long as a node may be silent before it is removed. */
+    public boolean hasLostDisk() {
+        return beat.getLedger().getSyncNanos() > Health.LOST_NANOS;
+    }
+
     /** Whether it stores no batch for now, since its disk has stalled or is still being read. */
     public boolean waitsForDisk() {
         return !beat.hasLedger() || hasStalledDisk();

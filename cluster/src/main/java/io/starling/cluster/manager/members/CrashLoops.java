@@ -1,13 +1,12 @@
 package io.starling.cluster.manager.members;
 
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 
 /**
@@ -18,54 +17,65 @@ public final class CrashLoops {
     private final Configuration configuration;
     private final Roll roll;
     private final Lives lives;
-    private final ToIntFunction<List<NodeRecord>> room;
+    private final Supplier<ToIntFunction<NodeRecord>> room;
 
-    /** @param room how many copies some members could keep between them */
-    public CrashLoops(Configuration configuration, Roll roll, Lives lives, ToIntFunction<List<NodeRecord>> room) {
+    /** The machines on which the steady members can commit, but for which they have no second one. */
+    private List<String> unpaired = List.of();
+
+    /** Takes what tells how many copies each member could keep, if commits depended on it. */
+    public CrashLoops(Configuration configuration, Roll roll, Lives lives, Supplier<ToIntFunction<NodeRecord>> room) {
         this.configuration = configuration;
         this.roll = roll;
         this.lives = lives;
         this.room = room;
     }
 
+    /** Comes before each round of verdicts. In an outage nobody is kept out, since it may have what the others lack. */
     void survey(long nowNanos) {
         lives.survey(roll.answering(nowNanos), nowNanos);
+        unpaired = lives.isAnyUnproven(nowNanos) && configuration.outage().isEmpty()
+                ? unpaired(configuration.members().stream()
+                        .filter(member -> isSteady(member, nowNanos))
+                        .toList())
+                : List.of();
     }
 
-    /** Whether the node loops, and the steady ones can commit on another machine but not on two. */
     boolean keepsOut(NodeRecord node, long nowNanos) {
-        if (!node.getMayKeepCopies() || isSteady(node, nowNanos)) {
-            return false;
-        }
-        List<NodeRecord> steady = configuration.members().stream()
-                .filter(member -> isSteady(member, nowNanos))
-                .toList();
-        Map<String, Long> keepersByMachine = steady.stream()
-                .filter(member -> member.getMayKeepCopies() && !isOn(member, node.getMachine()))
-                .collect(groupingBy(NodeRecord::getMachine, counting()));
-        return 2 * steady.size() > configuration.members().size()
-                && keepersByMachine.keySet().stream()
-                        .anyMatch(machine -> keepersByMachine.get(machine) >= 2 && !canPair(machine, steady));
+        return unpaired.stream().anyMatch(machine -> !machine.equals(node.getMachine()))
+                && node.getMayKeepCopies()
+                && !isSteady(node, nowNanos);
     }
 
-    /** Whether those of these nodes that are on other machines can keep a copy of every shard. */
-    private boolean canPair(String machine, List<NodeRecord> nodes) {
-        return room.applyAsInt(
-                        nodes.stream().filter(node -> !isOn(node, machine)).toList())
-                >= Shards.COUNT;
+    private List<String> unpaired(List<NodeRecord> steady) {
+        if (!canServe(steady)) {
+            return List.of();
+        }
+        ToIntFunction<NodeRecord> copies = room.get();
+        int allCopies = steady.stream().mapToInt(copies).sum();
+        return steady.stream()
+                .filter(NodeRecord::getMayKeepCopies)
+                .collect(groupingBy(NodeRecord::getMachine))
+                .values()
+                .stream()
+                .filter(nodes -> nodes.size() >= 2
+                        && allCopies - nodes.stream().mapToInt(copies).sum() < Shards.COUNT)
+                .map(nodes -> nodes.get(0).getMachine())
+                .toList();
+    }
+
+    private boolean canServe(List<NodeRecord> nodes) {
+        return 2 * nodes.size() > configuration.members().size()
+                && nodes.stream().anyMatch(node -> node.getHosts() > 0)
+                && nodes.stream().anyMatch(node -> !node.getApi().isEmpty());
     }
 
     /** A member that has yet to prove itself counts once it has read its disk and has run for a while. */
-    private boolean isSteady(NodeRecord node, long nowNanos) {
+    public boolean isSteady(NodeRecord node, long nowNanos) {
         String name = Configuration.name(node);
         return !lives.isUnproven(name, nowNanos)
                 || (!lives.hasJustStarted(name, nowNanos)
                         && roll.of(node)
                                 .filter(contact -> contact.beat().hasLedger())
                                 .isPresent());
-    }
-
-    private static boolean isOn(NodeRecord node, String machine) {
-        return node.getMachine().equals(machine);
     }
 }

@@ -17,7 +17,7 @@ import java.util.Map;
  */
 final class Health {
     private static final long SILENT_NANOS = MILLISECONDS.toNanos(600);
-    private static final long LOST_NANOS = SECONDS.toNanos(8);
+    static final long LOST_NANOS = SECONDS.toNanos(8);
     private static final long LATE_NANOS = MILLISECONDS.toNanos(15);
     /** A node is unusual at this many times the median. */
     private static final int UNUSUAL = 4;

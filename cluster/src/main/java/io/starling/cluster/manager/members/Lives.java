@@ -43,6 +43,10 @@ public final class Lives {
         return life != null && nowNanos - life.startNanos < life.proofNanos;
     }
 
+    boolean isAnyUnproven(long nowNanos) {
+        return lives.values().stream().anyMatch(life -> nowNanos - life.startNanos < life.proofNanos);
+    }
+
     boolean hasJustStarted(String node, long nowNanos) {
         Life life = lives.get(node);
         return life != null && nowNanos - life.startNanos < LEAST_PROOF_NANOS;

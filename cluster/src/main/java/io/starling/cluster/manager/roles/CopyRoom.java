@@ -12,7 +12,10 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 
 /** How many copies nodes have memory for, beside their share of the regions. */
 public final class CopyRoom {
@@ -25,26 +28,34 @@ public final class CopyRoom {
     private final Roll roll;
     private final List<NodeRecord> serving;
     private final List<NodeRecord> keepers;
+    private final Predicate<NodeRecord> givenUp;
     private final Forecast forecast;
     private final double evenShare;
 
     /** Takes the members that would have all the work. */
     public CopyRoom(Configuration configuration, Roll roll, List<NodeRecord> serving) {
-        this(configuration, roll, serving, LedgerNodes.candidates(serving));
+        this(configuration, roll, serving, LedgerNodes.candidates(serving), node -> false);
     }
 
-    CopyRoom(Configuration configuration, Roll roll, List<NodeRecord> serving, List<NodeRecord> keepers) {
+    CopyRoom(
+            Configuration configuration,
+            Roll roll,
+            List<NodeRecord> serving,
+            List<NodeRecord> keepers,
+            Predicate<NodeRecord> givenUp) {
         this.roll = roll;
+        this.givenUp = givenUp;
         this.serving = serving;
         this.keepers = keepers;
         forecast = new Forecast(memories(configuration.members()), memories(serving));
         evenShare = forecast.evenShare(memories(keepers), copies() * Shards.COUNT);
     }
 
-    /** How many copies these members could keep between them, if commits depended on it. */
-    public static int atMost(Configuration configuration, Roll roll, List<NodeRecord> nodes) {
+    /** How many copies each member could keep, if commits depended on it. */
+    public static ToIntFunction<NodeRecord> atMost(Configuration configuration, Roll roll) {
         var room = new CopyRoom(configuration, roll, serving(configuration));
-        return room.atMost(room.keepers.stream().filter(nodes::contains).toList());
+        Set<String> keepers = Set.copyOf(Spread.names(room.keepers));
+        return node -> keepers.contains(Configuration.name(node)) ? room.room(node, Double.POSITIVE_INFINITY) : 0;
     }
 
     static List<NodeRecord> serving(Configuration configuration) {
@@ -65,14 +76,16 @@ public final class CopyRoom {
                         urgent && canPairAll() ? Double.POSITIVE_INFINITY : Math.max(NEARLY_FULL, UNEVEN * evenShare));
     }
 
-    private boolean canPairAll() {
-        return atMost(keepers) >= Spread.LEAST_HOLDERS * Shards.COUNT;
+    /** These nodes, but for those that are waited for no longer. */
+    List<NodeRecord> reliable(List<NodeRecord> nodes) {
+        return nodes.stream().filter(givenUp.negate()).toList();
     }
 
-    private int atMost(List<NodeRecord> nodes) {
-        return nodes.stream()
+    private boolean canPairAll() {
+        int copies = reliable(keepers).stream()
                 .mapToInt(node -> room(node, Double.POSITIVE_INFINITY))
                 .sum();
+        return copies >= Spread.LEAST_HOLDERS * Shards.COUNT;
     }
 
     /** Whether the copies can be spread over machines and zones so that no node is nearly full. */

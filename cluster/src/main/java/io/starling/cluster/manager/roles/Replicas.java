@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -67,13 +68,19 @@ public final class Replicas {
                 .toList();
     }
 
-    public void plan(Reconfiguration.Builder change, CutNews news, Links links, Situation situation) {
+    /** Small nodes may be filled in place of the members that are {@code givenUp}, as if those were lost. */
+    public void plan(
+            Reconfiguration.Builder change,
+            CutNews news,
+            Links links,
+            Predicate<NodeRecord> givenUp,
+            Situation situation) {
         List<NodeRecord> chosen = ledgerNodes.choose(change, situation);
         Stream<NodeRecord> drained = configuration.members().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL);
         List<NodeRecord> able = Spread.willingOrElse(
                 chosen, Stream.concat(chosen.stream(), drained).toList());
-        var room = new CopyRoom(configuration, roll, CopyRoom.serving(configuration), able);
+        var room = new CopyRoom(configuration, roll, CopyRoom.serving(configuration), able, givenUp);
         weigh(able);
         countCopies();
         List<Shard> next = new ArrayList<>();
@@ -168,8 +175,8 @@ public final class Replicas {
     }
 
     private List<NodeRecord> withRoom(Shard shard, List<NodeRecord> able, CopyRoom room) {
-        // A silent or stalled copy is waited for, since what is put on a node in its place stays there.
-        boolean urgent = !canCommit(shard, configuration.committers(shard));
+        // A silent or stalled copy is waited for at first, since what is put on a node in its place stays there.
+        boolean urgent = !canCommit(shard, room.reliable(configuration.committers(shard)));
         return able.stream()
                 .filter(node -> shard.getReplicasList().contains(Configuration.name(node))
                         || room.mayTake(node, copiesByNode.getOrDefault(Configuration.name(node), 0), urgent))
