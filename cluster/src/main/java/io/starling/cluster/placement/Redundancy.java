@@ -145,6 +145,10 @@ final class Redundancy {
         if (exposed > 0) {
             problems.add(exposed + " boxes of the map have no second region on another node, machine or zone yet.");
         }
+        if (siting.lacksMemory()) {
+            problems.add("One node, machine or zone has every region of some boxes, since the others lack the memory"
+                    + " for a copy of the map. Add memory to the others.");
+        }
         return problems;
     }
 

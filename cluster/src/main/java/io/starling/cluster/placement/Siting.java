@@ -3,7 +3,6 @@ package io.starling.cluster.placement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Says how far apart the copies of a box must be, and finds the best host for another. */
@@ -17,6 +16,9 @@ final class Siting {
     private static final double ANY_ROOM_BYTES = 1e13;
 
     private final Draft draft;
+    private final Separation nodes;
+    private final Separation machines;
+    private final Separation zones;
     private boolean byNode;
     private boolean byMachine;
     private boolean byZone;
@@ -30,13 +32,16 @@ final class Siting {
 
     Siting(Draft draft) {
         this.draft = draft;
+        nodes = new Separation(draft, worker -> worker.number, 1);
+        machines = new Separation(draft, worker -> worker.machine, MOST_IN_ONE_PLACE);
+        zones = new Separation(draft, worker -> worker.zone, MOST_IN_ONE_PLACE);
     }
 
     void survey(boolean twins) {
         int hosts = draft.workers.size();
-        byNode = twins && largest(worker -> worker.number) < 1;
-        byMachine = largest(worker -> worker.machine) < MOST_IN_ONE_PLACE;
-        byZone = largest(worker -> worker.zone) < MOST_IN_ONE_PLACE;
+        byNode = nodes.review() && twins;
+        byMachine = machines.review();
+        byZone = zones.review();
         inCommon = new double[hosts];
         roomBytes = new double[hosts];
         largestBytes = new double[hosts];
@@ -78,6 +83,11 @@ final class Siting {
         if (copy.forerunner != null && copy.forerunner.worker != null) {
             roomBytes[copy.forerunner.worker.number] += copy.tile.cost.bytes;
         }
+    }
+
+    /** Whether twins are nearer, or fewer, than they would be with more memory on the smaller hosts. */
+    boolean lacksMemory() {
+        return nodes.lacksMemory() || machines.lacksMemory() || zones.lacksMemory();
     }
 
     int leastCopies() {
@@ -166,21 +176,5 @@ final class Siting {
                 }
             }
         }
-    }
-
-    /** The part of the capacity that the largest node, machine or zone has. */
-    private double largest(ToIntFunction<Worker> place) {
-        double[] capacities = new double[draft.workers.size()];
-        double total = 0;
-        double most = 0;
-        for (Worker worker : draft.workers) {
-            if (worker.keeps()) {
-                int at = place.applyAsInt(worker);
-                capacities[at] += worker.capacity();
-                total += worker.capacity();
-                most = Math.max(most, capacities[at]);
-            }
-        }
-        return total == 0 ? 1 : most / total;
     }
 }

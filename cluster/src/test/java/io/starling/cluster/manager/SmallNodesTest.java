@@ -1,0 +1,84 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.name;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.sim.SimNode;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small nodes beside large ones. In a layout each letter is a node's machine or zone, and a capital is a large node. */
+class SmallNodesTest {
+    private static final int OBJECTS = 50_000;
+    private static final int SMALL_HEAP = 4 << 20;
+
+    @ParameterizedTest
+    @CsvSource({"AAAb, false", "AAAb, true", "AAAbc, false", "AAAbb, true", "Ab, false"})
+    void theyAreNotFilledWithTwinsForTheSakeOfTheirPlaceUntilALargeOneIsThere(String layout, boolean zones) {
+        TestCluster cluster = on(layout + "b", layout.length(), zones, 1);
+
+        for (int second = 0; second < 20; second++) {
+            cluster.world.runFor(millis(1_000));
+            assertThat(cluster.await(s -> true).getProblemsList())
+                    .noneMatch(problem -> problem.contains("are refused"));
+        }
+
+        assertThat(lacksMemory(cluster.await(s -> true))).isTrue();
+        cluster.start(layout.length());
+        cluster.await(s -> !lacksMemory(s)
+                && s.getProblemsList().stream().noneMatch(problem -> problem.contains("no second region")));
+        assertThat(cluster.seqsNear(10)).hasSize(OBJECTS);
+    }
+
+    @ParameterizedTest(name = "restarts: {0}")
+    @ValueSource(booleans = {false, true})
+    void whereThirdCopiesWaitForRoomTheyStandInForANodeThatAnswersButStoresNothing(boolean restarts) {
+        TestCluster cluster = on("ABCde", 5, false, 0);
+        cluster.world.runFor(millis(8_000));
+        cluster.world.node(name(2)).crash();
+        cluster.world.runFor(millis(20_000));
+        SimNode failing = cluster.world.node(name(1));
+
+        failing.laneDelay(millis(100_000), millis(100_000));
+        for (int turn = 0; turn < 5; turn++) {
+            if (restarts) {
+                failing.crash();
+                cluster.start(1);
+            }
+            cluster.place(10, 10);
+            cluster.world.runFor(millis(2_000));
+        }
+
+        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    private static boolean lacksMemory(ClusterStatus status) {
+        return status.getProblemsList().stream().anyMatch(problem -> problem.contains("lack the memory"));
+    }
+
+    /** The small ones among the first nodes join once the large ones have the objects. */
+    private static TestCluster on(String layout, int nodes, boolean zones, int smallHosts) {
+        IntFunction<String> place = node -> String.valueOf(Character.toLowerCase(layout.charAt(node)));
+        var cluster = new TestCluster(1, zones ? TestCluster::name : place, zones ? place : node -> "");
+        List<Integer> small = IntStream.range(0, nodes)
+                .filter(node -> Character.isLowerCase(layout.charAt(node)))
+                .boxed()
+                .toList();
+        IntStream.range(1, nodes).filter(node -> !small.contains(node)).forEach(cluster::start);
+        cluster.world.runFor(millis(8_000));
+        cluster.place(OBJECTS, 10);
+        cluster.world.runFor(millis(3_000));
+        for (int node : small) {
+            cluster.world.node(name(node)).heapBytes(SMALL_HEAP);
+            cluster.start(node, smallHosts);
+        }
+        return cluster;
+    }
+}
