@@ -29,3 +29,12 @@ admin requests (`StrangersTest.thoseWhoAskWhetherTheNodeHasSettledShareOneReques
 **Tests.** In `IntakeTest`: `pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused` and `aCallerWhoMayNotWriteIsNoWriter`.
 `FloodTest.oneConnectionsFloodGivesWay`. On real processes the four scripts of the find show no stale line, and an overload of
 allowed writes still makes results stale.
+
+**Through a node that stands by.** Callers with no token [no longer fill its connections](bug-hole-1-one-token-takes-all-connections.md).
+Their floods still make results stale. Nine nodes and 600 new connections a second, of 300 requests each, shared three cores. A tenth
+to a third of the lines were stale, and none in one run straight at a gateway.
+
+The flooded loop trailed by 110 to 150 ms, and the allowance of 150 ms comes on top of that. One attempt counted the allowance only from
+the backlogs that may hold writers. On a scripted clock the lag fell from 339 ms to under 250. On real nodes 78 of 261 lines were stale
+where 47 of 264 had been, and 14 of 250 against 26 of 259 with the flood and the passing node on a core of their own. That is no clear
+gain, so it was not kept. More cores helped both builds, but it was not shown that CPU is the only cause.
