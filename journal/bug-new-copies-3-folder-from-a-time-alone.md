@@ -8,9 +8,10 @@ After a power cut, A started on that folder beside B. They served old data, and 
 **Cause.** A restarted voter of two needs its operator's word to go on alone, but one whose log already had it alone did not.
 
 **Fix.** A roster says if it has come down to one voter from two, whether by that voter's own step or by a leader's removal of a wiped seat. A start
-from such a roster needs the same word, or a node that knows a newer one. The word is now spent at the start that reads it, so one that was not needed does not lie in wait.
+from such a roster needs the same word, or a node that joined in that time and has kept its disk. The first version lacked that, and `DrainTest` showed that a partner
+which came back without the role `voter` then made every restart wait. The word is now spent at the start that reads it, so one that was not needed does not lie in wait.
 
-**Cost.** If the survivor restarts before its partner has a vote again, which as a rule is under a second, the cluster waits for that step by hand.
+**Cost.** If the survivor restarts before its partner has joined again, which as a rule is under a second, the cluster waits for that step by hand.
 A folder that 0.4.0 left with one voter has no such mark, and starts as before.
 
 **Tests.** `SecondHistoryTest.norDoesOneThatIsRolledBackToWhenItHadOutlivedItsPartner`, and the one after it. `SafetyTest`'s operator now also answers a voter that is alone.

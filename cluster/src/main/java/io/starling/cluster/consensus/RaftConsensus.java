@@ -409,7 +409,7 @@ public final class RaftConsensus implements Consensus {
         return hasListened()
                 && (!asFounded || comparison.heardFromAll(seeds))
                 && !growth.outdates(group(), file.roster())
-                && (!file.roster().getOutlived() || freshness.isKnown());
+                && (!file.roster().getOutlived() || comparison.hasWitnessOfOutliving() || freshness.isKnown());
     }
 
     private void start(Floor floor, boolean founder) {

@@ -61,6 +61,15 @@ final class Recovery {
         return fence;
     }
 
+    /**
+     * Whether a node has answered that joined while the group was down to one voter, and has kept its disk since. It would know
+     * of a later seat of its own, and its ledger of later steps.
+     */
+    boolean hasWitnessOfOutliving() {
+        return answers.values().stream()
+                .anyMatch(answer -> answer.getClaim().getRoster().getOutlived());
+    }
+
     boolean heardFromAll(List<String> nodes) {
         return answered(nodes, 0) == nodes.size();
     }
