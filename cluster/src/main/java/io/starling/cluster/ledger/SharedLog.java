@@ -149,7 +149,8 @@ final class SharedLog {
         syncs++;
         Segment written = segment;
         boolean last = isSegmentFull();
-        List<LogRecord> records = takeWaiting(last);
+        // Without steps nothing is ever trimmed, so an idle sync must add nothing.
+        List<LogRecord> records = waiting.isEmpty() && segmentOpen && !last ? List.of() : takeWaiting(last);
         Long spare = segmentOpen ? null : spares.poll();
         segmentOpen = !last;
 

@@ -509,6 +509,20 @@ class LedgerTest {
     }
 
     @Test
+    void theLogOfANodeThatIsLeftAloneDoesNotGrow() {
+        var cluster = new LedgerCluster(5);
+        SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);
+        cluster.run(2_000);
+        cluster.world.network().isolate(List.of("a"));
+        cluster.world.runFor(World.millis(10_000));
+        long level = disk.bytes();
+
+        cluster.world.runFor(World.millis(60_000));
+
+        assertThat(disk.bytes()).isEqualTo(level);
+    }
+
+    @Test
     void restartsDoNotMakeTheLogGrow() {
         var cluster = new LedgerCluster(5);
         SimDisk disk = cluster.world.node("a").disk(Address.LEDGER);

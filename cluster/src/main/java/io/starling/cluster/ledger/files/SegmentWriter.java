@@ -22,6 +22,9 @@ public final class SegmentWriter {
      * segment, whose file it then takes over.
      */
     public void write(List<LogRecord> records, @Nullable Long spare, long[] offsets) {
+        if (records.isEmpty()) {
+            return;
+        }
         long segment = records.get(0).getSegment();
         if (spare != null) {
             disk.rename(LedgerFiles.segment(spare), LedgerFiles.segment(segment));
