@@ -180,12 +180,14 @@ final class GatewayLog {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
     }
 
-    /** Gives up on the requests that are at least this old. */
+    /** Gives up on the requests that are at least this old, and on the batches that depend on them. */
     void fail(long ageNanos, String why) {
         long now = env.nanos();
-        while (!open.isEmpty() && now - open.getFirst().requests.get(0).admittedNanos >= ageNanos) {
+        boolean givenUp = false;
+        while (!open.isEmpty() && (givenUp || now - open.getFirst().requests.get(0).admittedNanos >= ageNanos)) {
             OpenBatch batch = open.removeFirst();
             if (isUncommitted(batch)) {
+                givenUp = true;
                 end(); // Nobody would send it again, and no later batch can be committed without it.
             }
             batch.failAsUnknown(why);

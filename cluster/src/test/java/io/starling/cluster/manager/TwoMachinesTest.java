@@ -149,9 +149,6 @@ class TwoMachinesTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "strict-3: writes that can no longer commit wait out their 3 s, and keep results stale",
-                withExceptions = AssertionError.class)
         void resultsAreFreshWithinASecondOnceWritesGoOn() {
             var stale = new AtomicBoolean();
             cluster.world.network().tap((from, to, message) -> {
