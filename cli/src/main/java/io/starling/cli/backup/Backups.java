@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 
 /** Copies a cluster to a backup file and back. */
 public final class Backups {
-    private static final int ATTEMPTS = 5;
+    private static final int ATTEMPTS = 6;
 
     /** A gateway whose machine is gone or frozen gives no error, so the client runs out of patience. */
     private static final Set<Status.Code> BROKEN_OFF = Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED);

@@ -79,7 +79,7 @@ class BackupsTest {
     /** The client gives the second code when a gateway falls silent. */
     @ParameterizedTest
     @EnumSource(names = {"UNAVAILABLE", "DEADLINE_EXCEEDED"})
-    void anExportThatBreaksOffStartsAgain(Status.Code code, @TempDir Path folder) throws Exception {
+    void anExportThatBreaksOffStartsAgainFiveTimes(Status.Code code, @TempDir Path folder) throws Exception {
         var exports = new AtomicInteger();
         var gateway = new StarlingGrpc.StarlingImplBase() {
             @Override
@@ -88,7 +88,7 @@ class BackupsTest {
                 parts.onNext(part.clone()
                         .addObjects(StoredObject.newBuilder().setId("car"))
                         .build());
-                if (exports.get() == 1) {
+                if (exports.get() <= 5) {
                     parts.onError(code.toStatus().asException());
                 } else {
                     parts.onNext(part.build());
@@ -104,7 +104,7 @@ class BackupsTest {
                 ClientOptions.servers("127.0.0.1:" + server.getPort()).pinned(true))) {
             BackupFile.Summary saved = Backups.save(client, folder.resolve("fleet.backup"), progress -> {});
 
-            assertThat(saved.snapshot()).isEqualTo(2);
+            assertThat(saved.snapshot()).isEqualTo(6);
             assertThat(saved.objects()).isEqualTo(1);
         } finally {
             server.shutdownNow();
