@@ -15,7 +15,7 @@
 
 **The sender who stays.** A sender who stayed on such a node was refused every time, while other nodes' results were fresh. To count those
 refusals at once would undo the fixes of hang-10 and [hang-2](bug-hang-2-reaches-only-the-leader.md). They now count once they have gone on for 10 s
-with no gap of 2 s. Clients and balancers have left by then, and nginx's try every 5 s does not add up. On real nodes, with a gateway that reached
+with no gap of 2 s. Clients have left by then. [A proxy's requests](bug-new-again-1-nginx-keeps-trying.md) do not count. On real nodes, with a gateway that reached
 only the leader, a subscriber elsewhere was fresh all the time before the change, and never from 13 s after the cut with it.
 The cost is that one such sender makes all results stale until it leaves, which `status` explains. The test is
 `ReadinessTest.aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleUntilItLeaves`.

@@ -24,6 +24,7 @@ public final class Writes {
     private boolean behind;
     private boolean startsWithAdminOp;
     private boolean restricted;
+    private boolean balanced;
 
     /** Throws {@link Cursor.Broken} if the bytes do not divide into entries and known fields. */
     public Writes(byte[] bytes, int length) {
@@ -67,6 +68,16 @@ public final class Writes {
     /** Whether its sender has live writes in a queue that are late already. */
     public boolean isBehind() {
         return behind;
+    }
+
+    /** Says whether a proxy has sent it, which may pick another node for its retry. */
+    public Writes balanced(boolean byProxy) {
+        balanced = byProxy;
+        return this;
+    }
+
+    public boolean isBalanced() {
+        return balanced;
     }
 
     public int count() {

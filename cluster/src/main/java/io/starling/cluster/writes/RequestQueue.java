@@ -90,7 +90,8 @@ final class RequestQueue implements PackedRequest.Listener {
                 || arrival.refusal().isPresent()
                 || !admission.admit(count, arrival.kind() == Arrival.Kind.LIVE)) {
             refused.accept(count);
-            if (arrival.isAwaited() && lease.hasServed()) {
+            // A balancer may go on giving an unready node its share, though no sender stays there.
+            if (arrival.isAwaited() && lease.hasServed() && !(request.isBalanced() && lease.isCutOff())) {
                 refusals.onRefused(now);
                 if (arrival.isLateAndPassed()) {
                     refusals.onDelayed(arrival.passer(), now);

@@ -10,6 +10,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Writes;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,9 +110,23 @@ class ReadinessTest {
         assertThat(shedding).isFalse();
     }
 
-    /** As nginx does, which has no other way to learn that the node is back. */
+    /** As nginx does, which leaves a node only for a reply's status. The senders' retries go to other nodes. */
     @Test
-    void aBalancerThatTriesAnUnreadyGatewayNowAndThenMakesNobodyStale() {
+    void aBalancerThatKeepsGivingAnUnreadyGatewayItsShareMakesNobodyStale() {
+        cutFromAllButTheLeader();
+        world.runFor(millis(1000));
+        var request = WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder().setId("car").setSeq(1).setLon(13).setLat(52));
+        var writes = nodes.ports(victim).writes();
+        for (int ms = 0; ms < 15_000; ms += 100) {
+            writes.write(Writes.of(request.build()).balanced(true), Arrival.live(writes.nanos()), reply -> {});
+            world.runFor(millis(100));
+            assertThat(shedding).isFalse();
+        }
+    }
+
+    @Test
+    void aSenderThatTriesAnUnreadyGatewayNowAndThenMakesNobodyStale() {
         cutFromAllButTheLeader();
         world.runFor(millis(1000));
         for (int ms = 0; ms < 25_000; ms += 100) {

@@ -91,7 +91,10 @@ final class WriteCall extends RepliedCall<Writes> {
             fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
-            writes.write(request, arrival(), mayRepeat ? sure -> reply.accept(Repeats.withoutRefusals(sure)) : reply);
+            writes.write(
+                    request.balanced(mayRepeat),
+                    arrival(),
+                    mayRepeat ? sure -> reply.accept(Repeats.withoutRefusals(sure)) : reply);
         }
     }
 

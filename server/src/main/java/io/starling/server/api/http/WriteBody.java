@@ -203,7 +203,7 @@ final class WriteBody implements Body, Lines.Taker {
         keptLines += batch.lines.size();
         withinBudget = exchange.memory.add(batch.lines.heldBytes());
         ByteBuilder request = REQUEST.get();
-        writes.write(new Writes(request.array(), request.size()), batch.oldest, encoded -> {
+        writes.write(new Writes(request.array(), request.size()).balanced(mayRepeat), batch.oldest, encoded -> {
             WriteReply reply =
                     Encodings.parse(WriteReply.parser(), mayRepeat ? Repeats.withoutRefusals(encoded) : encoded);
             exchange.run(() -> batch.reply = reply);
