@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that is called drained can be thrown away at once. */
 class DrainTest {
@@ -269,6 +270,25 @@ class DrainTest {
         cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
 
         restartAndCheck(cluster, 0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "members-7: a drain may move the lead to one end of a bad link, which removes the other",
+            withExceptions = AssertionError.class)
+    void theLeadersDrainCostsNoNodeBehindABadLink() {
+        for (int end = 1; end <= 2; end++) {
+            var cluster = new TestCluster(4);
+            int leader = Integer.parseInt(cluster.await(s -> s.getProblemsCount() == 0).getLeader().substring(1));
+            cluster.world.network().cut(name((leader + end) % 3), name(3));
+            cluster.world.network().cut(name(3), name((leader + end) % 3));
+            cluster.world.runFor(millis(10_000));
+
+            cluster.drain(leader);
+            cluster.world.runFor(millis(20_000));
+
+            assertThat(cluster.status(leader).orElseThrow().getNodesList()).anyMatch(node -> node.getName().equals(name(3)));
+        }
     }
 
     private static void drainAndDiscard(TestCluster cluster, int... nodes) {
