@@ -11,13 +11,16 @@
 The alert is encrypted, so it is known by its length, and only when one read ends with it. The lengths are those of OpenSSL
 and the JDK. A client that pads it otherwise is not covered.
 
-A node that stands by could not tell whether more input was needed, and lost the reply until `PassedRequests` looked on there. It
-decodes the requests that it passes, and the record is held only between two. The socket's end goes to the gateway at once. On real
-nodes 10 of 10 such requests got their reply, and none before. The JDK's engine can half-close, but its handshakes would run
-cold on the thread of the link to the gateway, so it was not tried.
+**Still open.** A node that stands by parses no HTTP, so it cannot tell whether more input is needed, and there the reply is
+still lost. A lost reply means `unknown`. The JDK's engine can half-close, but would change the cost of every connection, and
+was not tried.
 
-**Cost.** A node that stands by decodes the heads of HTTP requests under TLS. Not measured. A caller there who sends the alert and
-leaves its socket open is hung up on only after 10 s of silence.
+**Tried, and undone.** Such a node decoded the heads of the requests that it passes, and held the record only between two. Then 10 of 10 got their reply.
+But an independent try, run by a model, found two worse bugs in that. Each decoder kept a buffer as long as its longest line, so 2,714 callers with no token ended
+a small node (ports-5). And it saw no replies, so an orderly close took 10 s (ports-4).
+
+**Cost.** None that was measured.
 
 **Tests.** `RealNodeTest.aMalformedWriteFailsAloneInACompressedBatch`,
-`GrpcFlowTest.aSubscriberThatTakesNothingForTwoSecondsHasAnEndlessBacklog` and `HalfCloseTest`.
+`GrpcFlowTest.aSubscriberThatTakesNothingForTwoSecondsHasAnEndlessBacklog` and `HalfCloseTest`, whose
+`itGetsItsReplyThroughANodeThatStandsBy` is expected to fail.

@@ -15,7 +15,6 @@ import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.http.Goodbye;
-import io.starling.server.api.http.PassedRequests;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.LinkEnd;
@@ -241,9 +240,6 @@ final class SharedPort {
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
                 if (standby.passes(start(in)) && way.take(connection)) {
                     context.pipeline().addAfter(context.name(), null, new StreamOpenings(way.gateway()));
-                    if (opening != PRI) {
-                        PassedRequests.follow(context, connection);
-                    }
                     way = null;
                     connection.endPacing();
                     Places.onPassed(connection);
@@ -288,10 +284,7 @@ final class SharedPort {
 
         /** A node that stands by takes none, so no two can pass to each other. Nor does one that refuses. */
         private void takeLink(ChannelHandlerContext context, ByteBuf rest) {
-            if (surplus
-                    || standby.isOn()
-                    || partings.isOn()
-                    || Places.take(connection, () -> NODES).isPresent()) {
+            if (surplus || standby.isOn() || partings.isOn() || Places.take(connection, () -> NODES).isPresent()) {
                 drop(rest);
                 return;
             }

@@ -27,17 +27,10 @@ public final class Goodbye extends ChannelInboundHandlerAdapter {
     private @Nullable ChannelHandlerContext holder;
     private @Nullable ByteBuf held;
     private boolean inputEnded;
-    private boolean passed;
 
     /** It holds nothing until it is told whether a request has come whole, and its response has not left. */
     void follow(BooleanSupplier isAnswering) {
         answering = isAnswering;
-    }
-
-    /** The same where a gateway answers. That one learns of the input's end at once, and closes after its responses. */
-    void followPassed(BooleanSupplier isAnswering) {
-        follow(isAnswering);
-        passed = true;
     }
 
     @Override
@@ -69,7 +62,7 @@ public final class Goodbye extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (held != null && !passed && event instanceof ChannelInputShutdownEvent) {
+        if (held != null && event instanceof ChannelInputShutdownEvent) {
             inputEnded = true;
         } else {
             context.fireUserEventTriggered(event);

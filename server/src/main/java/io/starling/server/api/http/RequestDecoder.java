@@ -5,7 +5,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
@@ -30,7 +29,6 @@ final class RequestDecoder extends HttpRequestDecoder implements Holdings.Gauge 
     private long lineBytes;
 
     private boolean removed;
-    private boolean ended;
 
     RequestDecoder(Holdings holdings) {
         super(new HttpDecoderConfig()
@@ -73,22 +71,10 @@ final class RequestDecoder extends HttpRequestDecoder implements Holdings.Gauge 
         }
         lineBytes = Math.max(lineBytes, Math.min(Limits.HEADER_BYTES, begunBytes));
         if (!out.isEmpty()) {
-            ended = out.get(out.size() - 1) instanceof LastHttpContent;
             begunBytes = 0;
             begunHeaders = 0;
             holdings.onDigested();
         }
-    }
-
-    /** Whether a request has come whole, and no more than blank lines since. */
-    boolean isBetweenRequests() {
-        return ended && !removed && actualReadableBytes() == 0;
-    }
-
-    @Override
-    protected HttpMessage createMessage(String[] firstLine) throws Exception {
-        ended = false;
-        return super.createMessage(firstLine);
     }
 
     @Override

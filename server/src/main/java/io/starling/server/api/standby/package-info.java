@@ -1,5 +1,5 @@
 /**
- * Both ends of a connection that a node which stands by passes on to a gateway. It changes none of the caller's bytes,
+ * Both ends of a connection that a node which stands by passes on to a gateway. It parses none of the caller's protocol,
  * and reaches the cluster only to learn the gateways.
  *
  * <p>The passing node stamps the caller's bytes with the earliest time at which they may have reached its machine, on the
