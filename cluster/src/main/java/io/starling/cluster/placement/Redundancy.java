@@ -50,7 +50,7 @@ final class Redundancy {
             for (int i = 0; tile.copies.isEmpty(); i++) {
                 add(tile, Copy.WHOLE_SHARE, RESORTS.get(i), false);
             }
-            while (tile.copies.size() < tile.cost.copiesNeeded && add(tile, Copy.WHOLE_SHARE, Worker::takes, false)) {}
+            reinforce(tile);
         }
         // The standing-by copies are the small ones, and even out what the others have left.
         // They go host by host, so that the last still finds others with which it has nothing in common.
@@ -99,10 +99,13 @@ final class Redundancy {
         return whole;
     }
 
-    /** Gives a crowd's queries as many copies as they need, and returns whether that added any. */
+    /** Gives a crowd's queries as many copies as they need and hosts have room for, and returns whether that added any. */
     boolean reinforce(Tile tile) {
         int before = tile.copies.size();
-        while (tile.copies.size() < tile.cost.copiesNeeded && add(tile, Copy.WHOLE_SHARE, Worker::takes, false)) {}
+        Predicate<Worker> hasRoom = worker -> worker.takes() && siting.hasRoom(worker, tile.cost.bytes);
+        while (tile.copies.size() < tile.cost.copiesNeeded
+                && !tile.cost.overflow.rests()
+                && add(tile, Copy.WHOLE_SHARE, hasRoom, false)) {}
         return tile.copies.size() > before;
     }
 

@@ -335,6 +335,15 @@ class PlacementTest {
     }
 
     @Test
+    void aCrowdGetsNoMoreCopiesWhereNoHostHasRoom() {
+        var cluster = loaded(24, 1);
+        cluster.members.values().forEach(member -> member.budgetBytes = member.heldBytes());
+        cluster.traffic.crowd(3_000, 50, 4e4, 2e4, 100, 8);
+        cluster.run(15);
+        assertThat(cluster.boxes().values()).allMatch(copies -> copies.size() <= 3);
+    }
+
+    @Test
     void aCrowdThatIsCheapBetweenItsBurstsStaysSpreadForThem() {
         var cluster = loaded(5, 2);
         cluster.traffic.crowd(3_000, 0, 2e4, 2e4, 100, 0.5);
