@@ -3,6 +3,7 @@ package io.starling.client;
 import io.grpc.Status;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteRequest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,7 +19,7 @@ final class BehindLinks {
     /** Otherwise an empty request shows that the link will be there when it is needed. */
     private static final long CHECK_EVERY_NANOS = 1_000 * Loop.MILLI;
 
-    /** While the word gets no answer at all, this often another link is tried, which a balancer may lead elsewhere. */
+    /** While the word gets no answer in time, this often another link is tried, which a balancer may lead elsewhere. */
     private static final long FURTHER_EVERY_NANOS = 100 * Loop.MILLI;
 
     private static final int MOST_FURTHER_LINKS = 8;
@@ -83,8 +84,9 @@ final class BehindLinks {
 
     private final class BehindLink extends Link {
         private long spokeNanos;
-        private long owedSinceNanos;
-        private int unanswered;
+
+        /** When each request was sent that has no answer yet. A gateway that cannot pass the word on answers late. */
+        private final ArrayDeque<Long> unanswered = new ArrayDeque<>();
 
         BehindLink(String gateway) {
             super(BehindLinks.this.loop, gateway, StarlingGrpc.getWriteMethod());
@@ -92,12 +94,12 @@ final class BehindLinks {
 
         void speak(long now) {
             spokeNanos = now;
-            owedSinceNanos = unanswered++ == 0 ? now : owedSinceNanos;
+            unanswered.addLast(now);
             send(behind ? Slices.of(BEHIND) : new Slices());
         }
 
         long silentNanos() {
-            return unanswered == 0 ? 0 : loop.awakeNanosSince(Math.max(heardNanos(), owedSinceNanos));
+            return unanswered.isEmpty() ? 0 : loop.awakeNanosSince(unanswered.getFirst());
         }
 
         void tick(long now, boolean wanted) {
@@ -110,7 +112,7 @@ final class BehindLinks {
 
         @Override
         void onMessage(byte[] message, int length) {
-            unanswered--;
+            unanswered.pollFirst();
         }
 
         @Override

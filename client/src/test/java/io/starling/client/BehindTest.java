@@ -47,4 +47,22 @@ class BehindTest extends TwoGateways {
         time.advance(10_000);
         assertThat(Set.copyOf(first.saidBehind)).hasSize(2);
     }
+
+    /** A node that is cut off answers each word after a second. */
+    @Test
+    void itGoesRoundANodeThatAnswersLateToo() {
+        StarlingClient client = connect(options(first).pinned(true).behind(() -> true));
+        time.await(client.write(Writes.update("car", 1, 13.4, 52.5).build()));
+        time.advance(1000);
+        var late = first.saidBehind.get(0);
+
+        first.frozen.add(late);
+        for (int ms = 0; ms < 600; ms += 75) {
+            time.advance(75);
+            late.onNext(WriteReply.getDefaultInstance());
+            time.settle();
+        }
+
+        assertThat(Set.copyOf(first.saidBehind)).hasSize(2);
+    }
 }
