@@ -47,6 +47,14 @@ async function trickle(line, connection) {
   return true;
 }
 
+test('a field that is undefined does not make a nearest query an area, which has no order', async (context) => {
+  const lines = [];
+  const node = await connect(context, {}, (line) => line.op === 'watch' && lines.push(line));
+  node.starling.watch({ nearest: { lon: 0, lat: 0, k: 3 }, circle: undefined });
+  await until(() => lines.length > 0);
+  assert.equal(lines[0].changes, false);
+});
+
 test('a result may take longer than the patience while its bytes come', async (context) => {
   const node = await connect(context, { patienceMs: 2000 }, (line, send, connection) => {
     if (line.circle) void trickle(resultOf(line), connection);

@@ -279,7 +279,8 @@ class DrainTest {
     void theLeadersDrainCostsNoNodeBehindABadLink() {
         for (int end = 1; end <= 2; end++) {
             var cluster = new TestCluster(4);
-            int leader = Integer.parseInt(cluster.await(s -> s.getProblemsCount() == 0).getLeader().substring(1));
+            int leader = Integer.parseInt(
+                    cluster.await(s -> s.getProblemsCount() == 0).getLeader().substring(1));
             cluster.world.network().cut(name((leader + end) % 3), name(3));
             cluster.world.network().cut(name(3), name((leader + end) % 3));
             cluster.world.runFor(millis(10_000));
@@ -287,7 +288,8 @@ class DrainTest {
             cluster.drain(leader);
             cluster.world.runFor(millis(20_000));
 
-            assertThat(cluster.status(leader).orElseThrow().getNodesList()).anyMatch(node -> node.getName().equals(name(3)));
+            assertThat(cluster.status(leader).orElseThrow().getNodesList())
+                    .anyMatch(node -> node.getName().equals(name(3)));
         }
     }
 

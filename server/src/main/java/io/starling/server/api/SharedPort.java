@@ -284,7 +284,10 @@ final class SharedPort {
 
         /** A node that stands by takes none, so no two can pass to each other. Nor does one that refuses. */
         private void takeLink(ChannelHandlerContext context, ByteBuf rest) {
-            if (surplus || standby.isOn() || partings.isOn() || Places.take(connection, () -> NODES).isPresent()) {
+            if (surplus
+                    || standby.isOn()
+                    || partings.isOn()
+                    || Places.take(connection, () -> NODES).isPresent()) {
                 drop(rest);
                 return;
             }
