@@ -31,3 +31,18 @@ The medians of freshness are 51 ms for 0.4.0 and 54 for the new code, which is w
 
 Single runs of 44a6d255 with the same flags, on the development machine, had no wrong answer, refused write or lost node.
 `stadium` with seed 7 met the waits, with a p99 of 35 ms. `mixed` with seed 90733 missed them: p99 214 ms, 0.3% stale, and 29 GB.
+
+## After a burst
+
+The same command with `--seconds 36 --scenario overload --burst 2 --seed 41003`, so 12 s at twice the full load. No checked answer was wrong.
+
+| Run | Commit | Seconds that the host withheld | Stale during the burst | Stale in the 12 s after it | Fresh again after, s | Refused writes |
+|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 126 | 77% | 79% | over 12 | 2,638,401 |
+| 2 | d40a6cdc | 11 | 87% | 38% | 6.8 | 7,227,552 |
+| 3 | 0.4.0 | 2 | 90% | 48% | 6.9 | 6,261,016 |
+| 4 | d40a6cdc | 1 | 0 | 0 | 0 | 0 |
+| 5 | 0.4.0 | 1 | 89% | 70% | 9.4 | 3,189,207 |
+| 6 | d40a6cdc | 1 | 29% | 11% | 2.5 | 0 |
+
+Before the burst, the p99 of freshness was 44, 49 and 51 ms for 0.4.0, and 47, 57 and 63 ms for the new code. So the fixes may cost some milliseconds.
