@@ -7,10 +7,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.model.Limits;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -66,10 +69,36 @@ class Http1CallTest {
         }
     }
 
-    /** It has room for the body. */
+    @Test
+    void aGzippedMessageIsUnpacked() throws Exception {
+        var request = WatchRequest.newBuilder()
+                .addOps(WatchOp.newBuilder().setUnwatch("q"))
+                .build();
+        var packed = new ByteArrayOutputStream();
+        try (var gzip = new GZIPOutputStream(packed)) {
+            request.writeTo(gzip);
+        }
+        try (var served = new Served(cluster.ports());
+                var socket = served.connect()) {
+            socket.getOutputStream()
+                    .write(head(5 + packed.size(), "grpc-encoding: gzip\r\n")
+                            .put((byte) 1)
+                            .putInt(packed.size())
+                            .put(packed.toByteArray())
+                            .array());
+
+            assertThat(cluster.watchRequests.poll(Served.PATIENCE_SECONDS / 2, TimeUnit.SECONDS)).isEqualTo(request);
+        }
+    }
+
     private static ByteBuffer head(int bodyBytes) {
+        return head(bodyBytes, "");
+    }
+
+    /** It has room for the body. */
+    private static ByteBuffer head(int bodyBytes, String moreHeaders) {
         String head = "POST /starling.v1.Starling/Watch HTTP/1.1\r\nContent-Type: application/grpc\r\nContent-Length: "
-                + bodyBytes + "\r\n\r\n";
+                + bodyBytes + "\r\n" + moreHeaders + "\r\n";
         return ByteBuffer.allocate(head.length() + bodyBytes).put(head.getBytes(US_ASCII));
     }
 

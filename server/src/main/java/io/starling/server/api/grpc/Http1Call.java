@@ -71,6 +71,7 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
     private Connection connection;
 
     private int wanted;
+    private boolean gzipped;
     private boolean delivering = true;
     private boolean inputEnded;
     private volatile boolean closed;
@@ -130,6 +131,7 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
         head.headers().set(HttpHeaderNames.CONTENT_TYPE, TYPE).set(HttpHeaderNames.CONNECTION, "close");
         HttpUtil.setTransferEncodingChunked(head, true);
         connection.writeAndFlush(head);
+        gzipped = request.headers().contains("grpc-encoding", "gzip", false);
         var headers = new Metadata();
         request.headers().forEach(header -> {
             String name = Ascii.toLowerCase(header.getKey());
@@ -169,10 +171,12 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
             boolean compressed = unread.readBoolean();
             int length = unread.readInt();
             arrivals.inboundMessageRead(0, length, length);
-            if (compressed) {
-                close(Status.UNIMPLEMENTED.withDescription("compressed messages need HTTP/2"), new Metadata());
+            if (compressed && !gzipped) {
+                close(Status.UNIMPLEMENTED.withDescription("compressed messages need grpc-encoding: gzip"), new Metadata());
             } else {
-                Q message = method.getMethodDescriptor().parseRequest(new Plain(unread.readSlice(length)));
+                ByteBuf sent = unread.readSlice(length);
+                InputStream stream = compressed ? new ByteBufInputStream(sent) : new Plain(sent);
+                Q message = method.getMethodDescriptor().parseRequest(stream);
                 context.run(() -> listener.onMessage(message));
             }
         }
