@@ -12,7 +12,7 @@ A passed write that is refused is its sender's own doing only within 10 s of suc
 
 A flag on the passed bytes would come too late, since it waits behind the backlog that it explains.
 
-**Cost.** Availability: through such a node, writes that keep waiting behind other traffic on their connection make results stale, and so
-does a backlog that lasts 10 s longer than its sender's stall. The link and a passed connection's opening have changed.
+**Cost.** Availability: through such a node, a backlog that lasts 10 s longer than its sender's stall makes results stale. So did writes
+behind other traffic, until [ports-3](bug-new-ports-3-own-query-makes-all-stale.md). The link and a passed connection's opening have changed.
 
 **Tests.** `PassedBacklogTest` and `GatewayLinkTest.theGatewayHearsOfACallerWhoKeepsAReplyWaiting`.

@@ -11,10 +11,12 @@ And each node saw a refusal only every 2.8 s, while its gateway forgot them afte
 **Fix.** Without TLS a node is unready from 75 ms. A gateway remembers a node's late writes for 45 s, unless three of its requests
 have been in time since. So a busy node's hiccups do not add up, nor do first writes, which are a minute apart.
 
-**Cost.** Availability: between 75 and 150 ms such a node sends callers away whose kept connections would have worked.
+**Cost.** Availability: between 75 and 150 ms such a node is unready. It also hung up on its callers, until [ports-1](bug-new-ports-1-kept-connections-closed.md).
 
 **What is left.** Tries that come to each node less often than every 45 s are not noticed. Nor are those that come less often than
 every 2 s among others that are in time, though such a node is unready if its link is the cause.
+The first has a test that is expected to fail, `ReadinessTest.aSenderWhoIsAlwaysLateButSeldomTriesMakesResultsStale`. The second can have
+none while refusals are counted by node and not by sender: its input is that of the test of hiccups, which requires the opposite.
 
 **Tests.** In `ReadinessTest`: `aSenderWhoIsLateAtSeveralNodesThatStandByInTurnMakesResultsStale` and
-`hiccupsOfANodeThatStandsByAndMostlyPassesInTimeMakeNothingStale`. `GatewayLinkTest.aLinkThatIsTooSlowOnlyForFirstWritesTellsCallersToLeaveAndLasts`.
+`hiccupsOfANodeThatStandsByAndMostlyPassesInTimeMakeNothingStale`. `GatewayLinkTest.aLinkThatIsTooSlowOnlyForFirstWritesKeepsItsCallersAndWantsNoNewOnes`.

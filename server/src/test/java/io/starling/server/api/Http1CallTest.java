@@ -87,7 +87,8 @@ class Http1CallTest {
                             .put(packed.toByteArray())
                             .array());
 
-            assertThat(cluster.watchRequests.poll(Served.PATIENCE_SECONDS / 2, TimeUnit.SECONDS)).isEqualTo(request);
+            assertThat(cluster.watchRequests.poll(Served.PATIENCE_SECONDS / 2, TimeUnit.SECONDS))
+                    .isEqualTo(request);
         }
     }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +33,7 @@ class PassedBacklogTest {
     private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
     private static final long LINK = 7;
     private static final int NUMBER = 3;
+    private static final int NO_NEW_CALLERS = 2;
     private static final String QUERY = post("/v1/query", "{\"ids\":[\"car\"]}");
     private static final String WRITE =
             post("/v1/write", "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n");
@@ -60,12 +62,7 @@ class PassedBacklogTest {
                 Socket passed = gateway.connect()) {
             keepOpen(link);
             var replies = new BufferedReader(new InputStreamReader(passed.getInputStream(), ISO_8859_1));
-            passed.getOutputStream()
-                    .write(ByteBuffer.allocate(StampedBytes.OPENING_BYTES)
-                            .putInt(StampedBytes.OPENING)
-                            .putLong(LINK)
-                            .putInt(NUMBER)
-                            .array());
+            open(passed);
 
             // The answer is too large for the sockets, and is not read for a second.
             pass(passed, 0, QUERY + WRITE);
@@ -75,7 +72,9 @@ class PassedBacklogTest {
                 reportStall(link);
             }
             while (!replies.readLine().contains("outcome")) {}
-            assertThat(kinds.take()).isEqualTo(blame);
+            assertThat(kinds.take())
+                    .as("it waited here, behind its sender's query")
+                    .isEqualTo(Kind.OBSTRUCTED);
 
             passTo(2 * SECOND);
             pass(passed, SECOND / 2, WRITE);
@@ -89,6 +88,32 @@ class PassedBacklogTest {
             pass(passed, SECOND / 2, WRITE);
             assertThat(kinds.take()).as("the backlog does not end").isEqualTo(Kind.DELAYED);
         }
+    }
+
+    /** On a new connection each of its writes would be a first one. */
+    @Test
+    void aNodeThatIsTooSlowOnlyForFirstWritesIsUnreadyButHangsUpOnNobody() throws Exception {
+        try (var gateway = new Served(cluster.ports());
+                Socket link = gateway.connect();
+                Socket passed = gateway.connect()) {
+            keepOpen(link);
+            var replies = new BufferedReader(new InputStreamReader(passed.getInputStream(), ISO_8859_1));
+            open(passed);
+
+            pass(passed, 0, NO_NEW_CALLERS, WRITE + "GET /readyz HTTP/1.1\r\n\r\n");
+
+            assertThat(replies.lines().filter(line -> line.startsWith("HTTP/")).limit(2))
+                    .containsExactly("HTTP/1.1 200 OK", "HTTP/1.1 503 Service Unavailable");
+        }
+    }
+
+    private static void open(Socket passed) throws IOException {
+        passed.getOutputStream()
+                .write(ByteBuffer.allocate(StampedBytes.OPENING_BYTES)
+                        .putInt(StampedBytes.OPENING)
+                        .putLong(LINK)
+                        .putInt(NUMBER)
+                        .array());
     }
 
     private void keepOpen(Socket link) throws IOException {
@@ -128,10 +153,14 @@ class PassedBacklogTest {
     }
 
     private static void pass(Socket passed, long stampNanos, String text) throws IOException {
+        pass(passed, stampNanos, 0, text);
+    }
+
+    private static void pass(Socket passed, long stampNanos, int advice, String text) throws IOException {
         passed.getOutputStream()
                 .write(ByteBuffer.allocate(13 + text.length())
                         .putLong(stampNanos)
-                        .put((byte) 0)
+                        .put((byte) advice)
                         .putInt(text.length())
                         .put(text.getBytes(ISO_8859_1))
                         .array());

@@ -172,7 +172,9 @@ final class Http1Call<Q, A> extends ServerCall<Q, A> {
             int length = unread.readInt();
             arrivals.inboundMessageRead(0, length, length);
             if (compressed && !gzipped) {
-                close(Status.UNIMPLEMENTED.withDescription("compressed messages need grpc-encoding: gzip"), new Metadata());
+                close(
+                        Status.UNIMPLEMENTED.withDescription("compressed messages need grpc-encoding: gzip"),
+                        new Metadata());
             } else {
                 ByteBuf sent = unread.readSlice(length);
                 InputStream stream = compressed ? new ByteBufInputStream(sent) : new Plain(sent);

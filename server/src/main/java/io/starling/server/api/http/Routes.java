@@ -345,6 +345,9 @@ final class Routes {
     private void ready(Exchange exchange) {
         nameCluster(exchange);
         checkReady(exchange);
+        if (StampedBytes.isFromNodeThatWantsNoNewCallers(exchange.channel)) {
+            throw Refusal.unavailable("The node's link to the gateways is too slow for new callers. Try another node.");
+        }
         exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
     }
 

@@ -54,6 +54,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean hasTurn;
     private boolean crowdedOut;
     private boolean blocked;
+    private boolean behindOtherTraffic;
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
         super(listener, socket);
@@ -181,6 +182,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
             if (isOpen()) {
                 passedOverNanos = loop().clock.getAsLong();
                 crowdedOut = false;
+                behindOtherTraffic = true;
                 config().setAutoRead(true);
                 chore.run();
             }
@@ -208,6 +210,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
         boolean impatient = firstTurn < loop().turn() && polledNanos - sinceNanos > patienceNanos();
         if (impatient || sinceNanos < passedOverNanos) {
             crowdedOut = sinceNanos < passedOverNanos ? crowdedOut : waitsForOthers();
+            behindOtherTraffic = sinceNanos < passedOverNanos
+                    ? behindOtherTraffic && !(blocked && hasLiveWriter())
+                    : !hasLiveWriter();
             passedOverNanos = polledNanos;
             return OptionalLong.of(polledNanos);
         }
@@ -317,9 +322,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
                         && earliestNanos() < passedOverNanos);
     }
 
-    /** Whether its own backlog is its caller's doing. If it was passed on, the link may be to blame instead. */
+    /** Whether its own backlog is its caller's doing. If it was passed on, the link may have held up replies to writes. */
     boolean answersForItsBacklog() {
-        return stamps == null || stamps.hasCallerStalled();
+        return stamps == null || behindOtherTraffic || stamps.hasCallerStalled();
     }
 
     /** Nobody has waited for it until now. */

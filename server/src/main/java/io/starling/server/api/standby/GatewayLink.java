@@ -10,6 +10,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.standby.StampedBytes.Advice;
 import io.starling.server.net.Mtu;
 import java.security.SecureRandom;
 import java.util.List;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection on which a node that stands by asks one gateway for its clock, again and again. When the answers stop,
- * it hangs up on the callers that it has passed there. While they are too slow for a first write it tells its callers to
+ * it hangs up on the callers that it has passed there. While they are too slow for any write it tells its callers to
  * leave, but passes the writes of those who stay, whose refusals make results stale. It lives on the accepting loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends the link.
@@ -42,7 +43,7 @@ public final class GatewayLink {
     /** A write that takes longer to the gateway is refused. */
     private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
 
-    /** The link is slow once it has been too slow for first writes this long, and ends after ten times as long for all. */
+    /** The link is slow once it has been too slow for this long, and ends after ten times as long. */
     private static final long SLOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
@@ -124,9 +125,10 @@ public final class GatewayLink {
     private long askedNanos;
     private long paddedNanos;
     private int paddingBytes;
-    private boolean toldLeaving;
+    private Advice toldAdvice = Advice.STAY;
     private boolean answered;
     private volatile boolean slow;
+    private volatile boolean slowForFirstWrites;
     private volatile long idleNanos = KEEP_NANOS;
     private volatile Reading best = new Reading(0, 0);
     private boolean up;
@@ -206,6 +208,14 @@ public final class GatewayLink {
         return slow || home.admin.duty().leaving();
     }
 
+    /** Any thread may ask. */
+    Advice advice() {
+        if (isLeaving()) {
+            return Advice.LEAVE;
+        }
+        return slowForFirstWrites ? Advice.STAY_BUT_NO_NEW_ONES : Advice.STAY;
+    }
+
     /** A caller is about to use it. */
     void keep() {
         usedNanos = nanos();
@@ -246,7 +256,8 @@ public final class GatewayLink {
         if (!up || theirNanos >= best.leastAt(heardNanos)) {
             best = new Reading(theirNanos, heardNanos);
         }
-        slow = !quick && (slow || !up || heardNanos - quickNanos > SLOW_NANOS);
+        slow = !usable && (slow || !up || heardNanos - usableNanos > SLOW_NANOS);
+        slowForFirstWrites = !quick && (slowForFirstWrites || !up || heardNanos - quickNanos > SLOW_NANOS);
         boolean mayBeCold = !quick && !answered;
         answered = true;
         if (!up && !mayBeCold) {
@@ -266,8 +277,8 @@ public final class GatewayLink {
             end();
             return;
         }
-        if (toldLeaving != isLeaving()) {
-            toldLeaving = !toldLeaving;
+        if (toldAdvice != advice()) {
+            toldAdvice = advice();
             carried.keySet().forEach(gateway -> gateway.writeAndFlush(Unpooled.EMPTY_BUFFER));
         }
         home.pollAll.run();

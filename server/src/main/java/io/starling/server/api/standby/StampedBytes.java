@@ -9,11 +9,12 @@ import io.netty.handler.codec.MessageToMessageEncoder;
 import io.netty.util.AttributeKey;
 import io.starling.server.api.intake.Connection;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
-/** A caller's bytes on their way to the gateway. They go in pieces, each after its stamp, whether the node is leaving, and its length. */
+/** A caller's bytes on their way to the gateway. They go in pieces, each after its stamp, the node's advice, and its length. */
+@SuppressWarnings("EnumOrdinal") // An advice travels as its index, so new ones go last.
 public final class StampedBytes {
     /** Starts a connection that was passed on, before its link's id and its number there. It is never passed again, whatever two nodes think of each other. */
     public static final int OPENING = 0x50415353;
@@ -21,7 +22,15 @@ public final class StampedBytes {
     public static final int OPENING_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
 
     private static final int HEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
-    private static final AttributeKey<Boolean> LEAVING = AttributeKey.valueOf("leaving");
+    private static final AttributeKey<Advice> ADVICE = AttributeKey.valueOf("advice");
+
+    /** What the passing node's callers should do. */
+    enum Advice {
+        STAY,
+        LEAVE,
+        /** Only a connection's first write is late, so hanging up on a caller would make each of its writes late. */
+        STAY_BUT_NO_NEW_ONES
+    }
 
     private StampedBytes() {}
 
@@ -29,14 +38,14 @@ public final class StampedBytes {
         return Unpooled.buffer().writeInt(OPENING).writeLong(link).writeInt(number);
     }
 
-    static ChannelHandler encoder(LongSupplier stamp, BooleanSupplier leaving) {
+    static ChannelHandler encoder(LongSupplier stamp, Supplier<Advice> advice) {
         return new MessageToMessageEncoder<ByteBuf>(ByteBuf.class) {
             @Override
             protected void encode(ChannelHandlerContext context, ByteBuf piece, List<Object> out) {
                 out.add(context.alloc()
                         .buffer(HEAD_BYTES)
                         .writeLong(stamp.getAsLong())
-                        .writeBoolean(leaving.getAsBoolean())
+                        .writeByte(advice.get().ordinal())
                         .writeInt(piece.readableBytes()));
                 out.add(piece.retain());
             }
@@ -45,7 +54,12 @@ public final class StampedBytes {
 
     /** Whether the connection was passed on by a node that is being drained, or whose link is slow. Any thread may ask. */
     public static boolean isFromLeavingNode(Connection connection) {
-        return Boolean.TRUE.equals(connection.attr(LEAVING).get());
+        return connection.attr(ADVICE).get() == Advice.LEAVE;
+    }
+
+    /** Whether it was passed on by a node whose link is too slow only for a connection's first write. */
+    public static boolean isFromNodeThatWantsNoNewCallers(Connection connection) {
+        return connection.attr(ADVICE).get() == Advice.STAY_BUT_NO_NEW_ONES;
     }
 
     /** Hands the caller's bytes on as they come, each time after telling their stamp. */
@@ -64,7 +78,7 @@ public final class StampedBytes {
                     out.add(in.readRetainedSlice(count));
                 } else if (in.readableBytes() >= HEAD_BYTES) {
                     stampNanos = in.readLong();
-                    connection.attr(LEAVING).set(in.readBoolean());
+                    connection.attr(ADVICE).set(Advice.values()[in.readByte()]);
                     restBytes = in.readUnsignedInt();
                 }
             }

@@ -64,7 +64,7 @@ public final class Standby {
             }
             link.linger();
             gateway.pipeline()
-                    .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::isLeaving));
+                    .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
             Holdings.of(caller).ask(new Unsent(caller, gateway));

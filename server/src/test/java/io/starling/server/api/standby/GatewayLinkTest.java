@@ -106,14 +106,14 @@ class GatewayLinkTest {
     }
 
     @Test
-    void aLinkThatIsTooSlowOnlyForFirstWritesTellsCallersToLeaveAndLasts() {
+    void aLinkThatIsTooSlowOnlyForFirstWritesKeepsItsCallersAndWantsNoNewOnes() {
         link.carry(caller, new EmbeddedChannel());
         roundTripMs = Limits.STANDBY_WAIT_MS / 2;
         runFor(2000);
-        assertThat(link.isLeaving()).isFalse();
+        assertThat(link.advice()).isEqualTo(StampedBytes.Advice.STAY);
         roundTripMs++;
         runFor(20_000);
-        assertThat(link.isLeaving()).isTrue();
+        assertThat(link.advice()).isEqualTo(StampedBytes.Advice.STAY_BUT_NO_NEW_ONES);
         assertThat(caller.isOpen()).isTrue();
     }
 
