@@ -154,25 +154,9 @@ class SecondHistoryTest {
         var cluster = new TestCluster(SEEDS.subList(0, 2));
         IntStream.of(0, 1).forEach(cluster::start);
         cluster.world.runFor(millis(5_000));
-        SimNode voter = cluster.world.node(name(0));
-        Runnable older = voter.backUp();
+        Runnable older = cluster.world.node(name(0)).backUp();
         IntStream.of(2, 3).forEach(cluster::start);
-        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
-        cluster.drain(1);
-        cluster.await(s -> s.getNodes(1).getDrained());
-        cluster.place(100, 10);
-        cluster.world.nodes().forEach(SimNode::powerLoss);
-        cluster.world.node(name(1)).wipe();
-        older.run();
-        voter.notes.lose();
-
-        IntStream.of(0, 1).forEach(cluster::start);
-        cluster.world.runFor(millis(15_000));
-
-        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
-        IntStream.of(2, 3).forEach(cluster::start);
-        cluster.world.runFor(millis(15_000));
-        assertThat(cluster.seqsNear(10)).hasSize(100);
+        checkThatItWaitsOnThisFolder(cluster, older);
     }
 
     @Test
@@ -180,25 +164,9 @@ class SecondHistoryTest {
         var cluster = new TestCluster(SEEDS.subList(0, 2));
         IntStream.of(0, 1).forEach(cluster::start);
         cluster.world.runFor(millis(5_000));
-        SimNode voter = cluster.world.node(name(0));
         Runnable older = outliveThePartner(cluster);
         IntStream.of(1, 2, 3).forEach(cluster::start);
-        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
-        cluster.drain(1);
-        cluster.await(s -> s.getNodes(1).getDrained());
-        cluster.place(100, 10);
-        cluster.world.nodes().forEach(SimNode::powerLoss);
-        cluster.world.node(name(1)).wipe();
-        older.run();
-        voter.notes.lose();
-
-        IntStream.of(0, 1).forEach(cluster::start);
-        cluster.world.runFor(millis(15_000));
-
-        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
-        IntStream.of(2, 3).forEach(cluster::start);
-        cluster.world.runFor(millis(15_000));
-        assertThat(cluster.seqsNear(10)).hasSize(100);
+        checkThatItWaitsOnThisFolder(cluster, older);
     }
 
     @Test
@@ -216,6 +184,26 @@ class SecondHistoryTest {
 
         assertThat(cluster.seqsNear(10)).hasSize(100);
         assertThat(voter.notes.read("newest-" + voter.notes.owner())).hasValue(0);
+    }
+
+    /** The cluster has four nodes, loses the second in good order, and then the first is rolled back beside it. */
+    private static void checkThatItWaitsOnThisFolder(TestCluster cluster, Runnable older) {
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+        cluster.drain(1);
+        cluster.await(s -> s.getNodes(1).getDrained());
+        cluster.place(100, 10);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        cluster.world.node(name(1)).wipe();
+        older.run();
+        cluster.world.node(name(0)).notes.lose();
+
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        IntStream.of(2, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+        assertThat(cluster.seqsNear(10)).hasSize(100);
     }
 
     /** The second node comes back empty, and fails again before it has a seat. Returns the first one's folder of then. */
