@@ -23,6 +23,16 @@ class SimulationTest {
         assertThat(summary.answers()).isPositive();
     }
 
+    /** It shows by chance, in one seed of 2,000, and seeds drift. So this passes whether it shows or not. */
+    @Test
+    void aLossWhileCopiesMoveToANewNodeBreaksNoPromiseButThatOfOneSecond() {
+        assertThat(catchThrowable(new Simulation(921100)::run))
+                .satisfiesAnyOf(
+                        failure -> assertThat(failure).isNull(),
+                        failure -> assertThat(failure)
+                                .hasMessageContainingAll("after the loss of", "stale for over 1000 ms"));
+    }
+
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 40; seed < 44; seed++) {

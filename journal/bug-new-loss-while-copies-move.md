@@ -1,0 +1,10 @@
+# A loss while copies move left results stale for over a second
+
+**Found by** the simulation, in seed 921100, one of 2,000 fresh ones. **It is still open.**
+
+**How it shows.** A fourth node has joined, and copies are moving to it when another node loses its power. A stream then makes no progress for between 1 and 2 s,
+where the simulation allows 1 s. Its pongs show that it is stale, and no answer is wrong.
+
+**Cause.** Not traced. A surviving host falls behind just as copies are deleted that have moved, so it may have lost its source twice. No fix was tried.
+
+**Test.** `SimulationTest.aLossWhileCopiesMoveToANewNodeBreaksNoPromiseButThatOfOneSecond`, which passes either way.
