@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes that keep restarting, and never finish reading their disks. In a layout each letter is a node's machine, and in
@@ -63,6 +64,20 @@ class CrashLoopsTest {
 
             assertThat(cluster.await(s -> true).getNodesCount()).isEqualTo(5);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "seats-1: two rolling restarts leave every copy and vote on one machine",
+            withExceptions = AssertionError.class)
+    void nodesThatAreRestartedInTurnTwiceStayMembers() {
+        TestCluster cluster = on("aaabc", ".....");
+        for (int node : List.of(3, 4, 3, 4)) {
+            restart(cluster, node, 1);
+            cluster.world.runFor(millis(5_000));
+        }
+
+        assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(5);
     }
 
     @Test

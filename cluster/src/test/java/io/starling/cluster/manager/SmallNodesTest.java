@@ -10,9 +10,11 @@ import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small nodes beside large ones. In a layout each letter is a node's machine or zone, and a capital is a large node. */
 class SmallNodesTest {
@@ -35,6 +37,21 @@ class SmallNodesTest {
         cluster.await(s -> !lacksMemory(s)
                 && s.getProblemsList().stream().noneMatch(problem -> problem.contains("no second region")));
         assertThat(cluster.seqsNear(10)).hasSize(OBJECTS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "seats-2: a new leader fills a small node with twins until the lost one is back or removed",
+            withExceptions = AssertionError.class)
+    void norWhileTheFormerLeaderIsDown() {
+        TestCluster cluster = on("AAAb", 4, false, 1);
+        cluster.world.runFor(millis(20_000));
+        String leader = cluster.status(3).orElseThrow().getLeader();
+
+        cluster.world.node(leader).crash();
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(lacksMemory(cluster.status(3).orElseThrow())).isTrue();
     }
 
     @ParameterizedTest(name = "restarts: {0}")
