@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
  */
 final class StreamOpenings extends ChannelInboundHandlerAdapter {
     private static final String POST = "POST " + WatchStream.PATH + " ";
+    private static final String POST_WITH_PARAMETERS = "POST " + WatchStream.PATH + "?";
     private static final String GET = "GET " + WatchStream.PATH;
 
     private final Channel gateway;
@@ -27,7 +28,7 @@ final class StreamOpenings extends ChannelInboundHandlerAdapter {
             return false;
         }
         String start = in.toString(in.readerIndex(), POST.length(), StandardCharsets.ISO_8859_1);
-        return start.equals(POST) || start.startsWith(GET);
+        return start.equals(POST) || start.equals(POST_WITH_PARAMETERS) || start.startsWith(GET);
     }
 
     @Override

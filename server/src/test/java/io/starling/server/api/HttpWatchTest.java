@@ -121,17 +121,19 @@ class HttpWatchTest {
         assertThat(reader.news()).contains("\"tags\":[\"van\"]");
     }
 
-    @Test
-    void soIsEachOfItsReportsToAStreamThatAsksForThose() throws Exception {
-        parameters = "?reports=true";
+    @ParameterizedTest
+    @ValueSource(strings = {"?reports=true", "?from=map&reports=true"})
+    void soIsEachOfItsReportsToAStreamThatAsksForThose(String asked) throws Exception {
+        parameters = asked;
         open(",\"changes\":true,\"moves\":true");
         Member.Builder parked = member(1, "", 1).toBuilder();
         send(reset(parked.clone().setId("a").build()), false);
-        reader.news();
+        assertThat(reader.news()).contains("\"snapshot\":1,");
+        assertThat(reader.line()).startsWith("{\"progress\":1,");
         send(reset(parked.clone().setId("a").build()), false);
+        assertThat(reader.line()).startsWith("{\"progress\":2,");
         send(Change.newBuilder().addMoved(parked.setSeq(2)), false);
-        send(Change.newBuilder().addMoved(parked.clone().setSeq(3).addTags("van")), false);
-        assertThat(reader.news()).contains("\"snapshot\":3,", "\"seq\":2,");
+        assertThat(reader.line()).contains("\"snapshot\":3,", "\"seq\":2,");
     }
 
     @ParameterizedTest
