@@ -4,7 +4,7 @@ import io.starling.cluster.env.Notes;
 import io.starling.cluster.wire.Roster;
 
 /**
- * A sole founder's note that its group has gained voters. A disk from before that time looks like a cluster of one, so
+ * A sole voter's note that its group has gained voters. A disk from before that time looks like a cluster of one, so
  * only something outside the disk can keep the node from leading alone.
  */
 final class GrowthNote {
@@ -27,8 +27,12 @@ final class GrowthNote {
     /** The roster must be on disk, so that only a rolled-back disk is behind the note. */
     void write(long group, Roster grown) {
         notes.write(name(group), grown.getIndex());
-        notes.write(founderName(), grown.getIndex());
         current = true;
+    }
+
+    void writeAsFounder(long group, Roster grown) {
+        write(group, grown);
+        notes.write(founderName(), grown.getIndex());
         if (soleSeed) {
             warnings.once("This node was once the whole cluster, and has no other seed. Keep " + place(group)
                     + " when you roll its data folder back, or give it three --seeds for its next start.");

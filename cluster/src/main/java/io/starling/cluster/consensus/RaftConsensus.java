@@ -548,12 +548,15 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void noteGrowth(RaftMember seated) {
+        int voters = file.roster().getVotersCount();
         if (seated.isAlone()) {
             growth.onAlone();
-        } else if (!growth.isCurrent()
-                && Forks.isAlone(self, file.identity().getFounders())
-                && file.roster().getVotersCount() > 1) {
-            growth.write(group(), file.roster());
+        } else if (growth.isCurrent() || voters < 2) {
+            return;
+        } else if (Forks.isAlone(self, file.identity().getFounders())) {
+            growth.writeAsFounder(group(), file.roster());
+        } else if (voters == 2) {
+            growth.write(group(), file.roster()); // Whoever outlived a partner grows again through two.
         }
     }
 }

@@ -170,6 +170,35 @@ class SecondHistoryTest {
     }
 
     @Test
+    void norBesideAPartnerWithoutAVoteThatWasStoppedAtThatTime() {
+        var cluster = new TestCluster(SEEDS.subList(0, 2));
+        cluster.publicNodes = 4;
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+        cluster.world.node(name(1)).wipe();
+        cluster.world.runFor(millis(3_000));
+        cluster.roles.put(1, Set.of(Role.LEDGER, Role.REGIONS));
+        cluster.start(1);
+        cluster.world.runFor(millis(15_000));
+        cluster.world.node(name(1)).crash();
+        cluster.world.runFor(millis(100));
+        Runnable older = cluster.world.node(name(0)).backUp();
+        IntStream.of(2, 3).forEach(cluster::start);
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 3));
+        assertThat(cluster.place(100, 10)).containsOnly(Outcome.APPLIED);
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+
+        older.run();
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        IntStream.of(2, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+        assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
+    @Test
     void aVoterThatHasOutlivedItsPartnerRestartsOnItsOperatorsWord() {
         var cluster = new TestCluster(SEEDS.subList(0, 2));
         IntStream.of(0, 1).forEach(cluster::start);
