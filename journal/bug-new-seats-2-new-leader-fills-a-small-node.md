@@ -1,9 +1,13 @@
-# seats-2: a new leader fills a small node with twins
+# seats-2: a new leader filled a small node with twins
 
-**Found by** an independent try of the fix for small nodes on a machine of their own, run by a model. That fix left it. **It is still open.**
+**Found by** an independent try of the fix for small nodes on a machine of their own, run by a model. That fix left it.
 
-**How it shows.** The leader is killed. Within 3 s the small node is at over 150% of its memory, and new ids are refused for about 20 s. Nothing is lost.
+**How it showed.** The leader was killed. Within 3 s the small node was at over 150% of its memory, and new ids were refused for about 20 s. Nothing was lost.
 
-**Cause.** `Separation` works out that memory is lacking only once it knows every host's margin, and a new leader has never heard the dead one. No fix was tried.
+**Cause.** `Separation` worked out that memory is lacking only once it knew every host's margin, and a new leader has never heard the dead one.
 
-**Test.** `SmallNodesTest.norWhileTheFormerLeaderIsDown`, which is expected to fail.
+**Fix.** It finds a lack from the hosts that it has heard. One that it has not heard counts as boundless, so it cannot feign one. To end the verdict still takes all of them.
+
+**Cost.** None.
+
+**Test.** `SmallNodesTest.norWhileTheFormerLeaderIsDown`.

@@ -34,7 +34,8 @@ final class Separation {
         boolean possible = total > 0 && capacities[largest(capacities)] / total < mostCapacity;
         if (!possible) {
             lacksMemory = false;
-        } else if (draft.workers.stream().allMatch(worker -> worker.host.marginBytes() > 0)) {
+        } else if (!lacksMemory || draft.workers.stream().allMatch(worker -> worker.host.marginBytes() > 0)) {
+            // A host that has not been heard counts as boundless, so it can hide a lack but not feign one.
             lacksMemory = isRestTooSmall();
         }
         return possible && !lacksMemory;
