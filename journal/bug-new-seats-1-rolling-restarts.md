@@ -1,12 +1,15 @@
-# seats-1: two rolling restarts leave all copies and votes on one machine
+# seats-1: two rolling restarts left all copies and votes on one machine
 
-**Found by** an independent try of the fix of copies-1, run by a model. That fix caused it. **It is still open, and can lose data.**
+**Found by** an independent try of the fix of copies-1, run by a model. That fix caused it.
 
-**How it shows.** Five nodes are on three machines as 3, 1 and 1. The two single ones are restarted in turn by SIGTERM, and again 22 s later. Both are then
-removed for about 40 s, though they are well. If the large machine is lost with its disks in that time, so is all data.
+**How it showed.** Five nodes were on three machines as 3, 1 and 1. The two single ones were restarted in turn by SIGTERM, and again 22 s later. Both were then
+removed for about 40 s, though they were well. When the large machine was lost with its disks in that time, so was all data.
 
-**Cause.** `CrashLoops` counts a clean stop as a crash, and a node as unsteady for 8 s after its second start, even once it has caught up. Nothing asks whether writes in fact wait.
+**Cause.** `CrashLoops` counted a clean stop as a crash, and a node as unsteady for 8 s after its second start, even once it had caught up. Nothing asked whether writes in fact waited.
 
-**Not tried yet.** Keep a node out only while writes wait for it, or undo that fix, whose bug only stopped writes.
+**Fix.** A process that has stored writes as a member for 8 s, or has stored some and then announced its stop, is no part of a loop.
+And a member that did loop counts as steady whenever it answers and stores, so another is not removed beside it.
 
-**Test.** `CrashLoopsTest.nodesThatAreRestartedInTurnTwiceStayMembers`, which is expected to fail.
+**Cost.** A second machine's only node that crashes every 10 to 30 s, and works in between, is no longer removed. Writes wait for each of its restarts.
+
+**Tests.** `CrashLoopsTest.nodesThatAreRestartedInTurnTwiceStayMembers`, and the one after it.

@@ -151,7 +151,7 @@ final class Planner {
 
     /** Whether the member's copies are waited for no longer, though it still answers. */
     private boolean isGivenUp(NodeRecord member, long nowNanos) {
-        return !crashLoops.isSteady(member, nowNanos)
+        return crashLoops.isGivenUp(member, nowNanos)
                 || roll.of(member).filter(Contact::hasLostDisk).isPresent();
     }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Nodes that keep restarting, and never finish reading their disks. In a layout each letter is a node's machine, and in
@@ -66,18 +65,34 @@ class CrashLoopsTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "seats-1: two rolling restarts leave every copy and vote on one machine",
-            withExceptions = AssertionError.class)
-    void nodesThatAreRestartedInTurnTwiceStayMembers() {
-        TestCluster cluster = on("aaabc", ".....");
+    @ParameterizedTest
+    @CsvSource({"aaabc, 5000, false", "aaabc, 2000, false", "aaabc, 1000, true", "aaabb, 2000, false"})
+    void nodesThatAreRestartedInTurnTwiceStayMembers(String machines, int pauseMs, boolean announced) {
+        TestCluster cluster = on(machines, ".....");
         for (int node : List.of(3, 4, 3, 4)) {
+            if (announced) {
+                cluster.announceStop(node);
+            }
             restart(cluster, node, 1);
-            cluster.world.runFor(millis(5_000));
-        }
+            cluster.world.runFor(millis(pauseMs));
 
-        assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(5);
+            assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(5);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, true", "10000, false"})
+    void soDoesASecondMachinesOnlyNodeThatWasStoppedOnPurposeOrHadWorkedForAWhile(int lifeMs, boolean announced) {
+        TestCluster cluster = on("aab", "...");
+        for (int life = 0; life < 4; life++) {
+            if (announced) {
+                cluster.announceStop(2);
+            }
+            restart(cluster, 2, 1);
+            cluster.world.runFor(millis(lifeMs));
+
+            assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(3);
+        }
     }
 
     @Test

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small nodes beside large ones. In a layout each letter is a node's machine or zone, and a capital is a large node. */
 class SmallNodesTest {
@@ -40,9 +39,6 @@ class SmallNodesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "seats-2: a new leader fills a small node with twins until the lost one is back or removed",
-            withExceptions = AssertionError.class)
     void norWhileTheFormerLeaderIsDown() {
         TestCluster cluster = on("AAAb", 4, false, 1);
         cluster.world.runFor(millis(20_000));
@@ -74,6 +70,30 @@ class SmallNodesTest {
         }
 
         assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
+    void butNotForOneThatIsRestartedTwiceAndThenWorks() {
+        TestCluster cluster = on("ABCde", 5, false, 0);
+        cluster.world.runFor(millis(8_000));
+        cluster.world.node(name(2)).crash();
+        cluster.world.runFor(millis(20_000));
+        int copies = copies(cluster);
+
+        for (int turn = 0; turn < 2; turn++) {
+            cluster.world.node(name(1)).crash();
+            cluster.start(1);
+            cluster.world.runFor(millis(4_000));
+        }
+        cluster.world.runFor(millis(10_000));
+
+        assertThat(copies(cluster)).isEqualTo(copies);
+    }
+
+    private static int copies(TestCluster cluster) {
+        return cluster.await(s -> true).getShardsList().stream()
+                .mapToInt(shard -> shard.getCopies())
+                .sum();
     }
 
     private static boolean lacksMemory(ClusterStatus status) {

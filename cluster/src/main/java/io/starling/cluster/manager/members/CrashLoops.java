@@ -33,6 +33,10 @@ public final class CrashLoops {
     /** Comes before each round of verdicts. In an outage nobody is kept out, since it may have what the others lack. */
     void survey(long nowNanos) {
         lives.survey(roll.answering(nowNanos), nowNanos);
+        for (NodeRecord member : configuration.members()) {
+            boolean stops = member.getDrain() == NodeRecord.Drain.BRIEF;
+            lives.observe(member.getPeer(), stores(member, nowNanos), stops, nowNanos);
+        }
         unpaired = lives.isAnyUnproven(nowNanos) && configuration.outage().isEmpty()
                 ? unpaired(configuration.members().stream()
                         .filter(member -> isSteady(member, nowNanos))
@@ -69,13 +73,18 @@ public final class CrashLoops {
                 && nodes.stream().anyMatch(node -> !node.getApi().isEmpty());
     }
 
-    /** A member that has yet to prove itself counts once it has read its disk and has run for a while. */
-    public boolean isSteady(NodeRecord node, long nowNanos) {
-        String name = Configuration.name(node);
-        return !lives.isUnproven(name, nowNanos)
-                || (!lives.hasJustStarted(name, nowNanos)
-                        && roll.of(node)
-                                .filter(contact -> contact.beat().hasLedger())
-                                .isPresent());
+    /** Whether a member is waited for no longer. What is put on other nodes in its place may stay there. */
+    public boolean isGivenUp(NodeRecord member, long nowNanos) {
+        return lives.hasLoopedForLong(Configuration.name(member), nowNanos) && !stores(member, nowNanos);
+    }
+
+    /** A member that has yet to prove itself counts while it stores, since nothing then waits for it. */
+    private boolean isSteady(NodeRecord node, long nowNanos) {
+        return !lives.isUnproven(Configuration.name(node), nowNanos) || stores(node, nowNanos);
+    }
+
+    private boolean stores(NodeRecord node, long nowNanos) {
+        return roll.silentNanos(Configuration.name(node), nowNanos) < Health.SILENT_NANOS
+                && roll.of(node).filter(contact -> !contact.waitsForDisk()).isPresent();
     }
 }

@@ -16,7 +16,7 @@ import java.util.Map;
  * long been served by others when it does, so it can take its time: all that follows is that such a node gets no duties.
  */
 final class Health {
-    private static final long SILENT_NANOS = MILLISECONDS.toNanos(600);
+    static final long SILENT_NANOS = MILLISECONDS.toNanos(600);
     static final long LOST_NANOS = SECONDS.toNanos(8);
     private static final long LATE_NANOS = MILLISECONDS.toNanos(15);
     /** A node is unusual at this many times the median. */

@@ -59,7 +59,10 @@ public final class WatchStream implements QueryPort.Subscriber {
     public WatchStream(String id, Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
         this.leaving = leaving;
         this.id = id;
-        reports = List.of(new QueryStringDecoder(exchange.request.uri()).rawQuery().split("&", -1)).contains("reports=true");
+        reports = List.of(new QueryStringDecoder(exchange.request.uri())
+                        .rawQuery()
+                        .split("&", -1))
+                .contains("reports=true");
         this.exchange = exchange;
         lines = new WatchLines(exchange.memory);
         rounds = new Rounds(exchange, lines, this::write);
