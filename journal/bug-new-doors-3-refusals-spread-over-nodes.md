@@ -15,6 +15,8 @@ have been in time since. So a busy node's hiccups do not add up, nor do first wr
 
 **What is left.** Tries that come to each node less often than every 45 s are not noticed. Nor are those that come less often than
 every 2 s among others that are in time, though such a node is unready if its link is the cause.
+No memory mends that. A sender that was told `refused` and then stays silent looks to that gateway like one whose retry applied elsewhere. To be stale until
+its next try, results would have to be stale for as long after every single refusal, and a first write after a quiet minute may be refused with no fault.
 The first has a test that is expected to fail, `ReadinessTest.aSenderWhoIsAlwaysLateButSeldomTriesMakesResultsStale`. The second can have
 none while refusals are counted by node and not by sender: its input is that of the test of hiccups, which requires the opposite.
 

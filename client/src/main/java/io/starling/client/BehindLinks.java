@@ -16,7 +16,7 @@ final class BehindLinks {
     /** A gateway keeps the word for several times as long. */
     private static final long BEHIND_EVERY_NANOS = 50 * Loop.MILLI;
 
-    /** Otherwise an empty request shows that the link will be there when it is needed. */
+    /** Otherwise a request shows that the link will be there when it is needed, and that this sender is. */
     private static final long CHECK_EVERY_NANOS = 1_000 * Loop.MILLI;
 
     /** While the word gets no answer in time, this often another link is tried, which a balancer may lead elsewhere. */
@@ -26,6 +26,8 @@ final class BehindLinks {
 
     private static final byte[] BEHIND =
             WriteRequest.newBuilder().setBehind(true).build().toByteArray();
+    private static final byte[] KEEPS_UP =
+            WriteRequest.newBuilder().setBehind(false).build().toByteArray();
 
     private final Loop loop;
     private final Directory directory;
@@ -95,7 +97,7 @@ final class BehindLinks {
         void speak(long now) {
             spokeNanos = now;
             unanswered.addLast(now);
-            send(behind ? Slices.of(BEHIND) : new Slices());
+            send(Slices.of(behind ? BEHIND : KEEPS_UP));
         }
 
         long silentNanos() {

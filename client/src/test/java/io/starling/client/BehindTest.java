@@ -24,6 +24,7 @@ class BehindTest extends TwoGateways {
         time.await(client.write(Writes.update("car", 1, 13.4, 52.5).build()));
         time.advance(10_000);
         assertThat(first.saidBehind).isEmpty();
+        assertThat(first.saidKeepingUp).hasPositiveValue();
 
         behind.set(true);
         time.advance(1000);

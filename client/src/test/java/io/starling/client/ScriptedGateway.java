@@ -82,6 +82,8 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** The write calls that have carried the word that the sender is behind, once for each time. */
     final List<StreamObserver<WriteReply>> saidBehind = new CopyOnWriteArrayList<>();
 
+    final AtomicInteger saidKeepingUp = new AtomicInteger();
+
     /** Calls whose empty requests get no answer, as if a balancer had led them to a node that froze. */
     final List<StreamObserver<WriteReply>> frozen = new CopyOnWriteArrayList<>();
 
@@ -168,6 +170,8 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         return reader(replies, () -> {}, request -> {
             if (request.getBehind()) {
                 saidBehind.add(replies);
+            } else if (request.hasBehind()) {
+                saidKeepingUp.incrementAndGet();
             }
             if (request.getWritesCount() > 0) {
                 onWrite.accept(request, replies);

@@ -22,6 +22,7 @@ public final class Writes {
     private int count;
     private boolean briefReply;
     private boolean behind;
+    private boolean hasQueue;
     private boolean startsWithAdminOp;
     private boolean restricted;
     private boolean balanced;
@@ -45,6 +46,7 @@ public final class Writes {
             } else if (field.number() == WriteRequest.BEHIND_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 behind = field.value() != 0;
+                hasQueue = true;
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
@@ -68,6 +70,11 @@ public final class Writes {
     /** Whether its sender has live writes in a queue that are late already. */
     public boolean isBehind() {
         return behind;
+    }
+
+    /** Whether its sender says that it is behind, or that it is not. */
+    public boolean hasQueue() {
+        return hasQueue;
     }
 
     /** Says whether a proxy has sent it, which may pick another node for its retry. */

@@ -42,11 +42,13 @@ final class GatewayLogs {
     private final LedgerDisks disks;
     private final RandomGenerator random;
     private final Map<String, Gateway> gateways = new HashMap<>();
+    private final AwaitedSenders awaited;
 
     GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random) {
         this.state = state;
         this.disks = disks;
         this.random = random;
+        awaited = new AwaitedSenders(state);
         onReconfigured();
     }
 
@@ -67,6 +69,7 @@ final class GatewayLogs {
         Gateway gateway = gateways.get(node);
         if (gateway != null) {
             gateway.onBeat(beat, nowNanos);
+            awaited.onBeat(beat, nowNanos);
         }
     }
 
@@ -126,11 +129,11 @@ final class GatewayLogs {
                 return true;
             }
         }
-        return false;
+        return awaited.isAny();
     }
 
     boolean isAnySenderBehind(long nowNanos) {
-        return gateways.values().stream().anyMatch(gateway -> gateway.hasSenderBehind(nowNanos));
+        return awaited.isAny() || gateways.values().stream().anyMatch(gateway -> gateway.hasSenderBehind(nowNanos));
     }
 
     /** The gateways that keep refusing live writes. One that has just come back gets a moment to stop. */
@@ -180,6 +183,7 @@ final class GatewayLogs {
 
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
     void plan(Commit.Builder commit, long snapshot, long roundMicros, long nowNanos) {
+        awaited.plan(commit, snapshot, nowNanos);
         compareAnswers(nowNanos);
         long settled = state.snapshot();
         boolean anyGrows = false;

@@ -104,9 +104,9 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setWatched(watched)
-                .setSenderBehind(requests.hasSenderBehind(now))
                 .setSenderStays(requests.senderStays(now))
                 .setRefusing(requests.keepsRefusing(now));
+        requests.describeSenders(beat, now);
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
         sent = beat.getSent();

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.CutNotice;
 import java.util.Optional;
 import java.util.Queue;
@@ -69,6 +70,9 @@ final class RequestQueue implements PackedRequest.Listener {
         if (isBehind) {
             behind.onWord();
             announce();
+        }
+        if (request.hasQueue() && arrival.kind() != Arrival.Kind.BULK) {
+            behind.onHeard(); // Last, so that no beat has this without the word.
         }
         int count = request.count();
         if (count == 0) {
@@ -147,8 +151,8 @@ final class RequestQueue implements PackedRequest.Listener {
         return refusals.senderStays(nowNanos);
     }
 
-    boolean hasSenderBehind(long nowNanos) {
-        return behind.any(nowNanos);
+    void describeSenders(Beat.Builder beat, long nowNanos) {
+        behind.describe(beat, nowNanos);
     }
 
     void drainTo(GatewayLog writer) {

@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.CutNotice;
 import java.util.ArrayDeque;
 
@@ -16,10 +17,14 @@ final class SendersBehind {
 
     private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(1000);
 
+    /** Such a sender speaks once a second. */
+    private static final long HEARD_NANOS = MILLISECONDS.toNanos(3000);
+
     private final Env env;
     private final Runnable onWord;
     private final ArrayDeque<Word> unanswered = new ArrayDeque<>();
     private volatile long untilNanos;
+    private volatile long heardNanos;
     private boolean timing;
 
     private record Word(long nanos, Runnable answer) {}
@@ -29,6 +34,12 @@ final class SendersBehind {
         this.env = env;
         this.onWord = onWord;
         untilNanos = env.nanos();
+        heardNanos = untilNanos - HEARD_NANOS;
+    }
+
+    /** A sender has said whether it is behind. Any thread may call it. */
+    void onHeard() {
+        heardNanos = env.nanos();
     }
 
     /** Any thread may call it. */
@@ -45,8 +56,12 @@ final class SendersBehind {
         });
     }
 
-    boolean any(long nowNanos) {
-        return untilNanos - nowNanos > 0;
+    void describe(Beat.Builder beat, long nowNanos) {
+        long ageNanos = nowNanos - heardNanos;
+        if (ageNanos < HEARD_NANOS) {
+            beat.setSenderAgeNanos(Math.max(0, ageNanos));
+        }
+        beat.setSenderBehind(untilNanos - nowNanos > 0);
     }
 
     void onNotice(CutNotice notice) {

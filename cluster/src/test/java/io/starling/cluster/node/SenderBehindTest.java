@@ -62,12 +62,55 @@ class SenderBehindTest {
         assertThat(unanswered).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void afterAnOutageNothingIsFreshUntilASenderThatKeptUpIsBack(int lost) {
+        say(false, 2000);
+        assertThat(staleCuts).endsWith(false);
+
+        restart(lost);
+        world.runFor(millis(5000));
+        assertThat(staleCuts).hasSizeGreaterThan(10).containsOnly(true);
+
+        say(false, 1000);
+        assertThat(staleCuts).endsWith(false);
+    }
+
+    @Test
+    void oneThatNeverComesBackIsGivenUp() {
+        restart(3);
+        world.runFor(millis(15_000));
+
+        assertThat(staleCuts).startsWith(true).endsWith(false);
+    }
+
+    @Test
+    void oneThatHadEndedBeforeTheOutageIsNotWaitedFor() {
+        world.runFor(millis(4000));
+
+        restart(3);
+        world.runFor(millis(5000));
+
+        assertThat(staleCuts).isNotEmpty().containsOnly(false);
+    }
+
+    private void restart(int lost) {
+        ALL.subList(0, lost).forEach(name -> world.node(name).powerLoss());
+        world.runFor(millis(6000));
+        staleCuts.clear();
+        ALL.subList(0, lost).forEach(name -> nodes.start(name, ALL));
+    }
+
     private void sayBehind(int forMs) {
+        say(true, forMs);
+    }
+
+    private void say(boolean behind, int forMs) {
         for (int ms = 0; ms < forMs; ms += 50) {
             unanswered++;
             nodes.ports(gateway)
                     .writes()
-                    .write(WriteRequest.newBuilder().setBehind(true).build(), reply -> unanswered--);
+                    .write(WriteRequest.newBuilder().setBehind(behind).build(), reply -> unanswered--);
             world.runFor(millis(50));
         }
     }

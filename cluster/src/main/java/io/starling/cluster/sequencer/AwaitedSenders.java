@@ -1,0 +1,69 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.Commit;
+import io.starling.cluster.wire.Commit.Senders;
+
+/**
+ * Remembers through an outage that a sender with a queue was there. It has most likely fallen behind meanwhile, and cannot say
+ * so until it has found a node again.
+ */
+final class AwaitedSenders {
+    /** No balancer gives a node up in less. */
+    private static final long OUTAGE_MICROS = SECONDS.toMicros(1);
+
+    private static final long FORGET_NANOS = SECONDS.toNanos(3);
+
+    /** Counts from when the ledger stores again. The sender may have ended for good. */
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
+
+    private final ClusterState state;
+    private Senders senders = Senders.NONE;
+    private boolean plannedAny;
+    private long heardNanos;
+    private long resumedNanos;
+    private long resumedStep;
+    private long storingNanos;
+
+    AwaitedSenders(ClusterState state) {
+        this.state = state;
+    }
+
+    void onBeat(Beat beat, long nowNanos) {
+        long nanos = nowNanos - beat.getSenderAgeNanos();
+        if (beat.hasSenderAgeNanos()
+                && plannedAny
+                && (senders == Senders.NONE || nanos - (isAny() ? resumedNanos : heardNanos) > 0)) {
+            senders = Senders.HEARD;
+            heardNanos = nanos;
+        }
+    }
+
+    void plan(Commit.Builder commit, long snapshot, long nowNanos) {
+        Senders before = state.commit().getSenders();
+        if (!plannedAny) {
+            senders = before;
+            heardNanos = nowNanos;
+        }
+        if ((before != Senders.NONE && snapshot - state.snapshot() > OUTAGE_MICROS) || (!plannedAny && isAny())) {
+            senders = Senders.AWAITED;
+            resumedNanos = nowNanos;
+            resumedStep = state.number() + 1;
+        }
+        plannedAny = true;
+        if (state.commit().getStored() < resumedStep) {
+            storingNanos = nowNanos;
+        }
+        if (isAny() ? nowNanos - storingNanos > PATIENCE_NANOS : nowNanos - heardNanos > FORGET_NANOS) {
+            senders = Senders.NONE;
+        }
+        commit.setSenders(senders);
+    }
+
+    boolean isAny() {
+        return senders == Senders.AWAITED;
+    }
+}
