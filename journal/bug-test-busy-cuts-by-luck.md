@@ -7,4 +7,4 @@ The code of 0.4.0 does that under 5 of 40 seeds of the world, and this code unde
 
 **Cause.** The test was wrong. What is ready may wait one round for what is not, and its bound left that out. With a disk slower than a round, that happened in one or two of 250 rounds.
 
-**Fix.** The old bound still holds for every cut where the disk is quicker than a round. Where it is slower, one cut may pass it, by one round at most. It runs on twelve seeds.
+**Fix.** The old bound still holds for every cut where the disk is quicker than a round. Where it is slower, one cut may pass it, by one round at most. It runs on twelve seeds, and on the one that 0.4.0 used no cut may pass it.

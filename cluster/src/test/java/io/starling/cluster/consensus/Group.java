@@ -32,6 +32,10 @@ final class Group {
     final Set<String> seedless = new HashSet<>();
 
     final Map<String, Replica> replicas = new TreeMap<>();
+
+    /** Of each node, the last voters that it knew of who were more than one. */
+    final Map<String, List<String>> lastCompany = new HashMap<>();
+
     final List<Long> history = new ArrayList<>();
     List<String> seeds;
     List<String> wanted;
@@ -146,6 +150,9 @@ final class Group {
         @Override
         public void onMessage(Address from, Envelope message) {
             consensus.onMessage(from.node(), message.getConsensus());
+            if (consensus.voters().size() > 1) {
+                lastCompany.put(env.self().node(), consensus.voters());
+            }
         }
 
         @Override

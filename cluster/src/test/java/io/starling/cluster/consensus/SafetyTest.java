@@ -65,6 +65,7 @@ class SafetyTest {
                 assertThat(group.replicas.get(node.name()).consensus.voters())
                         .contains(node.name())
                         .isSubsetOf(node.name(), badDisk);
+                assertThat(group.lastCompany.get(node.name())).containsExactlyInAnyOrder(node.name(), badDisk);
                 node.crash();
                 node.notes.write(note, 1);
                 group.start(node.name());

@@ -79,7 +79,7 @@ class CutterTest {
         assertThat(longestAckByCut.values())
                 .hasSizeGreaterThan(50)
                 .filteredOn(nanos -> nanos >= usualNanos)
-                .hasSizeLessThanOrEqualTo(syncMs < ROUND_MS ? 0 : 1)
+                .hasSizeLessThanOrEqualTo(syncMs < ROUND_MS || seed == 1 ? 0 : 1)
                 .allMatch(nanos -> nanos < usualNanos + millis(ROUND_MS));
     }
 
