@@ -242,13 +242,14 @@ class AccessTest {
         try (var served = new Served(cluster.ports(), access, null, 1 << 20, 100)) {
             String ask = "OPTIONS /v1/write HTTP/1.1\r\nAccess-Control-Request-Method: POST\r\nOrigin: %s\r\n\r\n";
             assertThat(served.raw(ask.formatted("https://ops.example")))
-                    .contains("200 OK", "allow-origin: https://ops.example", "allow-headers: authorization");
+                    .contains("200 OK", "allow-origin: https://ops.example", "allow-headers: authorization")
+                    .containsPattern("allow-headers: .*starling-cluster");
             assertThat(served.raw(ask.formatted("http://ops.example")))
                     .contains("403")
                     .doesNotContain("access-control");
             String get = "GET /v1/status HTTP/1.1\r\nAuthorization: " + ADMIN + "\r\nHost: %s\r\nOrigin: %s\r\n\r\n";
             assertThat(served.raw(get.formatted("x\r\nSec-Fetch-Site: cross-site", "https://ops.example")))
-                    .contains("200 OK", "allow-origin: https://ops.example");
+                    .contains("200 OK", "allow-origin: https://ops.example", "expose-headers: starling-cluster");
             assertThat(served.raw(get.formatted("x:443", "https://x"))).contains("200 OK");
             assertThat(served.raw(get.formatted("x:443", "http://x"))).contains("403", "'http://x'", "'x:443'");
         }

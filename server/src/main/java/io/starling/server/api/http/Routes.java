@@ -140,7 +140,9 @@ final class Routes {
         String origin = SiteGuard.allowedOrigin(exchange.channel, exchange.request.headers(), authority);
         HttpHeaders headers = exchange.response.headers();
         if (origin != null) {
-            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin).set(HttpHeaderNames.VARY, "origin");
+            headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "starling-cluster")
+                    .set(HttpHeaderNames.VARY, "origin");
         }
         if (!exchange.request.method().equals(HttpMethod.OPTIONS)
                 || !exchange.request.headers().contains(HttpHeaderNames.ACCESS_CONTROL_REQUEST_METHOD)) {
@@ -149,7 +151,7 @@ final class Routes {
         checkSite(exchange);
         headers.set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, starling-may-repeat, starling-request-id")
+                        "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;
     }
