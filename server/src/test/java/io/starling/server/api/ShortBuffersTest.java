@@ -72,7 +72,7 @@ class ShortBuffersTest {
     @ParameterizedTest
     @ValueSource(strings = {"/v1/write", "/v1/watch", "frame"})
     void aCallerWhoStallsInALineOrAFrameIsEnded(String place) throws Exception {
-        try (var bystander = served.watch("");
+        try (var bystander = bystander();
                 Socket stalled = served.connect()) {
             var subscriber = cluster.subscribers.take();
             if (place.equals("frame")) {
@@ -82,6 +82,27 @@ class ShortBuffersTest {
                 send(stalled, "POST " + place + " HTTP/1.1\r\nContent-Length: 200000\r\n\r\n");
             }
             send(stalled, " ".repeat(100_000));
+
+            subscriber.hold(800 << 10);
+            for (int i = 0; i < 500 && evictions() == 0; i++) {
+                cluster.nowNanos.addAndGet(Budget.GRACE_NANOS);
+                subscriber.hold(1);
+                Thread.sleep(10);
+            }
+
+            assertThat(evictions()).isEqualTo(1);
+            assertThat(bystander.send("").statusCode()).isEqualTo(200);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {9_000, 30_000})
+    void soIsAKeptConnectionThatOnceBroughtALongHeader(int bytes) throws Exception {
+        try (var bystander = bystander();
+                Socket kept = served.connect()) {
+            send(kept, "GET /v1/status HTTP/1.1\r\nCookie: " + "x".repeat(bytes) + "\r\n\r\n");
+            assertThat(kept.getInputStream().read()).isEqualTo('H');
+            var subscriber = cluster.subscribers.take();
 
             subscriber.hold(800 << 10);
             for (int i = 0; i < 500 && evictions() == 0; i++) {
@@ -143,7 +164,7 @@ class ShortBuffersTest {
     @ParameterizedTest
     @CsvSource({"1, 100, Query", "5, 20, Query", "1, 100, Ask", "5, 20, Ask"})
     void callsThatBringNoRequestAreEndedInAShortage(int connections, int callsEach, String method) throws Exception {
-        try (var bystander = served.watch("")) {
+        try (var bystander = bystander()) {
             List<RawGrpc> idle = new ArrayList<>();
             for (int i = 0; i < connections; i++) {
                 idle.add(open(0, callsEach, method));
@@ -166,7 +187,7 @@ class ShortBuffersTest {
 
     @Test
     void aProxysLastingCallsOutliveAShortage() throws Exception {
-        try (var bystander = served.watch("")) {
+        try (var bystander = bystander()) {
             RawGrpc proxy = open(100, 5, "Query");
 
             runShort(600 << 10);
@@ -185,6 +206,13 @@ class ShortBuffersTest {
 
         assertThat(served.post("/v1/write", UPDATE + " ".repeat(100_000)).body())
                 .contains("applied");
+    }
+
+    /** Returns once the node knows that the first line has left, so that no jump of the clock finds that waiting. */
+    private Served.Watcher bystander() throws Exception {
+        Served.Watcher stream = served.watch("");
+        assertThat(stream.send("").statusCode()).isEqualTo(200);
+        return stream;
     }
 
     /** Returns once its calls have been counted. */

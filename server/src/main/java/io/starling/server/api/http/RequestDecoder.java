@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import com.google.common.math.LongMath;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpContent;
@@ -25,7 +26,7 @@ final class RequestDecoder extends HttpRequestDecoder implements Holdings.Gauge 
     private long begunBytes;
     private int begunHeaders;
 
-    /** The decoder keeps an array as long as its longest line. */
+    /** The decoder keeps an array for its longest line, which it has doubled until that fitted. */
     private long lineBytes;
 
     private boolean removed;
@@ -69,7 +70,8 @@ final class RequestDecoder extends HttpRequestDecoder implements Holdings.Gauge 
             begunBytes -=
                     part instanceof HttpContent content ? content.content().readableBytes() : 0;
         }
-        lineBytes = Math.max(lineBytes, Math.min(Limits.HEADER_BYTES, begunBytes));
+        long arrayBytes = begunBytes > Holdings.FREE_BYTES ? LongMath.ceilingPowerOfTwo(begunBytes) : begunBytes;
+        lineBytes = Math.max(lineBytes, Math.min(Limits.HEADER_BYTES, arrayBytes));
         if (!out.isEmpty()) {
             begunBytes = 0;
             begunHeaders = 0;
@@ -96,8 +98,9 @@ final class RequestDecoder extends HttpRequestDecoder implements Holdings.Gauge 
                 : lineBytes + actualReadableBytes() + begunBytes + (long) begunHeaders * HEADER_OVERHEAD_BYTES;
     }
 
+    /** A long line's array is kept for the caller's next request, and only the connection's end frees it. */
     @Override
     public boolean awaitsCaller() {
-        return !removed && (begunHeaders > 0 || actualReadableBytes() > 0);
+        return !removed && (begunHeaders > 0 || actualReadableBytes() > 0 || lineBytes > Holdings.FREE_BYTES);
     }
 }
