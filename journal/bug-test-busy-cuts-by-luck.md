@@ -5,6 +5,9 @@
 **How it showed.** `CutterTest.aBusyClusterCutsOnceARoundAndWaitsForNothingButItsDisks`, with syncs of 9 ms, saw an ack of 33 ms against its bound of 30.
 The code of 0.4.0 does that under 5 of 40 seeds of the world, and this code under 7. So any change that shifts the random numbers could fail it.
 
-**Cause.** The test was wrong. What is ready may wait one round for what is not, and its bound left that out. With a disk slower than a round, that happened in one or two of 250 rounds.
+**Cause.** The test was wrong. A disk that is slower than a round may begin a sync between two batches of one round. The first then waits for the other, and the bound left that out.
 
-**Fix.** The old bound still holds for every cut where the disk is quicker than a round. Where it is slower, one cut may pass it, by one round at most. It runs on twelve seeds, and on the one that 0.4.0 used no cut may pass it.
+**What failed.** To allow one late cut, and none on the seed of 0.4.0, still took luck: of 260 runs with slow disks, 30 had one and one had two.
+
+**Fix.** With a slow disk, the test has a round's batches reach the ledger together. The bound of 0.4.0 then holds for every ack, on twelve seeds, and it held in all of 260 runs.
+It fails if the cutter waits out each round. A second test leaves the batches to chance: fewer than five cuts may be late, by one round at most.

@@ -62,25 +62,56 @@ class CutterTest {
         assertThat(longestAckNanos).isLessThan(millis(ROUND_MS));
     }
 
-    /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. Such a disk
-     * also spreads a round's batches over two syncs now and then, and what is ready then waits one more round. */
     @CartesianTest(name = "syncs of {0} ms, seed {1}")
     void aBusyClusterCutsOnceARoundAndWaitsForNothingButItsDisks(
             @Values(ints = {1, 5, 9, 20}) int syncMs, @IntRangeSource(from = 1, to = 12, closed = true) int seed) {
         found(seed);
+        if (syncMs > ROUND_MS) {
+            world.network().tap(this::keepARoundsBatchesTogether);
+        }
+
+        runBusily(syncMs);
+
+        assertThat(longestAckNanos).isLessThan(usualAckNanos(syncMs));
+    }
+
+    /** A disk that is never idle may begin a sync between two batches of a round. The first then waits for the other. */
+    @CartesianTest(name = "syncs of {0} ms, seed {1}")
+    void aRoundThatIsSpreadOverTwoSyncsIsRareAndCostsOneMoreRoundAtMost(
+            @Values(ints = {9, 20}) int syncMs, @IntRangeSource(from = 1, to = 12, closed = true) int seed) {
+        found(seed);
+
+        runBusily(syncMs);
+
+        assertThat(longestAckNanos).isLessThan(usualAckNanos(syncMs) + millis(ROUND_MS));
+        assertThat(longestAckByCut.values())
+                .filteredOn(nanos -> nanos >= usualAckNanos(syncMs))
+                .hasSizeLessThan(5);
+    }
+
+    private void runBusily(int syncMs) {
         LEDGERS.forEach(name -> world.node(name).laneDelay(millis(syncMs), millis(syncMs)));
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
         world.runFor(millis(1000));
         long before = newestCut;
+        longestAckNanos = 0;
         longestAckByCut.clear();
         world.runFor(millis(250 * ROUND_MS));
         assertThat(newestCut - before).isLessThanOrEqualTo(251);
-        long usualNanos = millis(ROUND_MS + (syncMs < ROUND_MS ? 1L : 2L) * syncMs + 4);
-        assertThat(longestAckByCut.values())
-                .hasSizeGreaterThan(50)
-                .filteredOn(nanos -> nanos >= usualNanos)
-                .hasSizeLessThanOrEqualTo(syncMs < ROUND_MS || seed == 1 ? 0 : 1)
-                .allMatch(nanos -> nanos < usualNanos + millis(ROUND_MS));
+        assertThat(longestAckByCut).hasSizeGreaterThan(50);
+    }
+
+    /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. */
+    private static long usualAckNanos(int syncMs) {
+        return millis(ROUND_MS + (syncMs < ROUND_MS ? 1L : 2L) * syncMs + 4);
+    }
+
+    /** The ledger sleeps until both gateways' batches have come. That delay counts against the bound. */
+    private Envelope keepARoundsBatchesTogether(Address from, Address to, Envelope message) {
+        if (from.slot() == Address.WRITES && message.getLedger().hasBatches()) {
+            world.node(to.node()).stall(Address.LEDGER, millis(1));
+        }
+        return observe(from, to, message);
     }
 
     @Test
