@@ -212,6 +212,7 @@ final class CheckedRegion implements PartialSink {
 
     @Override
     public void refused(long tag) {
+        assertThat(unlimited).as("only a lack of room refuses a query").isFalse();
         refused.add(tag);
         refusals++;
     }

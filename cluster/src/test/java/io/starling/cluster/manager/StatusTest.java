@@ -183,7 +183,7 @@ class StatusTest {
                 .filteredOn(NodeStatus::getVoter)
                 .extracting(NodeStatus::getName)
                 .hasSize(3)
-                .contains(leader)
+                .contains(leader, name(3), name(4))
                 .doesNotContain(name(0));
         assertThat(TestCluster.ledgerNodes(status)).doesNotContain(name(0));
     }

@@ -296,11 +296,19 @@ final class ModelCluster {
         assertThat(served && hasHolesBeside(excused)).as("an edit made a hole").isFalse();
     }
 
+    /** Only excused boxes, which may overlap others, are judged by the tree that the placement uses itself. */
     private boolean hasHolesBeside(List<Box> excused) {
+        if (excused.isEmpty()) {
+            return boxes().keySet().stream().mapToLong(ModelCluster::area).sum() < area(Box.GLOBE);
+        }
         List<Box> boxes = new ArrayList<>(boxes().keySet());
         boxes.addAll(excused);
         return !new BoxTree<>(boxes, box -> box)
                 .allMatch(cell -> true, leaf -> !leaf.items().isEmpty());
+    }
+
+    private static long area(Box box) {
+        return ((long) box.east() - box.west() + 1) * ((long) box.north() - box.south() + 1);
     }
 
     /** Those of the map's boxes that a host has given up, and that no host has had ready since. */

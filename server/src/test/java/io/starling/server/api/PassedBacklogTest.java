@@ -16,6 +16,7 @@ import java.io.InputStreamReader;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -87,6 +88,34 @@ class PassedBacklogTest {
             passTo(12 * SECOND);
             pass(passed, SECOND / 2, WRITE);
             assertThat(kinds.take()).as("the backlog does not end").isEqualTo(Kind.DELAYED);
+        }
+    }
+
+    /** Replies to writes are small, so it may be the link that has held them up. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatWaitedHereBehindTheReplyToAWriteIsItsSendersDoingOnlyIfThatStalls(boolean stalls) throws Exception {
+        cluster.onArrival = arrival -> kinds.add(arrival.kind());
+        try (var gateway = new Served(cluster.ports());
+                Socket link = gateway.connect();
+                Socket passed = gateway.connect()) {
+            keepOpen(link);
+            var replies = new BufferedReader(new InputStreamReader(passed.getInputStream(), ISO_8859_1));
+            open(passed);
+
+            // One reason stands for many replies: it is too large for the sockets, and is not read for a second.
+            cluster.writeRefusal = Optional.of("x".repeat(12 << 20));
+            pass(passed, 0, WRITE + WRITE);
+            kinds.take();
+            assertThat(replies.readLine()).contains("200 OK");
+            passTo(SECOND);
+            if (stalls) {
+                reportStall(link);
+            }
+            assertThat(kinds).as("the second write still waits").isEmpty();
+            while (!replies.readLine().contains("outcome")) {}
+
+            assertThat(kinds.take()).isEqualTo(stalls ? Kind.OBSTRUCTED : Kind.DELAYED);
         }
     }
 

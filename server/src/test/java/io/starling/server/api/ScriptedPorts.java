@@ -65,6 +65,9 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Optional<String> outage = Optional.empty();
     volatile boolean lasting;
 
+    /** Unlike an outage, it leaves the node ready and its connections open. */
+    volatile Optional<String> writeRefusal = Optional.empty();
+
     Ports ports() {
         return new Ports(this, this, this);
     }
@@ -92,8 +95,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
         onArrival.accept(arrival);
-        Optional<String> refusal =
-                outage.or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
+        Optional<String> refusal = outage.or(() -> writeRefusal)
+                .or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
         if (refusal.isPresent()) {
             refusals.add(refusal.get());
             reply.accept(WriteReply.newBuilder()

@@ -53,6 +53,7 @@ class FrameDecoderTest {
             Throwable failure = catchThrowable(() -> decode(bytes, random));
             if (failure != null && !(failure instanceof CorruptedFrameException)) {
                 assertThat(failure)
+                        .isInstanceOf(IllegalArgumentException.class)
                         .hasMessage("it sent a broken message")
                         .hasCauseInstanceOf(InvalidProtocolBufferException.class);
             }
