@@ -129,6 +129,19 @@ class TwinsTest {
     }
 
     @Test
+    void aDeadHostDoesNotMakeUpTheMajorityOfLateOnesThatExcusesIt() {
+        Rig rig = new Rig(8, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        List.of("h2", "h3").forEach(host -> rig.world.network().hold(host, Rig.GATEWAY));
+        healAfter(rig, 2000);
+
+        rig.world.node("h0").crash();
+        rig.world.runFor(millis(900));
+
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    @Test
     void aHostThatKeepsFailingGetsItsPartsBackEverMoreSlowly() {
         Rig rig = new Rig(5, OBJECTS).withTwins();
         watchAreas(rig);

@@ -48,8 +48,10 @@ final class Failover {
     /** Returns whether any host has begun or ceased to be avoided. */
     boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
         links.forEach(link -> link.delay.onReview(nowNanos));
-        long usualLateNanos = usualLateNanos(links);
-        links.forEach(link -> link.delay.onUsual(usualLateNanos));
+        int most = Math.max(2, sortLateness(links) / 2 + 1);
+        long usualLateNanos = sharedBy(most);
+        long besidesOneNanos = sharedBy(most + 1);
+        links.forEach(link -> link.delay.onUsual(usualLateNanos, besidesOneNanos));
         boolean changed = false;
         for (HostLink link : links) {
             Conduct conduct = link.conduct;
@@ -73,8 +75,8 @@ final class Failover {
         return changed;
     }
 
-    /** What more than half of the hosts in use have lately been late by. */
-    private long usualLateNanos(Collection<HostLink> links) {
+    /** Returns how many hosts are in use. */
+    private int sortLateness(Collection<HostLink> links) {
         lateNanos.clear();
         int used = 0;
         for (HostLink link : links) {
@@ -83,12 +85,13 @@ final class Failover {
                 lateNanos.add(link.delay.recentLateNanos());
             }
         }
-        int most = used / 2 + 1;
-        if (lateNanos.size() < Math.max(2, most)) {
-            return 0;
-        }
         lateNanos.unstableSort(null);
-        return lateNanos.getLong(lateNanos.size() - most);
+        return used;
+    }
+
+    /** What so many hosts have lately been late by. */
+    private long sharedBy(int hosts) {
+        return lateNanos.size() < hosts ? 0 : lateNanos.getLong(lateNanos.size() - hosts);
     }
 
     private void avoid(HostLink link, long nowNanos) {

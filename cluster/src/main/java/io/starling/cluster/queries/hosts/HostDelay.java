@@ -27,6 +27,7 @@ public final class HostDelay {
     private boolean lagging;
     private long recentLateNanos;
     private long usualLateNanos;
+    private long usualBesidesOneNanos;
     private long reviewedNanos;
 
     /** @param unconfirmedNanos for how long, at a given time, the host has left orders unconfirmed */
@@ -88,9 +89,14 @@ public final class HostDelay {
         return expected ? recentLateNanos : -1;
     }
 
-    /** Says how late most hosts have lately been. One that is on time just then has only been lucky. */
-    void onUsual(long lateNanos) {
+    /**
+     * Says how late most hosts have lately been. One that is on time just then has only been lucky.
+     *
+     * @param besidesOneNanos the same without the latest host, so that one which has gone does not excuse itself
+     */
+    void onUsual(long lateNanos, long besidesOneNanos) {
         usualLateNanos = lateNanos;
+        usualBesidesOneNanos = besidesOneNanos;
     }
 
     /** Whether it had missed a cut or so at the last review. */
@@ -107,7 +113,7 @@ public final class HostDelay {
         long otherNanos = Math.max(other.silentNanos(nowNanos), other.overdueNanos(nowNanos) - graceNanos());
         // An outage that this one is over must not keep parts on a host that has gone.
         boolean gone = other.silentNanos(nowNanos)
-                > graceNanos() + GONE_NANOS + 2 * Math.max(usualLateNanos, lateNanos(nowNanos));
+                > graceNanos() + GONE_NANOS + 2 * Math.max(usualBesidesOneNanos, lateNanos(nowNanos));
         return gone || otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
     }
 
