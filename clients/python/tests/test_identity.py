@@ -49,6 +49,11 @@ class IdentityTest(unittest.IsolatedAsyncioTestCase):
         self.assertIn("different clusters", (await self.outcome(await self.client(a="ours", b="other")))["error"])
         self.assertEqual(self.applied, [])
 
+    async def test_it_says_why_no_server_has_answered(self):
+        plain = [str(self.server.make_url(f"/{node}").with_scheme("https")) for node in "ab"]
+        starling = await self.enterAsyncContext(Starling(*plain, patience=60, retry_for=0))
+        self.assertIn("SSL", (await self.outcome(starling))["error"])
+
     async def test_it_leaves_a_stranger_alone_while_its_own_cluster_is_down(self):
         starling = await self.client(a="ours", b="ours", c="ours")
         await self.outcome(starling)

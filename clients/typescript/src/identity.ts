@@ -35,11 +35,15 @@ export class Identity {
 
   async #askAll(): Promise<void> {
     const answers: string[] = [];
+    let failure = '';
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), this.#patienceMs);
     await Promise.all(
       this.#urls.map(async (url) => {
-        const cluster = await this.#ask(url, abort.signal).catch(() => undefined);
+        const cluster = await this.#ask(url, abort.signal).catch((error: Error) => {
+          failure ||= ` (${url}: ${error.cause ?? error.message})`;
+          return undefined;
+        });
         if (cluster === undefined) return;
         answers.push(cluster);
         if (cluster && answers.filter((each) => each === cluster).length > this.#urls.length / 2) {
@@ -53,7 +57,8 @@ export class Identity {
     if (answers.length === 0 && abort.signal.aborted && this.#patienceMs <= LONG_MS) this.#patienceMs *= 2;
     const named = [...new Set(answers)].filter(Boolean);
     if (this.cluster === undefined && answers.length > 0 && named.length <= 1) this.#take(named.join(''));
-    this.trouble = named.length > 0 ? 'they are of different clusters' : "none has answered as a cluster's node";
+    this.trouble =
+      named.length > 0 ? 'they are of different clusters' : `none has answered as a cluster's node${failure}`;
     this.#isUnsure = this.cluster === undefined;
     this.#survey = undefined;
   }

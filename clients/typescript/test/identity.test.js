@@ -57,6 +57,13 @@ test('it says so if no cluster has most', async (context) => {
   assert.deepEqual(applied, []);
 });
 
+test('it says why no server has answered', async (context) => {
+  const plain = ['a', 'b'].map((node) => `https://127.0.0.1:${server.address().port}/${node}`);
+  const starling = new Starling(plain, { patienceMs: 60_000, retryForMs: 0 });
+  context.after(() => starling.close());
+  assert.match((await write(starling)).error, /SSL/);
+});
+
 test('it leaves a stranger alone while its own cluster is down', async (context) => {
   const starling = client(context, { a: 'ours', b: 'ours', c: 'ours' });
   await write(starling);

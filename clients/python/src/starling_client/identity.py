@@ -25,6 +25,7 @@ class Identity:
         self.cluster: str | None = None if self._is_unsure else ""
         """None while it is not known. Empty if there is one address, or the servers name none."""
         self.trouble = ""
+        self._failure = ""
 
     async def headers(self) -> dict[str, str] | None:
         """For the next request. None if it must not be sent, for the reason in `trouble`."""
@@ -42,7 +43,7 @@ class Identity:
 
     async def _ask_all(self) -> None:
         answers: Counter[str] = Counter()
-        start = time.monotonic()
+        start, self._failure = time.monotonic(), ""
         asked = [asyncio.create_task(self._ask(url)) for url in self._urls]
         try:
             for answer in asyncio.as_completed(asked):
@@ -55,7 +56,8 @@ class Identity:
             named = answers.keys() - {""}
             if self.cluster is None and answers and len(named) <= 1:
                 return self._take("".join(named))
-            self.trouble = "they are of different clusters" if named else "none has answered as a cluster's node"
+            self.trouble = ("they are of different clusters" if named
+                            else f"none has answered as a cluster's node{self._failure}")
         finally:
             self._is_unsure = self.cluster is None
             for task in asked:
@@ -71,5 +73,6 @@ class Identity:
             async with asyncio.timeout(self._patience), self._session.get(f"{url}/readyz") as reply:
                 await reply.read()
                 return reply.headers.get(HEADER, "" if reply.status < 500 else None)
-        except (aiohttp.ClientError, OSError):
+        except (aiohttp.ClientError, OSError) as failure:
+            self._failure = self._failure or f" ({url}: {str(failure) or 'no answer'})"
             return None
