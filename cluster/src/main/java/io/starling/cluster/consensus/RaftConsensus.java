@@ -381,7 +381,7 @@ public final class RaftConsensus implements Consensus {
     }
 
     private void recover() {
-        recovery = new Recovery(self, claim(), file.term());
+        recovery = new Recovery(self, claim(), maybeRemoved(), file.term());
         keepTicking();
     }
 
@@ -458,6 +458,7 @@ public final class RaftConsensus implements Consensus {
         if (recovery != null) {
             Set<String> asked = new TreeSet<>(seeds);
             Rosters.everyone(recovery.newest().getRoster()).forEach(seat -> asked.add(seat.getNode()));
+            asked.addAll(recovery.mayStillBeThird());
             send(asked, standing().setProbe(env.incarnation()).setFence(recovery.fence()));
             tryToResume(recovery);
         } else if (founding()) {
@@ -498,11 +499,25 @@ public final class RaftConsensus implements Consensus {
         }
         file.flush(); // A recovering voter relies on this term.
         standing.setFounders(file.identity().getFounders()).setTerm(file.term()).setClaim(claim());
+        standing.addAllMaybeRemoved(maybeRemoved());
         if (member != null && member.leads()) {
             standing.setLeads(true);
             member.settled().ifPresent(standing::setSettled);
         }
         return standing;
+    }
+
+    /** The voter whose removal has left two, unless that is known to be committed. */
+    private List<String> maybeRemoved() {
+        Roster roster = file.roster();
+        long committed = member != null ? member.applied() : file.snapshot().getIndex();
+        if (roster.getVotersCount() != 2 || roster.getIndex() <= committed || !roster.equals(claim().getRoster())) {
+            return List.of();
+        }
+        return file.rosterAt(roster.getIndex() - 1).getVotersList().stream()
+                .filter(voter -> !roster.getVotersList().contains(voter))
+                .map(Seat::getNode)
+                .toList();
     }
 
     /** A learner's log is no claim: it may end with entries that no voter has, and then nobody could be elected. */

@@ -21,19 +21,24 @@ final class Recovery {
     private final String self;
     private final Map<String, Standing> answers = new TreeMap<>();
     private final Map<String, Claim> claims = new TreeMap<>();
+    private final Map<String, List<String>> maybeRemoved = new TreeMap<>();
     private int term;
     private int fence;
     private Floor floor = Floor.NONE;
 
-    Recovery(String self, Claim own, int term) {
+    Recovery(String self, Claim own, List<String> ownMaybeRemoved, int term) {
         this.self = self;
         claims.put(self, own);
+        maybeRemoved.put(self, ownMaybeRemoved);
         this.term = term;
     }
 
     /** Takes a standing from the same group, or from a node that knows of none. */
     void onStanding(String from, Standing standing, boolean answersProbe) {
         term = Math.max(term, standing.getTerm());
+        if (answersProbe || !Rosters.behind(standing.getClaim(), claims.getOrDefault(from, standing.getClaim()))) {
+            maybeRemoved.put(from, standing.getMaybeRemovedList());
+        }
         if (answersProbe) {
             answers.put(from, standing);
             // A claim that shrinks shows the one bad disk. To keep waiting for what it lost would stall for ever.
@@ -79,7 +84,10 @@ final class Recovery {
         List<String> voters = Rosters.voterNames(newest().getRoster());
         int needed = Consensus.neededForRestart(voters.size());
         int heard = answered(voters, 0);
-        if (voters.isEmpty() || heard < needed || !heardFromAll(mayBeThird(newest().getRoster()))) {
+        if (voters.isEmpty()
+                || heard < needed
+                || !heardFromAll(mayBeThird(newest().getRoster()))
+                || !heardFromAll(mayStillBeThird())) {
             return Optional.empty();
         }
         if (heard < voters.size() && !leaderAnswered(Standing::getLeads)) {
@@ -100,6 +108,16 @@ final class Recovery {
         return roster.getVotersCount() == 2
                 ? roster.getLearnersList().stream().map(Seat::getNode).toList()
                 : List.of();
+    }
+
+    /** A removal that only one of the two has may have been overruled, by the other and the voter that it removes. */
+    List<String> mayStillBeThird() {
+        Roster roster = newest().getRoster();
+        List<String> holders = Rosters.voterNames(roster).stream()
+                .filter(voter -> claims.containsKey(voter)
+                        && claims.get(voter).getRoster().equals(roster))
+                .toList();
+        return holders.size() == 1 ? maybeRemoved.getOrDefault(holders.get(0), List.of()) : List.of();
     }
 
     /** Returns the floor as later answers have left it. */

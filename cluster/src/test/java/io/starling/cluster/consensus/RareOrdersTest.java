@@ -148,6 +148,55 @@ class RareOrdersTest {
         settle();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aRestartedVoterOfTwoHearsTheThirdWhoseRemovalWasNeverCommitted(long seed) {
+        start(seed, 3, 10);
+        Runnable rollBack = group.world.node("b").backUp();
+        Consensus first = group.replicas.get("a").consensus;
+        group.wanted = List.of("a", "b");
+        pass((link, message) -> first.voters().size() == 3 || link.matches("bc|cb"));
+        assertThat(group.world.runUntil(() -> first.voters().size() == 2, millis(1_000)))
+                .isTrue();
+        group.wanted = List.of("a", "b", "c");
+        group.world.runFor(millis(1_000));
+        assertThat(group.commitsWithin(1_000)).isTrue();
+
+        rollBack.run();
+        pass((link, message) -> link.matches("ab|ba"));
+        group.start("b");
+
+        assertThat(group.commitsWithin(2_000)).isFalse();
+        settle();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void soDoesOneThatIsRolledBackToItsOwnProposalOfThatRemoval(long seed) {
+        start(seed, 3, 10);
+        Consensus first = group.replicas.get("a").consensus;
+        group.wanted = List.of("a", "b");
+        pass((link, message) -> first.voters().size() == 3
+                || (link.matches("bc|cb") && !is(message, Kind.APPEND) && !isCanvassBy("b", link, message)));
+        assertThat(group.world.runUntil(() -> first.voters().size() == 2, millis(1_000)))
+                .isTrue();
+        group.wanted = List.of("a", "b", "c");
+        group.world.runFor(millis(20));
+        Runnable rollBack = group.world.node("a").backUp();
+        Consensus third = group.replicas.get("c").consensus;
+        assertThat(group.world.runUntil(() -> "c".equals(third.leader()), millis(1_000)))
+                .isTrue();
+        pass((link, message) -> link.matches("ac|ca"));
+        assertThat(group.commitsWithin(1_000)).isTrue();
+
+        rollBack.run();
+        pass((link, message) -> link.matches("ab|ba"));
+        group.start("a");
+
+        assertThat(group.commitsWithin(2_000)).isFalse();
+        settle();
+    }
+
     private void start(long seed, int voters, long periodMillis) {
         group = Group.running(seed, voters);
         group.periodNanos = millis(periodMillis);
