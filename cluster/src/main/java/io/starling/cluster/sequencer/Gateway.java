@@ -1,6 +1,7 @@
 package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.WriterRecord;
@@ -110,6 +111,10 @@ final class Gateway {
         return passedOver;
     }
 
+    long allowanceMicros() {
+        return newest == null ? 0 : NANOSECONDS.toMicros(newest.beat.getAllowanceNanos());
+    }
+
     /** Only a gateway that follows the cuts gets one, or it would be sealed again at once. */
     boolean wantsNewLog(@Nullable WriterRecord log, long nowNanos) {
         return newest != null
@@ -135,7 +140,7 @@ final class Gateway {
     long settledAt(long log, long length) {
         long snapshot = settled;
         for (Heard heard : uncommitted) {
-            if (heard.beat.getWriter() == log && heard.beat.getSent() <= length) {
+            if (heard.beat.getWriter() == log && heard.beat.getSent() - heard.beat.getNotLive() <= length) {
                 snapshot = Math.max(snapshot, heard.beat.getPacked());
             }
         }

@@ -206,7 +206,9 @@ final class GatewayLogs {
             } else if (log != null && !log.getSealed()) {
                 long length = disks.durableLength(log.getId(), log.getLength());
                 boolean silent = gateway.trails(nowNanos) || isSilent(gateway, snapshot - 2 * roundMicros, nowNanos);
-                if (silent || gateway.countPassedOver(log, length, anyGrows) * roundMicros > PATIENCE_MICROS) {
+                if (silent
+                        || gateway.countPassedOver(log, length, anyGrows) * roundMicros
+                                > PATIENCE_MICROS + gateway.allowanceMicros()) {
                     LOG.info(
                             "Sealing the log of {}, which does not {}",
                             node,

@@ -48,6 +48,8 @@ final class GatewayLog {
     private long committedNanos;
     private long ended;
     private long sent;
+    /** The last batch of this log with a live write. */
+    private long lastLive;
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
@@ -75,6 +77,7 @@ final class GatewayLog {
         }
         if (log == null || log.getId() != record.getId()) {
             sent = 0;
+            lastLive = 0;
             floorNanos = times.madeBy(record.getFloor());
         }
         if (log == null || log.getId() != record.getId() || log.getLength() < record.getLength()) {
@@ -128,6 +131,7 @@ final class GatewayLog {
             }
             if (!requests.isEmpty()) {
                 open.addLast(new OpenBatch(own, ++sent, limit, requests, bytes));
+                lastLive = requests.stream().anyMatch(PackedRequest::isLive) ? sent : lastLive;
                 post(open.getLast());
             }
         }
@@ -150,11 +154,11 @@ final class GatewayLog {
     void resend(boolean moved) {
         long now = env.nanos();
         long bytes = 0;
+        long waitNanos = RESEND_NANOS + allowanceNanos();
         for (OpenBatch batch : open) {
             if (isUncommitted(batch) && (moved || bytes < MOST_RESENT_BYTES)) {
                 bytes += batch.bytes;
-                if (moved
-                        || Math.min(now - batch.sentNanos, now - committedNanos) > RESEND_NANOS << (batch.sends - 1)) {
+                if (moved || Math.min(now - batch.sentNanos, now - committedNanos) > waitNanos << (batch.sends - 1)) {
                     batch.sends -= moved ? 1 : 0;
                     post(batch);
                 }
@@ -173,6 +177,8 @@ final class GatewayLog {
         beat.setWriter(log == null ? 0 : log.getId())
                 .setEnded(ended)
                 .setSent(sent)
+                .setNotLive(sent - lastLive)
+                .setAllowanceNanos(allowanceNanos())
                 .setPacked(times.madeBefore(packedNanos));
     }
 
@@ -195,6 +201,14 @@ final class GatewayLog {
         while (!waiting.isEmpty() && now - waiting.getFirst().admittedNanos >= ageNanos) {
             waiting.removeFirst().fail(Outcome.REFUSED, why);
         }
+    }
+
+    private long allowanceNanos() {
+        long nanos = 0;
+        for (OpenBatch batch : open) {
+            nanos += isUncommitted(batch) ? batch.allowanceNanos : 0;
+        }
+        return nanos;
     }
 
     private boolean isUncommitted(OpenBatch batch) {

@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.api.Cursor;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Masks;
@@ -15,6 +16,9 @@ import java.util.List;
 
 /** A batch that has been sent, and waits for each shard's outcomes from any one of its copies. */
 final class OpenBatch {
+    /** A request is never divided, so a large one gets time for its copies on a link of about 100 Mbit/s. */
+    private static final long NANOS_PER_BYTE = 250;
+
     final WriterRecord writer;
     final long number;
     final List<PackedRequest> requests;
@@ -23,6 +27,10 @@ final class OpenBatch {
     int sends;
 
     final int bytes;
+
+    /** How much longer than others it may take to reach the ledger. */
+    final long allowanceNanos;
+
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
     private final int dearRows;
@@ -36,6 +44,9 @@ final class OpenBatch {
         this.limit = limit;
         this.requests = requests;
         this.bytes = bytes;
+        allowanceNanos = requests.stream()
+                .mapToLong(request -> NANOS_PER_BYTE * Math.max(0, request.rows.bytes() - Mail.ENOUGH_BYTES))
+                .sum();
         dearRows =
                 requests.stream().mapToInt(request -> request.rows.dearRows()).sum();
     }

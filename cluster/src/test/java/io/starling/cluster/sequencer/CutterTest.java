@@ -10,6 +10,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.node.Node;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayList;
@@ -17,8 +18,11 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -124,6 +128,33 @@ class CutterTest {
         longestUnprovedNanos = 0;
         world.runFor(millis(5000));
         assertThat(longestUnprovedNanos).isBetween(millis(200), millis(450));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"LIVE", "BULK"})
+    void aLargeRequestGetsTimeToReachTheLedgerAndOnlyALiveOneIsWaitedFor(Arrival.Kind kind) {
+        found(1);
+        keepWriting("h", Long.MAX_VALUE);
+        world.runFor(millis(1000));
+        var request = WriteRequest.newBuilder();
+        for (int i = 0; i < 50_000; i++) {
+            request.addWrites(Write.newBuilder()
+                    .setId("%064d".formatted(i))
+                    .setSeq(1)
+                    .setLon(13)
+                    .setLat(52));
+        }
+        List<Outcome> outcomes = new ArrayList<>();
+        LEDGERS.forEach(ledger -> world.network().lengthen("g", ledger, millis(500)));
+        longestUnprovedNanos = 0;
+
+        var writes = nodes.get("g").ports().orElseThrow().writes();
+        writes.write(
+                request.build(), new Arrival(writes.nanos(), kind), reply -> outcomes.addAll(reply.getOutcomesList()));
+        world.runUntil(() -> !outcomes.isEmpty(), millis(5000));
+
+        assertThat(Set.copyOf(outcomes)).containsOnly(Outcome.APPLIED);
+        assertThat(longestUnprovedNanos > millis(400)).isEqualTo(kind == Arrival.Kind.LIVE);
     }
 
     @Test
