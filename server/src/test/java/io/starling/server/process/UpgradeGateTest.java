@@ -38,7 +38,7 @@ class UpgradeGateTest {
     @Test
     void oneNodeOfAnEarlierReleaseHoldsItBack() throws IOException {
         try (var same = new TestNode("test", TestNode.freeName(), null);
-                var earlier = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+                var earlier = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             new Thread(() -> hangUpAfterPreface(earlier)).start();
             String name = "127.0.0.1:" + earlier.getLocalPort();
             assertThat(obstacle(List.of(SELF), List.of(SELF, same.name, name)))
@@ -49,7 +49,7 @@ class UpgradeGateTest {
     @Test
     @ExpectedToFail(value = "other-13: there is no rolling upgrade", withExceptions = AssertionError.class)
     void aNodeStartsBesideNodesOfAnEarlierRelease() throws IOException {
-        try (var earlier = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        try (var earlier = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             new Thread(() -> hangUpAfterPreface(earlier)).start();
             assertThat(obstacle(List.of("127.0.0.1:" + earlier.getLocalPort()), List.of())
                             .orElse(""))
@@ -176,11 +176,14 @@ class UpgradeGateTest {
         return platform;
     }
 
+    /** On every caller, since the gate's lookout may call before the gate does. */
     private static void hangUpAfterPreface(ServerSocket listener) {
-        try (Socket caller = listener.accept()) {
-            caller.getInputStream().readNBytes(9);
-        } catch (IOException e) {
-            throw new AssertionError(e);
+        while (!listener.isClosed()) {
+            try (Socket caller = listener.accept()) {
+                caller.getInputStream().readNBytes(9);
+            } catch (IOException gone) {
+                // The caller has hung up, or the test is over.
+            }
         }
     }
 }
