@@ -14,4 +14,4 @@ A health `Watch` that is already open through such a node hears of the drain onl
 
 **Cost.** One byte for each piece.
 
-**Tests.** In `BalancerTest`, `theCallersOfANodeThatStandsByLearnOfItsDrain` and `aLinkThatIsTooSlowForAnyWriteMakesTheNodeUnready`.
+**Tests.** In `BalancerTest`, `theCallersOfANodeThatStandsByLearnOfItsDrain` and `aLinkThatIsTooSlowForAnyWriteOrForAFirstOneMakesTheNodeUnready`.

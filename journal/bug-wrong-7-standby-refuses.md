@@ -17,4 +17,4 @@ refused under fresh results, and the script still showed the bug.
 **Cost.** Availability: one congested node that stands by makes all results stale while senders stay on it, as a congested gateway does.
 
 **Tests.** `ReadinessTest.writesThatKeepComingLateThroughANodeThatStandsByMakeResultsStale`, and in `BalancerTest`
-`aLinkThatIsTooSlowForAnyWriteMakesTheNodeUnready` and `aNodeThatStandsByHangsUpOnAWriterThatItCouldNotPassOn`.
+`aLinkThatIsTooSlowForAnyWriteOrForAFirstOneMakesTheNodeUnready` and `aNodeThatStandsByHangsUpOnAWriterThatItCouldNotPassOn`.

@@ -243,14 +243,16 @@ class BalancerTest {
         }
     }
 
-    @Test
-    void aLinkThatIsTooSlowForAnyWriteMakesTheNodeUnready() throws Exception {
+    /** Each way takes this long. A first write needs two round trips. */
+    @ParameterizedTest
+    @ValueSource(ints = {Limits.STANDBY_WAIT_MS * 2 / 3, Limits.STANDBY_WAIT_MS / 3})
+    void aLinkThatIsTooSlowForAnyWriteOrForAFirstOneMakesTheNodeUnready(int delayMs) throws Exception {
         near.clock = System::nanoTime;
         near.self = NodeStatus.newBuilder().setCaughtUp(true).build();
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/settledz").contains("200 OK")) {}
-            cable.delayMs = Limits.STANDBY_WAIT_MS * 2 / 3;
+            cable.delayMs = delayMs;
             while (!get("/readyz").contains("503")) {}
             assertThat(get("/settledz")).contains("503", "no quick link");
             cable.delayMs = 0;

@@ -73,7 +73,7 @@ public final class Standby {
 
         /** The caller asks about this node itself, which could have passed it on. */
         public void vouchTo(Connection caller) {
-            caller.attr(FOUND_GATEWAY).set(!link.isLeaving());
+            caller.attr(FOUND_GATEWAY).set(link.advice() == StampedBytes.Advice.STAY);
         }
 
         public Channel gateway() {
