@@ -91,6 +91,16 @@ public final class Writes {
         return count;
     }
 
+    /** The fields of its first entry, which need not be a valid write. There are none if it is empty. */
+    public Fields first() {
+        for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
+            if (isEntry(field)) {
+                return field.inside();
+            }
+        }
+        return new Fields();
+    }
+
     public void forEach(Reader reader) {
         int index = 0;
         for (Fields field = new Fields(bytes, 0, length); field.next(); ) {

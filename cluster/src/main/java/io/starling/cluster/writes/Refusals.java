@@ -2,8 +2,12 @@ package io.starling.cluster.writes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Writes;
+import io.starling.model.Limits;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Knows whether this gateway keeps refusing live writes, which makes all results stale. One burst of refusals does not:
@@ -11,7 +15,7 @@ import java.util.Map;
  */
 final class Refusals {
     private static final long BURST_NANOS = MILLISECONDS.toNanos(250);
-    private static final long QUIET_NANOS = MILLISECONDS.toNanos(300);
+    static final long QUIET_NANOS = MILLISECONDS.toNanos(300);
     /** A sender that seldom writes and is refused each time also counts. */
     private static final long FORGET_NANOS = MILLISECONDS.toNanos(2_000);
 
@@ -27,6 +31,9 @@ final class Refusals {
     /** So many requests in time show that such a node's late ones were a hiccup. */
     private static final int LEAST_IN_TIME = 3;
 
+    /** A late write that is no older was a first one, for which no time had been left yet. That is no fault. */
+    private static final long ALLOWED_NANOS = MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
+
     /** Two may be chance. */
     private static final int LEAST_DELAYED_BURSTS = 3;
 
@@ -37,6 +44,11 @@ final class Refusals {
 
     /** By the node that passed the writes on, since each may refuse its first ones with no fault. */
     private final Map<Integer, Delays> delays = new HashMap<>();
+
+    private final LateSenders senders = new LateSenders();
+
+    /** The last try of a sender who is always late. */
+    private OptionalLong alwaysLateNanos = OptionalLong.empty();
 
     /** @param inTime how many of that node's requests have not been late since the last that was */
     private record Delays(int bursts, long lastNanos, int inTime) {
@@ -60,14 +72,24 @@ final class Refusals {
      * Follows the refusal of writes that were late at a node that stands by. Their sender tries seldom, since its link is
      * slow, and other senders' applied writes say nothing of that link.
      */
-    synchronized void onDelayed(int passer, long nowNanos) {
+    synchronized void onDelayed(Writes request, Arrival arrival, long nowNanos) {
+        int passer = arrival.passer();
         delays.values().removeIf(old -> old.isForgotten(nowNanos));
         Delays before = delays.get(passer);
         int bursts = before == null ? 1 : before.bursts + (nowNanos - before.lastNanos > QUIET_NANOS ? 1 : 0);
         delays.put(passer, new Delays(bursts, nowNanos, 0));
+        if (nowNanos - arrival.earliestNanos() > ALLOWED_NANOS
+                && senders.onLate(passer, request, nowNanos) >= LEAST_DELAYED_BURSTS) {
+            alwaysLateNanos = OptionalLong.of(nowNanos);
+        }
     }
 
-    synchronized void onPassedInTime(int passer) {
+    void onPassedInTime(Writes request, int passer) {
+        senders.onInTime(passer, request);
+        countInTime(passer);
+    }
+
+    private synchronized void countInTime(int passer) {
         delays.computeIfPresent(
                 passer, (same, old) -> new Delays(old.bursts, old.lastNanos, Math.min(LEAST_IN_TIME, old.inTime + 1)));
     }
@@ -80,10 +102,12 @@ final class Refusals {
     synchronized void end() {
         any = false;
         delays.clear();
+        alwaysLateNanos = OptionalLong.empty();
     }
 
     synchronized boolean keepComing(long nowNanos) {
         return (!isOver(nowNanos) && lastNanos - firstNanos > BURST_NANOS)
+                || (alwaysLateNanos.isPresent() && nowNanos - alwaysLateNanos.getAsLong() <= FORGET_NANOS)
                 || delays.values().stream().anyMatch(of -> of.keepComing(nowNanos));
     }
 

@@ -98,7 +98,7 @@ final class RequestQueue implements PackedRequest.Listener {
             if (arrival.isAwaited() && lease.hasServed() && !(request.isBalanced() && lease.isCutOff())) {
                 refusals.onRefused(now);
                 if (arrival.isLateAndPassed()) {
-                    refusals.onDelayed(arrival.passer(), now);
+                    refusals.onDelayed(request, arrival, now);
                 }
                 announce();
             }
@@ -110,7 +110,7 @@ final class RequestQueue implements PackedRequest.Listener {
             return;
         }
         if (arrival.passer() != 0 && arrival.kind() == Arrival.Kind.LIVE && count > 0) {
-            refusals.onPassedInTime(arrival.passer());
+            refusals.onPassedInTime(request, arrival.passer());
         }
         var outcomes = new EncodedReply(request);
         SortedRows rows = count < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
