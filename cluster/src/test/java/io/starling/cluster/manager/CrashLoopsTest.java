@@ -80,6 +80,16 @@ class CrashLoopsTest {
         }
     }
 
+    @Test
+    void twoOfThreeMachinesAreWaitedForThoughTheyLoopTogether() {
+        TestCluster cluster = on("aaabc", "...LL");
+        for (int life = 0; life < 6; life++) {
+            restart(cluster, "...LL");
+
+            assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(5);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"3000, true", "10000, false"})
     void soDoesASecondMachinesOnlyNodeThatWasStoppedOnPurposeOrHadWorkedForAWhile(int lifeMs, boolean announced) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -51,7 +52,8 @@ public final class CrashLoops {
     }
 
     private List<String> unpaired(List<NodeRecord> steady) {
-        if (!canServe(steady)) {
+        // Three machines outlive the loss of one. To go on with one alone would give it every copy and vote.
+        if (!canServe(steady) || (machines(steady) < 2 && machines(configuration.members()) > 2)) {
             return List.of();
         }
         ToIntFunction<NodeRecord> copies = room.get();
@@ -65,6 +67,14 @@ public final class CrashLoops {
                         && allCopies - nodes.stream().mapToInt(copies).sum() < Shards.COUNT)
                 .map(nodes -> nodes.get(0).getMachine())
                 .toList();
+    }
+
+    private static long machines(Collection<NodeRecord> nodes) {
+        return nodes.stream()
+                .filter(node -> node.getMayKeepCopies() && node.getDrain() != NodeRecord.Drain.FULL)
+                .map(NodeRecord::getMachine)
+                .distinct()
+                .count();
     }
 
     private boolean canServe(List<NodeRecord> nodes) {
