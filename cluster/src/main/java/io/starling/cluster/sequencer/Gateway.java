@@ -104,9 +104,12 @@ final class Gateway {
         return unanswered >= cuts && nowNanos - unansweredNanos >= forNanos;
     }
 
-    /** Follows each proposal, and returns for how many cuts its log has stood still while others grew. */
+    /** Follows each proposal, and returns for how many cuts its log has kept a live write waiting while others grew. */
     int countPassedOver(WriterRecord log, long durable, boolean anyGrows) {
-        boolean stands = durable == log.getLength() && firstBeyond(log, durable) != null;
+        boolean stands = durable == log.getLength()
+                && newest != null
+                && newest.beat.getWriter() == log.getId()
+                && lastLive(newest.beat) > durable;
         passedOver = !stands ? 0 : anyGrows ? passedOver + 1 : passedOver;
         return passedOver;
     }
@@ -140,7 +143,7 @@ final class Gateway {
     long settledAt(long log, long length) {
         long snapshot = settled;
         for (Heard heard : uncommitted) {
-            if (heard.beat.getWriter() == log && heard.beat.getSent() - heard.beat.getNotLive() <= length) {
+            if (heard.beat.getWriter() == log && lastLive(heard.beat) <= length) {
                 snapshot = Math.max(snapshot, heard.beat.getPacked());
             }
         }
@@ -181,6 +184,10 @@ final class Gateway {
                 && newest.beat.getContinues()
                 && startNanos - newest.nanos > 0
                 && startNanos - newest.nanos <= roundNanos;
+    }
+
+    private static long lastLive(Beat beat) {
+        return beat.getSent() - beat.getNotLive();
     }
 
     /** The oldest beat that names a batch of this open log which is not durable. */

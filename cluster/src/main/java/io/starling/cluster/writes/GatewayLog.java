@@ -177,7 +177,7 @@ final class GatewayLog {
         beat.setWriter(log == null ? 0 : log.getId())
                 .setEnded(ended)
                 .setSent(sent)
-                .setNotLive(sent - lastLive)
+                .setNotLive(waiting.stream().anyMatch(PackedRequest::isLive) ? 0 : sent - lastLive)
                 .setAllowanceNanos(allowanceNanos())
                 .setPacked(times.madeBefore(packedNanos));
     }

@@ -158,6 +158,26 @@ class CutterTest {
     }
 
     @Test
+    void aLoadThatIsNotLiveMayWaitBehindWhatFillsItsLinks() {
+        found(1);
+        keepWriting("h", Long.MAX_VALUE);
+        world.runFor(millis(1000));
+        var request = WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder().setId("car").setSeq(1).setLon(13).setLat(52));
+        List<Outcome> outcomes = new ArrayList<>();
+        LEDGERS.forEach(ledger -> world.network().lengthen("g", ledger, millis(500)));
+        longestUnprovedNanos = 0;
+
+        var writes = nodes.get("g").ports().orElseThrow().writes();
+        var arrival = new Arrival(writes.nanos(), Arrival.Kind.BULK);
+        writes.write(request.build(), arrival, reply -> outcomes.add(reply.getOutcomes(0)));
+        world.runUntil(() -> !outcomes.isEmpty(), millis(5000));
+
+        assertThat(outcomes).containsExactly(Outcome.APPLIED);
+        assertThat(longestUnprovedNanos).isLessThan(millis(400));
+    }
+
+    @Test
     void aLeaderWithATenthOfItsCpuMakesNobodyStaleAndHandsOver() {
         found(1);
         GATEWAYS.forEach(gateway -> keepWriting(gateway, Long.MAX_VALUE));
