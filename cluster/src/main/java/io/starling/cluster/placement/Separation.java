@@ -35,7 +35,6 @@ final class Separation {
         if (!possible) {
             lacksMemory = false;
         } else if (!lacksMemory || draft.workers.stream().allMatch(worker -> worker.host.marginBytes() > 0)) {
-            // A host that has not been heard counts as boundless, so it can hide a lack but not feign one.
             lacksMemory = isRestTooSmall();
         }
         return possible && !lacksMemory;
@@ -46,9 +45,13 @@ final class Separation {
         return lacksMemory;
     }
 
+    /** A host that has not been heard has boundless room, and is taken to be as large as the others of its place. */
     private boolean isRestTooSmall() {
         // Each host's margin is the same part of its memory.
         double[] margins = byPlace(worker -> (double) worker.host.marginBytes());
+        double[] hosts = byPlace(worker -> 1);
+        double[] heard = byPlace(worker -> worker.host.marginBytes() > 0 ? 1 : 0);
+        Arrays.setAll(margins, at -> margins[at] * hosts[at] / Math.max(1, heard[at]));
         double[] rooms = byPlace(worker -> Math.max(0, (double) worker.host.roomBytes() + worker.host.marginBytes()));
         int largest = largest(margins);
         var boxes = draft.tiles.values().stream()

@@ -50,6 +50,24 @@ class SmallNodesTest {
         assertThat(lacksMemory(cluster.status(3).orElseThrow())).isTrue();
     }
 
+    @Test
+    void norIfThatOneMadeUpItsMachinesShareOfTheMemory() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
+        IntStream.of(0, 1).forEach(node -> cluster.world.node(name(node)).heapBytes(9 * SMALL_HEAP / 4));
+        cluster.world.node(name(2)).heapBytes(SMALL_HEAP);
+        IntStream.range(0, 3).forEach(node -> cluster.moveToMachine(node, node < 2 ? "a" : "b"));
+        cluster.world.runFor(millis(8_000));
+        cluster.place(OBJECTS, 10);
+        cluster.world.runFor(millis(20_000));
+        ClusterStatus before = cluster.await(SmallNodesTest::lacksMemory);
+        assertThat(before.getLeader()).isNotEqualTo(name(2));
+
+        cluster.world.node(before.getLeader()).crash();
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(lacksMemory(cluster.status(2).orElseThrow())).isTrue();
+    }
+
     @ParameterizedTest(name = "restarts: {0}")
     @ValueSource(booleans = {false, true})
     void whereThirdCopiesWaitForRoomTheyStandInForANodeThatAnswersButStoresNothing(boolean restarts) {
