@@ -3,6 +3,7 @@ package io.starling.server.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.health.v1.HealthCheckResponse.ServingStatus;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Member;
 import io.starling.cluster.port.Arrival.Kind;
@@ -10,6 +11,7 @@ import io.starling.model.Limits;
 import io.starling.server.api.standby.GatewayLink;
 import io.starling.server.api.standby.StampedBytes;
 import java.io.BufferedReader;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -133,6 +135,26 @@ class PassedBacklogTest {
 
             assertThat(replies.lines().filter(line -> line.startsWith("HTTP/")).limit(2))
                     .containsExactly("HTTP/1.1 200 OK", "HTTP/1.1 503 Service Unavailable");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, NO_NEW_CALLERS})
+    void itsGrpcHealthSaysTheSame(int advice) throws Exception {
+        try (var gateway = new Served(cluster.ports());
+                Socket link = gateway.connect();
+                Socket passed = gateway.connect()) {
+            keepOpen(link);
+            open(passed);
+
+            pass(passed, 0, advice, "POST /grpc.health.v1.Health/Check HTTP/1.1\r\nContent-Type: application/grpc\r\nContent-Length: 5\r\n\r\n" + "\0".repeat(5));
+
+            var in = new DataInputStream(passed.getInputStream());
+            for (String read = ""; !read.endsWith("\0\0\0\2\10"); ) {
+                read += (char) in.readUnsignedByte();
+            }
+            assertThat(ServingStatus.forNumber(in.readUnsignedByte()))
+                    .isEqualTo(advice == 0 ? ServingStatus.SERVING : ServingStatus.NOT_SERVING);
         }
     }
 

@@ -8,9 +8,10 @@ import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.health.v1.HealthCheckResponse;
+import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.StampedBytes;
 
-/** Gives bad health to the callers of a node that stands by and wants them to leave, however well this gateway is. */
+/** Gives bad health to the callers of a node that stands by and wants them to leave, or wants no new ones, however well this gateway is. */
 final class LeaversHealth implements ServerInterceptor {
     private static final HealthCheckResponse NOT_SERVING = HealthCheckResponse.newBuilder()
             .setStatus(HealthCheckResponse.ServingStatus.NOT_SERVING)
@@ -29,8 +30,9 @@ final class LeaversHealth implements ServerInterceptor {
             @Override
             @SuppressWarnings("unchecked") // It takes the place of a message of its own class.
             public void sendMessage(A message) {
+                Connection caller = GrpcService.connectionOf(call);
                 boolean leaving = message instanceof HealthCheckResponse
-                        && StampedBytes.isFromLeavingNode(GrpcService.connectionOf(call));
+                        && (StampedBytes.isFromLeavingNode(caller) || StampedBytes.isFromNodeThatWantsNoNewCallers(caller));
                 super.sendMessage(leaving ? (A) NOT_SERVING : message);
             }
         };
