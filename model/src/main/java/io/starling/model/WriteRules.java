@@ -64,8 +64,16 @@ public final class WriteRules {
         }
     }
 
+    public static void checkFixTime(WriteFields write, boolean live, long nowMillis) {
+        if (write.hasFixTime() && live) {
+            checkLiveFixTime(write.getFixTime(), nowMillis);
+        } else if (write.hasFixTime()) {
+            checkPastFixTime(write.getFixTime(), nowMillis);
+        }
+    }
+
     /** For a live report. One from long ago would hide its object without a word, and one from far ahead pass for fresh. */
-    public static void checkLiveFixTime(long millis, long nowMillis) {
+    static void checkLiveFixTime(long millis, long nowMillis) {
         if (!isNear(millis, nowMillis)) {
             throw BadInput.of(
                     "fixTime must be in milliseconds since 1970 and within ten years of the cluster's time, %d, but is %d; %s",
@@ -74,7 +82,7 @@ public final class WriteRules {
     }
 
     /** For any other report. It may be old, but early 1970 is what a device without a time sends. */
-    public static void checkPastFixTime(long millis, long nowMillis) {
+    private static void checkPastFixTime(long millis, long nowMillis) {
         if (millis < EARLY_1970_MILLIS || millis - nowMillis > TEN_YEARS_MILLIS) {
             throw BadInput.of(
                     "fixTime must be in milliseconds since 1970, from %d to ten years past the cluster's time, %d, but is %d; %s",

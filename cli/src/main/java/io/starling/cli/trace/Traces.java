@@ -3,6 +3,7 @@ package io.starling.cli.trace;
 import io.starling.api.v1.WatchOp;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
+import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
@@ -84,9 +85,7 @@ public final class Traces {
         double atMs;
         if (line instanceof Line.Writing writing) {
             WriteRules.check(writing.write());
-            if (live && writing.write().hasFixTime()) {
-                WriteRules.checkLiveFixTime(writing.write().getFixTime(), System.currentTimeMillis());
-            }
+            WriteRules.checkFixTime(WriteFields.of(writing.write()), live, System.currentTimeMillis());
             atMs = writing.atMs();
         } else if (line instanceof Line.Watching watching) {
             WatchOp op = watching.op();

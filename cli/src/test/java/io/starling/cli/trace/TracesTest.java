@@ -329,6 +329,15 @@ class TracesTest {
         assertThatThrownBy(() -> read(trace, false)).hasMessageContainingAll("Line 1", "microseconds");
     }
 
+    @Test
+    void soIsOneThatItWouldRefuseInALoad() throws IOException {
+        Path file = Files.writeString(
+                folder.resolve("trace"),
+                "{\"at\":0,\"op\":\"update\",\"id\":\"a\",\"seq\":1,\"lon\":1,\"lat\":2,\"fixTime\":0}");
+        assertThatThrownBy(() -> Traces.read(file, options, false, false, notes::add))
+                .hasMessageContainingAll("Line 1", "leave it out");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {6_000, 20_000})
     void aFileThatDoesNotFitInMemoryIsRefused(int rows) throws IOException {

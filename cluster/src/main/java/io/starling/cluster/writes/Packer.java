@@ -42,11 +42,7 @@ final class Packer {
             try {
                 request.checkAllowed(write.read(bytes, from, to).getOpValue());
                 WriteRules.check(write);
-                if (live && write.hasFixTime()) {
-                    WriteRules.checkLiveFixTime(write.getFixTime(), snapshot / 1000);
-                } else if (write.hasFixTime()) {
-                    WriteRules.checkPastFixTime(write.getFixTime(), snapshot / 1000);
-                }
+                WriteRules.checkFixTime(write, live, snapshot / 1000);
                 shards[index] = (byte) rows.add(write);
             } catch (BadInput bad) {
                 shards[index] = INVALID;
