@@ -1,6 +1,6 @@
 # copies-4: a partner that was stopped long ago vouched for an old folder
 
-**Found by** a reading of [the fix of copies-3](bug-new-copies-3-folder-from-a-time-alone.md), by a model. That fix left it.
+**Found by** a reading of [the fix of copies-3](bug-new-copies-3-folder-from-a-time-alone.md), by a model, and by an independent try of it (late-1). That fix left it.
 
 **How it showed.** A outlived its partner B, which came back without the role `voter` and was later stopped. The cluster grew by C and D. After a power cut,
 A started on its folder from when B stopped, beside B and before the others. They served old data and took writes.

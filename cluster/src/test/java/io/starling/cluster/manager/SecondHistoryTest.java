@@ -5,6 +5,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Preconditions;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.sim.SimNode;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Emptied seeds and rolled-back sole voters, which no other voter can hold back. */
 class SecondHistoryTest {
@@ -213,6 +215,28 @@ class SecondHistoryTest {
 
         assertThat(cluster.seqsNear(10)).hasSize(100);
         assertThat(voter.notes.read("newest-" + voter.notes.owner())).hasValue(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late-2: a voter that outlived its partner asks only its seeds to vouch for its folder",
+            withExceptions = AssertionError.class)
+    void orBesideAPartnerWithoutAVoteThatIsNoSeed() {
+        var cluster = new TestCluster(1);
+        cluster.start(1);
+        cluster.world.runFor(millis(10_000));
+        cluster.world.node(name(1)).wipe();
+        cluster.world.runFor(millis(3_000));
+        cluster.roles.put(1, Set.of(Role.LEDGER, Role.REGIONS));
+        cluster.start(1);
+        cluster.world.runFor(millis(15_000));
+        Preconditions.checkState(cluster.place(10, 10).contains(Outcome.APPLIED));
+
+        cluster.world.node(name(0)).crash();
+        cluster.start(0);
+        cluster.world.runFor(millis(10_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
     }
 
     /** The cluster has four nodes, loses the second in good order, and then the first is rolled back beside it. */

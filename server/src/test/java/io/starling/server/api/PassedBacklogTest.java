@@ -147,7 +147,12 @@ class PassedBacklogTest {
             keepOpen(link);
             open(passed);
 
-            pass(passed, 0, advice, "POST /grpc.health.v1.Health/Check HTTP/1.1\r\nContent-Type: application/grpc\r\nContent-Length: 5\r\n\r\n" + "\0".repeat(5));
+            pass(
+                    passed,
+                    0,
+                    advice,
+                    "POST /grpc.health.v1.Health/Check HTTP/1.1\r\nContent-Type: application/grpc\r\nContent-Length: 5\r\n\r\n"
+                            + "\0".repeat(5));
 
             var in = new DataInputStream(passed.getInputStream());
             for (String read = ""; !read.endsWith("\0\0\0\2\10"); ) {

@@ -32,7 +32,8 @@ final class LeaversHealth implements ServerInterceptor {
             public void sendMessage(A message) {
                 Connection caller = GrpcService.connectionOf(call);
                 boolean leaving = message instanceof HealthCheckResponse
-                        && (StampedBytes.isFromLeavingNode(caller) || StampedBytes.isFromNodeThatWantsNoNewCallers(caller));
+                        && (StampedBytes.isFromLeavingNode(caller)
+                                || StampedBytes.isFromNodeThatWantsNoNewCallers(caller));
                 super.sendMessage(leaving ? (A) NOT_SERVING : message);
             }
         };
