@@ -159,6 +159,28 @@ test('has its queries again after a restart', async () => {
   await shows(page, '#nearest .id', /\|b\|c\|d\|e$/);
 });
 
+test('shows all though a query for that is refused, unless the map is moved meanwhile', async () => {
+  let counts = 0;
+  let beforeRefusal;
+  await page.route('**/v1/query', async (route) => {
+    if (!route.request().postDataJSON().count || ++counts > 2) return route.continue();
+    await beforeRefusal?.();
+    await route.fulfill({ status: 503, json: { error: 'Try again.' } });
+  });
+  await page.focus('#map');
+  while (!/^0 in view/.test(await page.textContent('#sample'))) await pan('Up');
+
+  beforeRefusal = () => page.focus('#map').then(() => pan('Up'));
+  await Promise.all([page.waitForResponse((reply) => reply.request().postDataJSON()?.count), page.click('#fit')]);
+  for (let poll = 0; poll < 3; poll++) await page.waitForRequest('**/v1/status');
+  assert.equal(counts, 1);
+
+  beforeRefusal = null;
+  await page.click('#fit');
+  await shows(page, '#sample', /^7 in view/);
+  await page.unroute('**/v1/query');
+});
+
 test('draws a large fleet as density, from a bounded sample', async () => {
   const spiral = (index) => {
     const degrees = 0.1 * (index / 60_000) ** 1.5;

@@ -43,6 +43,8 @@ const area = new Area(map, stream, fleet, fleetLayer);
 const finder = new Finder(map, stream);
 let started = false;
 let fitted = false;
+/** What the map showed at a press of "Show all" that got no answer. */
+let unansweredView = null;
 
 function showLegend(peakPerKm2) {
   byId('speeds').hidden = peakPerKm2 !== null;
@@ -75,12 +77,25 @@ function fit(bounds) {
   fitted ||= bounds !== null;
 }
 
+async function showAll() {
+  const view = map.getBounds();
+  try {
+    fit(await fleet.boundsOfAll());
+  } catch {
+    unansweredView = view;
+    markStatus(true);
+  }
+}
+
 async function pollStatus() {
   try {
     const status = await (await call('v1/status')).json();
     regions.show(status.regions);
     showNodes(status, regions.serving);
     markStatus(false);
+    // Whoever has moved the map since no longer waits for that.
+    if (unansweredView?.equals(map.getBounds())) showAll();
+    unansweredView = null;
     if (!fitted && regions.objectsTouching(WORLD) > 0) fit(await fleet.boundsOfMost());
     // Sampling waits for the first status, whose counts say how thin a sample must be.
     if (!started) fleet.start();
@@ -137,7 +152,7 @@ byId('map').addEventListener('keydown', ({ key, target }) => {
 map.on('moveend', describeCentre);
 map.on('mousemove', describePointer);
 map.on('mouseout', () => say(byId('pointer'), ''));
-byId('fit').addEventListener('click', () => fleet.boundsOfAll().then(fit, () => markStatus(true)));
+byId('fit').addEventListener('click', showAll);
 byId('clear').addEventListener('click', () => [rider, area, finder].forEach((each) => each.clear()));
 
 stream.start();
