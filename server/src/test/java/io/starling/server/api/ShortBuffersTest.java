@@ -116,12 +116,15 @@ class ShortBuffersTest {
         }
     }
 
-    /** The gateway sends no frame, so the errors wait as they would for a reader who does not read. */
+    /**
+     * The gateway sends no frame, so the errors wait as they would for a reader who does not read. A line this short is
+     * taken however full the buffers are, and however it is cut.
+     */
     @Test
     void errorsThatWaitCountWithTheirNames() throws Exception {
         try (var stream = served.watch("")) {
-            for (int i = 0; i < 8 && cluster.streamClosed.getCount() > 0; i++) {
-                stream.send("{\"query\":\"" + "n".repeat(100_000) + "\"}");
+            for (int i = 0; i < 200 && cluster.streamClosed.getCount() > 0; i++) {
+                stream.send("{\"query\":\"" + "n".repeat(4000) + "\"}");
             }
 
             assertThat(cluster.streamClosed.await(5, TimeUnit.SECONDS)).isTrue();
