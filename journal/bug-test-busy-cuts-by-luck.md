@@ -11,3 +11,4 @@ The code of 0.4.0 does that under 5 of 40 seeds of the world, and this code unde
 
 **Fix.** With a slow disk, the test has a round's batches reach the ledger together. The bound of 0.4.0 then holds for every ack, on twelve seeds, and it held in all of 260 runs.
 It fails if the cutter waits out each round. A second test leaves the batches to chance: fewer than five cuts may be late, by one round at most.
+A third is the test of 0.4.0 as it was, with its seed and nothing held together, since the first two would let that run have late cuts.

@@ -79,6 +79,16 @@ class CutterTest {
         assertThat(longestAckNanos).isLessThan(usualAckNanos(syncMs));
     }
 
+    /** Here nothing holds a round's batches together. Under this seed, chance spreads no round over two syncs. */
+    @CartesianTest(name = "syncs of {0} ms")
+    void soDoesOneWhoseBatchesComeAsTheyWill(@Values(ints = {9, 20}) int syncMs) {
+        found(1);
+
+        runBusily(syncMs);
+
+        assertThat(longestAckNanos).isLessThan(usualAckNanos(syncMs));
+    }
+
     /** A disk that is never idle may begin a sync between two batches of a round. The first then waits for the other. */
     @CartesianTest(name = "syncs of {0} ms, seed {1}")
     void aRoundThatIsSpreadOverTwoSyncsIsRareAndCostsOneMoreRoundAtMost(
