@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.state.ClusterState;
@@ -20,6 +21,9 @@ final class AwaitedSenders {
     /** Counts from when the ledger stores again. The sender may have ended for good. */
     private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
 
+    /** Senders have no names. Those that can reach a node are back this long after the first, by their own pauses and a balancer's. */
+    private static final long OTHERS_NANOS = MILLISECONDS.toNanos(1500);
+
     private final ClusterState state;
     private Senders senders = Senders.NONE;
     private boolean plannedAny;
@@ -27,6 +31,8 @@ final class AwaitedSenders {
     private long resumedNanos;
     private long resumedStep;
     private long storingNanos;
+    private boolean oneIsBack;
+    private long backNanos;
 
     AwaitedSenders(ClusterState state) {
         this.state = state;
@@ -34,9 +40,15 @@ final class AwaitedSenders {
 
     void onBeat(Beat beat, long nowNanos) {
         long nanos = nowNanos - beat.getSenderAgeNanos();
-        if (beat.hasSenderAgeNanos()
-                && plannedAny
-                && (senders == Senders.NONE || nanos - (isAny() ? resumedNanos : heardNanos) > 0)) {
+        if (!beat.hasSenderAgeNanos() || !plannedAny) {
+            return;
+        }
+        if (isAny()) {
+            if (!oneIsBack && nanos - resumedNanos > 0) {
+                oneIsBack = true;
+                backNanos = nanos;
+            }
+        } else if (senders == Senders.NONE || nanos - heardNanos > 0) {
             senders = Senders.HEARD;
             heardNanos = nanos;
         }
@@ -51,13 +63,17 @@ final class AwaitedSenders {
         if ((before != Senders.NONE && snapshot - state.snapshot() > OUTAGE_MICROS) || (!plannedAny && isAny())) {
             senders = Senders.AWAITED;
             resumedNanos = nowNanos;
+            oneIsBack = false;
             resumedStep = state.number() + 1;
         }
         plannedAny = true;
         if (state.commit().getStored() < resumedStep) {
             storingNanos = nowNanos;
         }
-        if (isAny() ? nowNanos - storingNanos > PATIENCE_NANOS : nowNanos - heardNanos > FORGET_NANOS) {
+        if (isAny() && oneIsBack) {
+            heardNanos = backNanos;
+            senders = nowNanos - backNanos > OTHERS_NANOS ? Senders.HEARD : Senders.AWAITED;
+        } else if (isAny() ? nowNanos - storingNanos > PATIENCE_NANOS : nowNanos - heardNanos > FORGET_NANOS) {
             senders = Senders.NONE;
         }
         commit.setSenders(senders);

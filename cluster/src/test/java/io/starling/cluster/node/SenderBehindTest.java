@@ -72,8 +72,19 @@ class SenderBehindTest {
         world.runFor(millis(5000));
         assertThat(staleCuts).hasSizeGreaterThan(10).containsOnly(true);
 
-        say(false, 1000);
+        say(false, 2000);
         assertThat(staleCuts).endsWith(false);
+    }
+
+    @Test
+    void theFirstThatIsBackDoesNotSpeakForAnotherThatIsBehind() {
+        restart(3);
+        world.runFor(millis(5000));
+
+        say(false, 1200);
+        sayBehind(1000);
+
+        assertThat(staleCuts).hasSizeGreaterThan(10).containsOnly(true);
     }
 
     @Test
