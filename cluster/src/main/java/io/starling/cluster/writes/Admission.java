@@ -19,6 +19,9 @@ final class Admission {
     private long rows;
     private long bytes;
 
+    /** Those of the rows that are not live, and unanswered. Live ones overtake them. */
+    private long loadRows;
+
     /** The rows that applied at one snapshot, and when the newest of them was let in. */
     private record Answered(long snapshot, long rows, long admittedNanos) {}
 
@@ -29,7 +32,9 @@ final class Admission {
     /** A request's own size never keeps it out, or a large one could wait for ever. Live ones get twice the room. */
     synchronized boolean admit(int writes, boolean live) {
         int weight = live ? 1 : 2;
-        if (weight * bytes >= MOST_BYTES || weight * rows >= limit.rows()) {
+        // A load that came in under a higher limit has only its half of this one.
+        long counted = live ? rows - Math.max(0, loadRows - limit.rows() / 2) : rows;
+        if (weight * bytes >= MOST_BYTES || weight * counted >= limit.rows()) {
             return false;
         }
         rows += writes + ROWS_PER_REQUEST;
@@ -40,6 +45,14 @@ final class Admission {
     synchronized void onPacked(int packedBytes, int surcharge) {
         rows += surcharge;
         bytes += packedBytes;
+    }
+
+    synchronized void addLoad(int writes) {
+        loadRows += writes + ROWS_PER_REQUEST;
+    }
+
+    synchronized void removeLoad(int writes) {
+        loadRows -= writes + ROWS_PER_REQUEST;
     }
 
     /** An admitted request has had its reply. It applied at this snapshot, or 0 if it failed. */

@@ -105,7 +105,7 @@ final class Beats {
                 .setBarrier(barrierWanted)
                 .setWatched(watched)
                 .setSenderStays(requests.senderStays(now))
-                .setRefusing(requests.keepsRefusing(now));
+                .setRefusing(requests.keepsRefusing(now) || log.isLargeOneLate(now));
         requests.describeSenders(beat, now);
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;

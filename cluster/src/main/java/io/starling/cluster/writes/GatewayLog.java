@@ -31,13 +31,18 @@ final class GatewayLog {
     private static final long MOST_RESENT_BYTES = 8 << 20;
     private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
+    /** A request that is not live is held back for no longer, so that it still has time for its answer once it is sent. */
+    private static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(2);
+
     private final Env env;
     private final ShardMap shardMap;
     private final SnapshotTimes times;
     private final LongSupplier followingRoundNanos;
     private final DoubleConsumer gatherSeconds;
     private final BatchLayout layout = new BatchLayout();
-    private final ArrayDeque<PackedRequest> waiting = new ArrayDeque<>();
+    private final LoadWindow window = new LoadWindow();
+    private final ArrayDeque<PackedRequest> live = new ArrayDeque<>();
+    private final ArrayDeque<PackedRequest> loads = new ArrayDeque<>();
     private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
 
     /** Null while it waits for the cutter to open a log. */
@@ -63,11 +68,15 @@ final class GatewayLog {
     }
 
     boolean isIdle() {
-        return waiting.isEmpty() && open.isEmpty();
+        return live.isEmpty() && loads.isEmpty() && open.isEmpty();
+    }
+
+    boolean holdsLoad() {
+        return !loads.isEmpty();
     }
 
     void add(PackedRequest request) {
-        waiting.addLast(request);
+        queueOf(request).addLast(request);
     }
 
     /** Takes the cutter's newest word on this gateway's log. */
@@ -106,20 +115,26 @@ final class GatewayLog {
             if (batch.number == outcome.getNumber() && batch.writer.getId() == outcome.getWriter()) {
                 if (batch.onOutcome(outcome)) {
                     all.remove();
+                    if (batch.loadBytes > 0) {
+                        window.onAnswered(batch.loadBytesAhead, env.nanos() - batch.madeNanos);
+                    }
                 }
                 return;
             }
         }
     }
 
-    /** Sends what waits, as far as it may. */
+    /** Sends what waits, as far as it may. Live writes go first. */
     void send() {
         WriterRecord own = log;
-        while (own != null && !waiting.isEmpty() && sent - own.getLength() < MOST_UNCOMMITTED) {
+        long loadBytes = loads.isEmpty()
+                ? 0
+                : open.stream().mapToLong(batch -> batch.loadBytes).sum();
+        while (own != null && mayTake(loadBytes) && sent - own.getLength() < MOST_UNCOMMITTED) {
             List<PackedRequest> requests = new ArrayList<>();
             int bytes = 0;
-            while (!waiting.isEmpty() && bytes < Mail.ENOUGH_BYTES) {
-                PackedRequest request = waiting.removeFirst();
+            while (mayTake(loadBytes) && bytes < Mail.ENOUGH_BYTES) {
+                PackedRequest request = (live.isEmpty() ? loads : live).removeFirst();
                 if (request.isLive() && request.arrival.earliestNanos() - floorNanos < 0) {
                     request.fail(
                             Outcome.REFUSED, "The writes waited while this node was out of touch. Send them again.");
@@ -127,12 +142,16 @@ final class GatewayLog {
                     requests.add(request);
                     gatherSeconds.accept((env.nanos() - request.admittedNanos) / 1e9);
                     bytes += request.rows.bytes();
+                    loadBytes += request.isLive() ? 0 : request.rows.bytes();
                 }
             }
             if (!requests.isEmpty()) {
-                open.addLast(new OpenBatch(own, ++sent, limit, requests, bytes));
+                var batch = new OpenBatch(own, ++sent, limit, requests, bytes);
+                batch.madeNanos = env.nanos();
+                batch.loadBytesAhead = loadBytes;
+                open.addLast(batch);
                 lastLive = requests.stream().anyMatch(PackedRequest::isLive) ? sent : lastLive;
-                post(open.getLast());
+                post(batch);
             }
         }
     }
@@ -169,38 +188,65 @@ final class GatewayLog {
     /** Takes a time before which every live write that reached the machine has been added, or refused. */
     void describe(Beat.Builder beat, long handedNanos) {
         long packedNanos = handedNanos;
-        for (PackedRequest request : waiting) {
-            if (request.isLive() && request.arrival.earliestNanos() - packedNanos < 0) {
+        for (PackedRequest request : live) {
+            if (request.arrival.earliestNanos() - packedNanos < 0) {
                 packedNanos = request.arrival.earliestNanos();
             }
         }
         beat.setWriter(log == null ? 0 : log.getId())
                 .setEnded(ended)
                 .setSent(sent)
-                .setNotLive(waiting.stream().anyMatch(PackedRequest::isLive) ? 0 : sent - lastLive)
+                .setNotLive(live.isEmpty() ? sent - lastLive : 0)
                 .setAllowanceNanos(allowanceNanos())
                 .setPacked(times.madeBefore(packedNanos));
     }
 
+    /** Whether a large live request looks like failing. Results are stale by now, and must not turn fresh when it does. */
+    boolean isLargeOneLate(long nowNanos) {
+        return open.stream()
+                .filter(batch -> batch.allowanceNanos > 0 && nowNanos - batch.madeNanos > PATIENCE_NANOS / 3)
+                .flatMap(batch -> batch.requests.stream())
+                .anyMatch(request -> request.isLive() && request.isLarge());
+    }
+
     void expire() {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
+        if (log != null) {
+            refuse(loads, LONGEST_HOLD_NANOS, "The load is more than the cluster takes. Send the writes again.");
+        }
     }
 
     /** Gives up on the requests that are at least this old, and on the batches that depend on them. */
     void fail(long ageNanos, String why) {
         long now = env.nanos();
         boolean givenUp = false;
-        while (!open.isEmpty() && (givenUp || now - open.getFirst().requests.get(0).admittedNanos >= ageNanos)) {
-            OpenBatch batch = open.removeFirst();
-            if (isUncommitted(batch)) {
-                givenUp = true;
-                end(); // Nobody would send it again, and no later batch can be committed without it.
+        for (Iterator<OpenBatch> all = open.iterator(); all.hasNext(); ) {
+            OpenBatch batch = all.next();
+            if (givenUp || now - batch.admittedNanos >= ageNanos) {
+                all.remove();
+                if (isUncommitted(batch)) {
+                    givenUp = true;
+                    end(); // Nobody would send it again, and no later batch can be committed without it.
+                }
+                batch.failAsUnknown(why);
             }
-            batch.failAsUnknown(why);
         }
-        while (!waiting.isEmpty() && now - waiting.getFirst().admittedNanos >= ageNanos) {
-            waiting.removeFirst().fail(Outcome.REFUSED, why);
+        refuse(live, ageNanos, why);
+        refuse(loads, ageNanos, why);
+    }
+
+    private void refuse(ArrayDeque<PackedRequest> queue, long ageNanos, String why) {
+        while (!queue.isEmpty() && env.nanos() - queue.getFirst().admittedNanos >= ageNanos) {
+            queue.removeFirst().fail(Outcome.REFUSED, why);
         }
+    }
+
+    private boolean mayTake(long unansweredLoadBytes) {
+        return !live.isEmpty() || (!loads.isEmpty() && !window.isFull(unansweredLoadBytes));
+    }
+
+    private ArrayDeque<PackedRequest> queueOf(PackedRequest request) {
+        return request.isLive() ? live : loads;
     }
 
     private long allowanceNanos() {
@@ -220,7 +266,7 @@ final class GatewayLog {
         while (!open.isEmpty() && isUncommitted(open.getLast())) {
             List<PackedRequest> requests = open.removeLast().requests;
             for (int i = requests.size() - 1; i >= 0; i--) {
-                waiting.addFirst(requests.get(i));
+                queueOf(requests.get(i)).addFirst(requests.get(i));
             }
         }
     }

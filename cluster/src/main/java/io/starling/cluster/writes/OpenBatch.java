@@ -31,6 +31,17 @@ final class OpenBatch {
     /** How much longer than others it may take to reach the ledger. */
     final long allowanceNanos;
 
+    /** Of its oldest request. */
+    final long admittedNanos;
+
+    /** Those of its bytes that are not live. */
+    final int loadBytes;
+
+    /** When it was made, and how many such bytes were then unanswered with it. */
+    long madeNanos;
+
+    long loadBytesAhead;
+
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
     private final int dearRows;
@@ -46,6 +57,13 @@ final class OpenBatch {
         this.bytes = bytes;
         allowanceNanos = requests.stream()
                 .mapToLong(request -> NANOS_PER_BYTE * Math.max(0, request.rows.bytes() - Mail.ENOUGH_BYTES))
+                .sum();
+        admittedNanos = requests.stream()
+                .map(request -> request.admittedNanos)
+                .reduce((one, other) -> one - other < 0 ? one : other)
+                .orElseThrow();
+        loadBytes = requests.stream()
+                .mapToInt(request -> request.isLive() ? 0 : request.rows.bytes())
                 .sum();
         dearRows =
                 requests.stream().mapToInt(request -> request.rows.dearRows()).sum();

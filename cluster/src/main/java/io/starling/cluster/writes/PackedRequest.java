@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -47,6 +48,11 @@ final class PackedRequest {
 
     boolean isLive() {
         return arrival.kind() == Arrival.Kind.LIVE;
+    }
+
+    /** Whether it is more than a batch's worth. */
+    boolean isLarge() {
+        return rows.bytes() > Mail.ENOUGH_BYTES;
     }
 
     /** The invalid ones too. */

@@ -47,7 +47,7 @@ final class Refusals {
 
     private final LateSenders senders = new LateSenders();
 
-    /** The last try of a sender who is always late. */
+    /** The last try of a sender who is always late, or whose request is too large for the links. */
     private OptionalLong alwaysLateNanos = OptionalLong.empty();
 
     /** @param inTime how many of that node's requests have not been late since the last that was */
@@ -82,6 +82,11 @@ final class Refusals {
                 && senders.onLate(passer, request, nowNanos) >= LEAST_DELAYED_BURSTS) {
             alwaysLateNanos = OptionalLong.of(nowNanos);
         }
+    }
+
+    /** Follows the failure of a large request. Its retry is long on its way, and small ones that apply say nothing of it. */
+    synchronized void onLargeFailed(long nowNanos) {
+        alwaysLateNanos = OptionalLong.of(nowNanos);
     }
 
     void onPassedInTime(Writes request, int passer) {

@@ -120,6 +120,9 @@ final class RequestQueue implements PackedRequest.Listener {
         var packed = new PackedRequest(arrival, now, rows, outcomes, this, reply);
         int size = rows.bytes();
         admission.onPacked(size, packed.surcharge());
+        if (!packed.isLive()) {
+            admission.addLoad(packed.writes() + packed.surcharge());
+        }
         if (size == 0) {
             packed.reply(0); // None of its writes is valid.
             return;
@@ -185,6 +188,9 @@ final class RequestQueue implements PackedRequest.Listener {
         long now = env.nanos();
         admission.onReplied(
                 request.writes() + request.surcharge(), request.rows.bytes(), request.admittedNanos, snapshot);
+        if (!request.isLive()) {
+            admission.removeLoad(request.writes() + request.surcharge());
+        }
         answered.accept(request.writes());
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {
@@ -194,6 +200,9 @@ final class RequestQueue implements PackedRequest.Listener {
             failed.accept(request.writes());
             if (request.isLive()) {
                 refusals.onRefused(now);
+                if (request.isLarge()) {
+                    refusals.onLargeFailed(now);
+                }
             }
         }
         if (request.writes() >= LEAST_WRITES_FOR_SPARES) {

@@ -129,6 +129,9 @@ public final class WriteRouter implements Actor, WritePort {
     private void onLedgerMessage(Address from, LedgerMessage message) {
         if (message.hasOutcomes()) {
             message.getOutcomes().getOutcomesList().forEach(log::onOutcome);
+            if (log.holdsLoad()) {
+                beats.want();
+            }
         } else {
             reads.onMessage(from, message);
         }

@@ -36,6 +36,7 @@ public final class Network {
         long largestBytes = Long.MAX_VALUE;
         long losingUntilNanos;
         long extraNanos;
+        long nanosPerByte;
         final Pair pair;
 
         Link(Pair pair) {
@@ -53,6 +54,7 @@ public final class Network {
         private final List<Message> behindLoss = new ArrayList<>(0);
 
         private long lastArrivalNanos;
+        private long busyUntilNanos;
         private long brokenUntilNanos;
         private boolean stuck;
         private int underWay;
@@ -129,7 +131,9 @@ public final class Network {
                 message.arrive.run();
             };
             Runnable receive = () -> pass(link.receiver, packets, message.bytes, arrive);
-            pass(link.sender, packets, message.bytes, () -> travel(extraNanos, receive));
+            busyUntilNanos = Math.max(busyUntilNanos, world.nanos()) + message.bytes * link.nanosPerByte;
+            long waitNanos = extraNanos + busyUntilNanos - world.nanos();
+            pass(link.sender, packets, message.bytes, () -> travel(waitNanos, receive));
         }
 
         private void pass(@Nullable Machine machine, long packets, long bytes, Runnable then) {
@@ -182,6 +186,11 @@ public final class Network {
     /** Adds to the delay of one direction of one link. */
     public void lengthen(String from, String to, long nanos) {
         link(from, to).extraNanos = nanos;
+    }
+
+    /** Limits the rate of each connection in one direction of one link. */
+    public void narrow(String from, String to, int megabitsPerSecond) {
+        link(from, to).nanosPerByte = 8_000 / megabitsPerSecond;
     }
 
     /** With this chance a message is lost, and sometimes with it all that its link carries for up to 20 ms. */

@@ -71,6 +71,18 @@ class AdmissionTest {
     }
 
     @Test
+    void aLoadThatCameInUnderAHigherLimitKeepsNoLiveWriteOut() {
+        assertThat(admission.admit(200_000, false)).isTrue();
+        admission.addLoad(200_000);
+        for (long ms = 400; ms <= 2000; ms += 400) {
+            assertThat(admission.admit(1, true)).isTrue();
+            admission.onReplied(1, 0, (ms - 300) * MILLI, ms);
+            admission.onAbsorbed(ms, ms * MILLI);
+        }
+        assertThat(admission.admit(1, false)).isFalse();
+    }
+
+    @Test
     void aStallIsNoOverload() {
         run(1000, 1, 4, 8);
         run(700, 1, 0, 8);

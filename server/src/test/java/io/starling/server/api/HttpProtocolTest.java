@@ -62,6 +62,24 @@ class HttpProtocolTest {
         assertAllApplied(served.raw(rawPost("/v1/write", updates(400_000))), 400_000);
     }
 
+    @Test
+    void longLinesGoToTheLedgerInSmallRequests() throws Exception {
+        String tags =
+                IntStream.range(0, 8).mapToObj(i -> "\"%0125d\"".formatted(i)).collect(Collectors.joining(","));
+        String line = "{\"op\":\"update\",\"id\":\"car\",\"seq\":%d,\"lon\":1,\"lat\":1,\"tags\":[" + tags + "]}\n";
+        List<Long> firsts = Collections.synchronizedList(new ArrayList<>());
+        cluster.onWrite = (seq, arrival) -> firsts.add(seq);
+
+        served.post(
+                "/v1/write",
+                IntStream.range(0, 10_000).mapToObj(line::formatted).collect(Collectors.joining()));
+
+        firsts.add(10_000L);
+        assertThat(IntStream.range(1, firsts.size()).mapToLong(i -> firsts.get(i) - firsts.get(i - 1)))
+                .isNotEmpty()
+                .allMatch(lines -> lines < 300);
+    }
+
     /** nginx sends no more of a body once the reply has begun. */
     @Test
     void theReplyToABodyOfKnownLengthWaitsForItsEnd() throws Exception {

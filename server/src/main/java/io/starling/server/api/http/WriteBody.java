@@ -45,6 +45,9 @@ final class WriteBody implements Body, Lines.Taker {
 
     private static final int BATCH_LINES = 2_000;
 
+    /** A request is never divided, and other senders' writes wait behind it on the way to the ledger. */
+    private static final int BATCH_BYTES = 256 << 10;
+
     /** Half a million lines a second at 40 ms to an acknowledgement. */
     private static final int MOST_KEPT_LINES = 20_000;
 
@@ -182,7 +185,8 @@ final class WriteBody implements Body, Lines.Taker {
     }
 
     private OutcomeLines lines() {
-        if (filling != null && filling.lines.size() == BATCH_LINES) {
+        if (filling != null
+                && (filling.lines.size() == BATCH_LINES || REQUEST.get().size() >= BATCH_BYTES)) {
             submit();
         }
         if (filling == null) {

@@ -1,0 +1,120 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Arrival.Kind;
+import io.starling.cluster.port.WritePort;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A gateway is given more bytes than its links carry, while live cars report there. */
+class NarrowLinkTest {
+    private static final List<String> ALL = List.of("a", "b", "c");
+    private static final int STEP_MS = 50;
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+    private final String gateway;
+    private final List<Reply> car = new ArrayList<>();
+    private final List<Reply> others = new ArrayList<>();
+    private final List<Boolean> staleCuts = new ArrayList<>();
+    private final Random random = new Random(1);
+    private int largestBytes = Integer.MAX_VALUE;
+
+    private record Reply(Outcome outcome, long waitNanos) {}
+
+    NarrowLinkTest() {
+        ALL.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(20_000));
+        gateway = nodes.status("a").orElseThrow().getLeader().equals("a") ? "b" : "a";
+        world.network().tap((from, to, message) -> {
+            if (message.hasCut() && to.node().equals("c")) {
+                staleCuts.add(message.getCut().getShedding());
+            }
+            return message.getSerializedSize() > largestBytes ? null : message;
+        });
+    }
+
+    @Test
+    void aLiveWriteDoesNotWaitBehindAWholeLoad() {
+        narrow(100);
+        for (int i = 0; i < 100; i++) {
+            send(Kind.BULK, 1000, others);
+        }
+        drive(3000);
+
+        assertThat(others).hasSize(100).allMatch(reply -> reply.outcome == Outcome.APPLIED);
+        assertThat(car).allMatch(reply -> reply.outcome == Outcome.APPLIED && reply.waitNanos < millis(250));
+        assertThat(staleCuts).containsOnly(false);
+    }
+
+    @Test
+    void whatCannotBeSentInTimeIsRefusedAndHarmsNobody() {
+        narrow(25);
+        for (int i = 0; i < 120; i++) {
+            send(Kind.BULK, 1000, others);
+        }
+        drive(3000);
+
+        assertThat(others).hasSize(120).extracting(Reply::outcome).containsOnly(Outcome.APPLIED, Outcome.REFUSED);
+        assertThat(car).extracting(Reply::outcome).containsOnly(Outcome.APPLIED);
+        assertThat(staleCuts).containsOnly(false);
+    }
+
+    @Test
+    void resultsStayStaleForTheRetryOfALargeLiveRequestThoughOthersApply() {
+        largestBytes = 2 << 20;
+        send(Kind.LIVE, 40_000, others);
+        drive(2000);
+        staleCuts.clear();
+
+        drive(2800);
+        assertThat(others).extracting(Reply::outcome).containsExactly(Outcome.UNKNOWN);
+        assertThat(car).extracting(Reply::outcome).contains(Outcome.APPLIED);
+        assertThat(staleCuts).containsOnly(true);
+
+        drive(3000);
+        assertThat(staleCuts).endsWith(false);
+    }
+
+    private void narrow(int megabitsPerSecond) {
+        ALL.stream()
+                .filter(other -> !other.equals(gateway))
+                .forEach(other -> world.network().narrow(gateway, other, megabitsPerSecond));
+    }
+
+    private void drive(int forMs) {
+        for (int ms = 0; ms < forMs; ms += STEP_MS) {
+            send(Kind.LIVE, 1, car);
+            world.runFor(millis(STEP_MS));
+        }
+    }
+
+    private void send(Kind kind, int count, List<Reply> replies) {
+        byte[] id = new byte[32];
+        var request = WriteRequest.newBuilder();
+        for (int i = 0; i < count; i++) {
+            random.nextBytes(id); // So that the rows cannot be shortened.
+            request.addWrites(Write.newBuilder()
+                    .setId(HexFormat.of().formatHex(id))
+                    .setSeq(1)
+                    .setLon(13)
+                    .setLat(52));
+        }
+        WritePort writes = nodes.ports(gateway).writes();
+        long sentNanos = world.nanos();
+        writes.write(
+                request.build(),
+                new Arrival(writes.nanos(), kind),
+                reply -> replies.add(new Reply(reply.getOutcomes(0), world.nanos() - sentNanos)));
+    }
+}
