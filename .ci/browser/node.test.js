@@ -168,7 +168,7 @@ test('shows all though a query for that is refused, unless the map is moved mean
     await route.fulfill({ status: 503, json: { error: 'Try again.' } });
   });
   await page.focus('#map');
-  while (!/^0 in view/.test(await page.textContent('#sample'))) await pan('Up');
+  while ((await page.textContent('#sample')) !== '0 in view') await pan('Up');
 
   beforeRefusal = () => page.focus('#map').then(() => pan('Up'));
   await Promise.all([page.waitForResponse((reply) => reply.request().postDataJSON()?.count), page.click('#fit')]);
