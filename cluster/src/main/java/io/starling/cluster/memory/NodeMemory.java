@@ -22,6 +22,9 @@ public record NodeMemory(String name, int hosts, long heapBytes, List<CopyReport
     /** Of that budget. */
     private static final double EASY_SHARE = 0.7;
 
+    /** How many {@link #marginBytes margins} past its room a node makes the cluster refuse marks. */
+    public static final double MARGINS_TO_CEILING = (MemoryGauge.CEILING_SHARE - EASY_SHARE) / (1 - EASY_SHARE);
+
     public static NodeMemory unheard(String name, int hosts) {
         return new NodeMemory(name, hosts, 0, List.of(), List.of());
     }

@@ -1,5 +1,6 @@
 package io.starling.cluster.placement;
 
+import io.starling.cluster.memory.NodeMemory;
 import java.util.Arrays;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
@@ -7,8 +8,11 @@ import java.util.stream.IntStream;
 
 /** Whether twins can be on different nodes, machines or zones: only if the rest could carry what the largest one has. */
 final class Separation {
-    /** Where the largest place has less of the memory, the others gain little by leaving it both twins. */
+    /** A place with more of the memory is left both twins if they would fill the rest. */
     private static final double MOST_OF_THE_MEMORY = 0.7;
+
+    /** One with less gains the rest less, so it is left both only if they would end the cluster's marks. */
+    private static final double MORE_THAN_THE_REST = 0.55;
 
     /** The room that the rest must have, in copies of all regions. It takes more to begin again than to go on. */
     private static final double ROOM_TO_GO_ON = 1.1;
@@ -52,13 +56,15 @@ final class Separation {
         double[] hosts = byPlace(worker -> 1);
         double[] heard = byPlace(worker -> worker.host.marginBytes() > 0 ? 1 : 0);
         Arrays.setAll(margins, at -> margins[at] * hosts[at] / Math.max(1, heard[at]));
-        double[] rooms = byPlace(worker -> Math.max(0, (double) worker.host.roomBytes() + worker.host.marginBytes()));
         int largest = largest(margins);
+        double usable = margins[largest] > MOST_OF_THE_MEMORY * sum(margins) ? 1 : NodeMemory.MARGINS_TO_CEILING;
+        double[] rooms = byPlace(
+                worker -> Math.max(0, (double) worker.host.roomBytes() + usable * (double) worker.host.marginBytes()));
         var boxes = draft.tiles.values().stream()
                 .mapToDouble(tile -> tile.cost.bytes)
                 .summaryStatistics();
         double neededBytes = boxes.getSum() + Math.max(0, boxes.getMax());
-        return margins[largest] > MOST_OF_THE_MEMORY * sum(margins)
+        return margins[largest] > MORE_THAN_THE_REST * sum(margins)
                 && sum(rooms) - rooms[largest] < (lacksMemory ? ROOM_TO_BEGIN : ROOM_TO_GO_ON) * neededBytes;
     }
 

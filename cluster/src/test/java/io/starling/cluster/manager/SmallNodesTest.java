@@ -50,8 +50,9 @@ class SmallNodesTest {
         assertThat(lacksMemory(cluster.status(3).orElseThrow())).isTrue();
     }
 
-    @Test
-    void norIfThatOneMadeUpItsMachinesShareOfTheMemory() {
+    @ParameterizedTest(name = "for {0} ms")
+    @ValueSource(ints = {5_000, 30_000})
+    void norIfThatOneMadeUpItsMachinesShareOfTheMemory(int downMillis) {
         var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
         IntStream.of(0, 1).forEach(node -> cluster.world.node(name(node)).heapBytes(9 * SMALL_HEAP / 4));
         cluster.world.node(name(2)).heapBytes(SMALL_HEAP);
@@ -63,7 +64,7 @@ class SmallNodesTest {
         assertThat(before.getLeader()).isNotEqualTo(name(2));
 
         cluster.world.node(before.getLeader()).crash();
-        cluster.world.runFor(millis(5_000));
+        cluster.world.runFor(millis(downMillis));
 
         assertThat(lacksMemory(cluster.status(2).orElseThrow())).isTrue();
     }
