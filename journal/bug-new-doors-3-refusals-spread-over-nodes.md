@@ -32,3 +32,4 @@ A gateway forgets its own refusals after 2 s too. A sender whose requests start 
 **Tests.** In `ReadinessTest`: `aSenderWhoIsLateAtSeveralNodesThatStandByInTurnMakesResultsStale` and
 `hiccupsOfANodeThatStandsByAndMostlyPassesInTimeMakeNothingStale`. `GatewayLinkTest.aLinkThatIsTooSlowOnlyForFirstWritesKeepsItsCallersAndWantsNoNewOnes`.
 `LateSenderTest` has the second fix, and `resultsStayStaleBetweenTheTriesOfASenderWhoIsAlwaysLate`, which is expected to fail.
+So is `ReadinessTest.aSenderWhoIsAlwaysLateButSeldomTriesMakesResultsStale`, whose late writes took under 150 ms and come 46 s apart.

@@ -11,6 +11,7 @@ apart, 17 of 133 lines were fresh before, and none after.
 
 **What is left.** One that stays away for longer looks like one that has ended: [limit-5](bug-limit-5-what-cannot-be-known.md).
 
-**Cost.** With `ingest`, results are stale for 1.5 s longer after an outage of over a second. The test of again-3 gives them that time.
+**Cost.** With `ingest`, results are stale for 1.5 s longer after an outage of over a second. The test of again-3 had allowed 1 s. That case is now expected to fail, as
+`SenderBehindTest.resultsAreFreshASecondAfterTheOnlySenderIsBack`, and the test requires the end of the wait between 1.45 and 1.7 s.
 
 **Test.** `SenderBehindTest.theFirstThatIsBackDoesNotSpeakForAnotherThatIsBehind`.

@@ -281,6 +281,19 @@ class ReadinessTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "doors-3: a gateway forgets late writes after 45 s, if they took under 150 ms",
+            withExceptions = AssertionError.class)
+    void aSenderWhoIsAlwaysLateButSeldomTriesMakesResultsStale() {
+        List<Boolean> stale = new ArrayList<>();
+        for (int attempt = 0; attempt < 3; attempt++) {
+            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, 1, outcome -> {});
+            write(Arrival.Kind.LIVE, 46_000, () -> stale.add(shedding));
+        }
+        assertThat(stale).contains(true);
+    }
+
+    @Test
     void hiccupsOfANodeThatStandsByAndMostlyPassesInTimeMakeNothingStale() {
         for (int hiccup = 0; hiccup < 5; hiccup++) {
             nodes.send(victim, ++seq, Arrival.Kind.DELAYED, 1, outcome -> {});
