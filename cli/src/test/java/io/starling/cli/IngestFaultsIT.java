@@ -127,6 +127,36 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     @Test
+    @Timeout(180)
+    void leavesALeaderThatDoesNotKnowThatItHasBeenReplaced() throws Exception {
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+        admin.createTopics(List.of(new NewTopic("starling-bad-records", 1, (short) 1)))
+                .all()
+                .get();
+        assertThat(committed()).isZero(); // That puts the group on the first broker.
+        try (var link = broker.openControllerLink();
+                var second = new KafkaBroker(folder, broker)) {
+            while (admin.describeCluster().nodes().get().size() < 2) {
+                Thread.sleep(50);
+            }
+            createTopic(new NewTopic("fixes", Map.of(0, List.of(2, 1))));
+            sendCars(0, 100);
+            Process running = starling.start(ingest.replace(broker.address, second.address));
+            until(running, () -> count() == 100);
+
+            link.close();
+            until(running, () -> {
+                try (var unattached = Admin.create(broker.settings())) {
+                    return unattached.describeCluster().nodes().get().size() == 1;
+                }
+            });
+            sendCars(0, 100);
+
+            until(running, () -> count() == 200 && !isStale());
+        }
+    }
+
+    @Test
     @Timeout(120) // Kafka's consumer would look for it after five minutes.
     void readsAnAddedPartitionSoon() throws Exception {
         upWithTopic(1);
@@ -325,9 +355,11 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     private void createTopic(int partitions) throws Exception {
-        Uuid id = admin.createTopics(List.of(new NewTopic("fixes", partitions, (short) 1)))
-                .topicId("fixes")
-                .get();
+        createTopic(new NewTopic("fixes", partitions, (short) 1));
+    }
+
+    private void createTopic(NewTopic fixes) throws Exception {
+        Uuid id = admin.createTopics(List.of(fixes)).topicId("fixes").get();
         // The broker learns of it a moment later.
         while (admin.listTopics().listings().get().stream().noneMatch(topic -> id.equals(topic.topicId()))) {
             Thread.sleep(10);

@@ -18,15 +18,19 @@ final class KafkaBroker implements AutoCloseable {
     /** A second address that it advertises. Nothing listens there without {@link #openFarLink}. */
     final int farPort;
 
+    private final int controllerPort;
+    private final Uuid cluster;
     private final Path log;
     private final Process process;
 
     KafkaBroker(Path folder) throws Exception {
         int port = FreePorts.find(4);
+        controllerPort = port + 1;
         farPort = port + 3;
         address = "127.0.0.1:" + port;
+        cluster = Uuid.randomUuid();
         log = folder.resolve("kafka.log");
-        String config = Files.writeString(folder.resolve("kafka.properties"), """
+        process = start(folder.resolve("kafka.properties"), """
                 process.roles=broker,controller
                 node.id=1
                 listeners=PLAINTEXT://%1$s,CONTROLLER://127.0.0.1:%2$d,FAR://127.0.0.1:%4$d
@@ -43,11 +47,38 @@ final class KafkaBroker implements AutoCloseable {
                 transaction.state.log.num.partitions=1
                 group.initial.rebalance.delay.ms=0
                 """.formatted(
-                                address, port + 1, folder.resolve("kafka"), farPort - 1, farPort))
-                .toString();
-        Process format = java("kafka.tools.StorageTool", "format", "-c", config, "--cluster-id=" + Uuid.randomUuid());
+                        address, controllerPort, folder.resolve("kafka"), farPort - 1, farPort));
+    }
+
+    /** Broker 2 of the first one's cluster. It reaches the controller only while the first one's link to it is open. */
+    KafkaBroker(Path folder, KafkaBroker first) throws Exception {
+        controllerPort = first.controllerPort;
+        farPort = first.farPort;
+        address = "127.0.0.1:" + FreePorts.find(1);
+        cluster = first.cluster;
+        log = folder.resolve("kafka-2.log");
+        process =
+                start(folder.resolve("kafka-2.properties"), """
+                process.roles=broker
+                node.id=2
+                listeners=PLAINTEXT://%s
+                controller.listener.names=CONTROLLER
+                controller.quorum.voters=1@127.0.0.1:%d
+                log.dirs=%s
+                log.cleaner.dedupe.buffer.size=2000000
+                """.formatted(address, farPort, folder.resolve("kafka-2")));
+    }
+
+    private Process start(Path file, String settings) throws Exception {
+        String config = Files.writeString(file, settings).toString();
+        Process format = java("kafka.tools.StorageTool", "format", "-c", config, "--cluster-id=" + cluster);
         assertThat(format.waitFor()).as(Files.readString(log)).isZero();
-        process = java("kafka.Kafka", config);
+        return java("kafka.Kafka", config);
+    }
+
+    /** Takes the place of {@link #openFarLink}. */
+    FarLink openControllerLink() throws IOException {
+        return new FarLink(farPort, controllerPort, 0);
     }
 
     Map<String, Object> settings() {

@@ -2,6 +2,7 @@ package io.starling.cli.ingest;
 
 import io.starling.api.v1.Outcome;
 import io.starling.cli.ingest.BadRecords.Rejected;
+import io.starling.cli.ingest.Leaders.Detour;
 import io.starling.client.StarlingClient;
 import io.starling.model.BadInput;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.logging.Logger;
@@ -43,12 +45,12 @@ public final class Ingest {
     private final BadRecords badRecords;
     private final StarlingClient client;
     private final Queue<PolledBatch> unsettled = new ArrayDeque<>();
-    private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
+    private final Tally tally;
     private long unsettledBytes;
     private long reportedNanos = System.nanoTime();
-    private String newestRejection = "";
 
-    private Ingest(Reader reader, BadRecords badRecords, StarlingClient client) {
+    private Ingest(Reader reader, BadRecords badRecords, StarlingClient client, Tally tally) {
+        this.tally = tally;
         this.reader = reader;
         this.badRecords = badRecords;
         this.client = client;
@@ -62,27 +64,36 @@ public final class Ingest {
     public static String run(
             KafkaOptions kafka, StarlingClient client, Lag lag, boolean untilCaughtUp, BooleanSupplier stopped)
             throws IOException {
-        var keys = new PollBudget();
-        var values = new PollBudget();
-        try (Consumer<byte[], byte[]> consumer = kafka.consumer(keys, values);
-                Producer<byte[], byte[]> producer = kafka.producer();
-                Topics topics = kafka.topics();
-                Survey survey = new Survey(kafka::topics, lag)) {
+        var leaders = new Leaders(lag);
+        try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders)) {
             lag.onFirstQuestion(System.nanoTime());
-            for (String topic : kafka.topics) {
-                if (consumer.partitionsFor(topic, BROKERS_PATIENCE).isEmpty()) {
-                    throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));
+            canvass.start();
+            var tally = new Tally();
+            // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
+            for (boolean first = true; ; first = false) {
+                Detour detour = leaders.detour();
+                KafkaOptions route = detour == null ? kafka : kafka.through(detour.brokers());
+                var keys = new PollBudget();
+                var values = new PollBudget();
+                try (Consumer<byte[], byte[]> consumer = route.consumer(keys, values);
+                        Producer<byte[], byte[]> producer = route.producer();
+                        Topics topics = route.topics();
+                        Survey survey = new Survey(route::topics, lag)) {
+                    if (first) {
+                        checkTopics(kafka, consumer, producer);
+                    }
+                    var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
+                    var reader = new Reader(consumer, List.of(keys, values), survey, partitions);
+                    var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
+                    survey.start();
+                    reader.subscribe(kafka.topics, ingest::finishAll);
+                    BooleanSupplier enough = () ->
+                            stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd());
+                    if (ingest.runUntil(enough, () -> !Objects.equals(detour, leaders.detour()))) {
+                        return tally.inWords();
+                    }
                 }
             }
-            producer.partitionsFor(kafka.badTopic); // A missing topic must not wait for the first bad record to show.
-            var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
-            var reader = new Reader(consumer, List.of(keys, values), survey, partitions);
-            var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client);
-            survey.start();
-            reader.subscribe(kafka.topics, ingest::finishAll);
-            ingest.runUntil(
-                    () -> stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()));
-            return ingest.inWords();
         } catch (KafkaException failure) {
             Throwable cause = failure.getCause();
             String why = cause == null ? "" : ": " + cause.getMessage();
@@ -90,12 +101,27 @@ public final class Ingest {
         }
     }
 
-    private void runUntil(BooleanSupplier enough) {
+    private static void checkTopics(KafkaOptions kafka, Consumer<?, ?> consumer, Producer<?, ?> producer) {
+        for (String topic : kafka.topics) {
+            if (consumer.partitionsFor(topic, BROKERS_PATIENCE).isEmpty()) {
+                throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));
+            }
+        }
+        producer.partitionsFor(kafka.badTopic); // A missing topic must not wait for the first bad record to show.
+    }
+
+    /** Returns false if it must go on at other brokers. */
+    private boolean runUntil(BooleanSupplier enough, BooleanSupplier rerouted) {
         try {
             while (!enough.getAsBoolean()) {
+                if (rerouted.getAsBoolean()) {
+                    reader.finishAndLeave();
+                    return false;
+                }
                 turn();
             }
             reader.finishAndCommit();
+            return true;
         } finally {
             reader.end();
         }
@@ -115,7 +141,7 @@ public final class Ingest {
         long now = System.nanoTime();
         if (now - reportedNanos >= REPORT_EVERY.toNanos()) {
             reportedNanos = now;
-            LOG.info(inWords());
+            LOG.info(tally.inWords());
             if (!unsettled.isEmpty() && unsettled.element().age().compareTo(REPORT_EVERY) > 0) {
                 warnOfWait();
             }
@@ -132,11 +158,11 @@ public final class Ingest {
         while (!batch.settlesWithin(REPORT_EVERY)) {
             warnOfWait();
         }
-        List<Rejected> rejected = batch.conclude(counts);
+        List<Rejected> rejected = batch.conclude(tally.counts);
         badRecords.setAside(rejected);
         if (!rejected.isEmpty()) {
             Rejected newest = rejected.get(rejected.size() - 1);
-            newestRejection = ", such as " + newest.origin() + ": " + newest.cause();
+            tally.newestRejection = ", such as " + newest.origin() + ": " + newest.cause();
         }
         reader.onDone(batch.nextOffsets);
         unsettledBytes -= unsettled.remove().bytes();
@@ -148,14 +174,19 @@ public final class Ingest {
         }
     }
 
-    private String inWords() {
-        return String.format(
-                Locale.ROOT,
-                "%d applied, %d duplicate, %d superseded, %d set aside%s",
-                counts.getOrDefault(Outcome.APPLIED, 0L),
-                counts.getOrDefault(Outcome.DUPLICATE, 0L),
-                counts.getOrDefault(Outcome.SUPERSEDED, 0L),
-                counts.getOrDefault(Outcome.INVALID, 0L),
-                newestRejection);
+    private static final class Tally {
+        final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
+        String newestRejection = "";
+
+        String inWords() {
+            return String.format(
+                    Locale.ROOT,
+                    "%d applied, %d duplicate, %d superseded, %d set aside%s",
+                    counts.getOrDefault(Outcome.APPLIED, 0L),
+                    counts.getOrDefault(Outcome.DUPLICATE, 0L),
+                    counts.getOrDefault(Outcome.SUPERSEDED, 0L),
+                    counts.getOrDefault(Outcome.INVALID, 0L),
+                    newestRejection);
+        }
     }
 }

@@ -56,6 +56,21 @@ public final class KafkaOptions {
     @Nullable
     Path config;
 
+    /** The same, for clients that start at other brokers. */
+    KafkaOptions through(String otherBrokers) {
+        var other = new KafkaOptions();
+        other.brokers = otherBrokers;
+        other.topics = topics;
+        other.group = group;
+        other.badTopic = badTopic;
+        other.config = config;
+        return other;
+    }
+
+    BrokerLinks links() throws IOException {
+        return new BrokerLinks(settings());
+    }
+
     Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values) throws IOException {
         if (topics.contains(badTopic)) {
             throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,10 @@ public final class Lag {
 
     private static final int MOST_ENDS = 100;
 
-    private record End(long offset, long atNanos) {}
+    private record End(long offset, int epoch, long atNanos) {}
+
+    /** @param confirmedNanos when the brokers were asked who last confirmed it, or null if they do not */
+    record Leader(int epoch, @Nullable Long confirmedNanos) {}
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
@@ -34,10 +38,34 @@ public final class Lag {
         long firstEnd = Long.MAX_VALUE;
         long done;
         long caughtUpNanos;
+        int caughtUpEpoch;
         boolean own;
+        int epoch = -1;
+
+        /** Up to then it had no later leader, whose records the ends would lack. */
+        long confirmedNanos;
+
+        boolean everConfirmed;
+
+        long lagNanos(long nowNanos) {
+            return Math.max(nowNanos - caughtUpNanos, nowNanos - confirmedNanos);
+        }
+
+        /** What the last leader said after it was last confirmed may have been outdated. */
+        void onEpoch(int next) {
+            if (next != epoch) {
+                ends.removeIf(end -> end.epoch < next && end.atNanos - confirmedNanos > 0);
+                if (caughtUpEpoch < next && caughtUpNanos - confirmedNanos > 0) {
+                    caughtUpNanos = confirmedNanos;
+                }
+                firstEnd = Long.MAX_VALUE;
+                epoch = next;
+            }
+        }
 
         void advance() {
             while (!ends.isEmpty() && ends.element().offset <= done) {
+                caughtUpEpoch = ends.element().epoch;
                 caughtUpNanos = ends.remove().atNanos;
             }
         }
@@ -49,18 +77,18 @@ public final class Lag {
     private boolean listed;
     private @Nullable Long firstAskedNanos;
 
-    /** Also true while the brokers do not say which partitions there are, or where they end. */
+    /** Also true while the brokers do not say which partitions there are, who leads them, or where they end. */
     public synchronized boolean isBehind(long nowNanos) {
         if (!listed) {
             return firstAskedNanos != null && nowNanos - firstAskedNanos >= OTHERS_NANOS;
         }
         return partitions.values().stream()
-                .anyMatch(each -> nowNanos - each.caughtUpNanos >= (each.own ? OWN_NANOS : OTHERS_NANOS));
+                .anyMatch(each -> each.lagNanos(nowNanos) >= (each.own ? OWN_NANOS : OTHERS_NANOS));
     }
 
     /** Whether the group has done all that the partitions held when they were first looked at. */
     synchronized boolean hasReachedFirstEnds() {
-        return partitions.values().stream().allMatch(each -> each.done >= each.firstEnd);
+        return partitions.values().stream().allMatch(each -> each.everConfirmed && each.done >= each.firstEnd);
     }
 
     synchronized void onFirstQuestion(long nowNanos) {
@@ -75,6 +103,7 @@ public final class Lag {
             partitions.computeIfAbsent(partition, unknown -> {
                 var added = new Partition();
                 added.caughtUpNanos = nowNanos - OWN_NANOS;
+                added.confirmedNanos = added.caughtUpNanos;
                 return added;
             });
         }
@@ -84,19 +113,36 @@ public final class Lag {
         return partitions.values().stream().allMatch(each -> each.own);
     }
 
-    /** Answers may come out of order. */
-    synchronized void onEnds(Map<TopicPartition, Long> ends, long askedNanos, long answeredNanos) {
+    /** Takes all partitions that any broker knows. One that is not tracked may hold records, so nothing is confirmed. */
+    synchronized void onLeaders(Map<TopicPartition, Leader> leaders) {
+        boolean allTracked = partitions.keySet().containsAll(leaders.keySet());
+        partitions.forEach((name, partition) -> {
+            Leader leader = leaders.get(name);
+            if (leader != null) {
+                partition.onEpoch(leader.epoch);
+                if (allTracked && leader.confirmedNanos != null) {
+                    partition.confirmedNanos = leader.confirmedNanos + wayNanos;
+                    partition.everConfirmed = true;
+                }
+            }
+        });
+    }
+
+    /** Answers may come out of order, and from a leader that has been replaced. */
+    synchronized void onEnds(Map<TopicPartition, ListOffsetsResultInfo> ends, long askedNanos, long answeredNanos) {
         if (ends.isEmpty() || (newestAskedNanos != null && askedNanos - newestAskedNanos < 0)) {
             return;
         }
         newestAskedNanos = askedNanos;
         wayNanos = Math.min(wayNanos, (answeredNanos - askedNanos) / 2);
         partitions.forEach((name, partition) -> {
-            Long end = ends.get(name);
-            if (end != null) {
+            ListOffsetsResultInfo answer = ends.get(name);
+            int epoch = answer == null ? -1 : answer.leaderEpoch().orElse(Integer.MAX_VALUE);
+            if (answer != null && epoch >= partition.epoch) {
+                long end = answer.offset();
                 partition.firstEnd = Math.min(partition.firstEnd, end);
                 partition.ends.removeIf(earlier -> earlier.offset >= end);
-                partition.ends.add(new End(end, askedNanos + wayNanos));
+                partition.ends.add(new End(end, epoch, askedNanos + wayNanos));
                 partition.advance();
                 if (partition.ends.size() > MOST_ENDS) {
                     partition.ends.remove();

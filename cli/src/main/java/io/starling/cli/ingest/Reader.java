@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.logging.Logger;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -29,6 +30,7 @@ final class Reader implements ConsumerRebalanceListener {
 
     private static final Duration COMMIT_EVERY = Duration.ofMillis(100);
     private static final Duration HANDOVER_PATIENCE = Duration.ofSeconds(5);
+    private static final Duration LEAVING_PATIENCE = Duration.ofSeconds(1);
     private static final Duration LAST_PATIENCE = Duration.ofMinutes(1);
 
     private final Consumer<byte[], byte[]> consumer;
@@ -100,6 +102,13 @@ final class Reader implements ConsumerRebalanceListener {
         commit(LAST_PATIENCE);
     }
 
+    /** Waits only briefly for the brokers, since the group's coordinator may be the one that is cut off. */
+    void finishAndLeave() {
+        handOver(LEAVING_PATIENCE);
+        end();
+        consumer.close(CloseOptions.timeout(LEAVING_PATIENCE));
+    }
+
     /** The consumer is about to be closed, perhaps after a failure, and must commit nothing then. */
     void end() {
         ended = true;
@@ -108,12 +117,7 @@ final class Reader implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
         if (!ended) {
-            finishAll.run();
-            try {
-                commit(HANDOVER_PATIENCE);
-            } catch (TimeoutException deletedOrAway) {
-                LOG.info("The brokers took no commit, so the next reader will repeat some records.");
-            }
+            handOver(HANDOVER_PATIENCE);
             forget(revoked);
         }
     }
@@ -129,7 +133,17 @@ final class Reader implements ConsumerRebalanceListener {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> assigned) {
         own.addAll(assigned);
+        ahead |= own.isEmpty(); // The lag must learn that it no longer has those of an earlier reader.
         LOG.info("Reading " + own);
+    }
+
+    private void handOver(Duration patience) {
+        finishAll.run();
+        try {
+            commit(patience);
+        } catch (TimeoutException deletedOrAway) {
+            LOG.info("The brokers took no commit, so the next reader will repeat some records.");
+        }
     }
 
     private void forget(Collection<TopicPartition> gone) {

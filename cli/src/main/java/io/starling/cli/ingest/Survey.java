@@ -99,7 +99,7 @@ final class Survey implements AutoCloseable {
 
     private void askEnds(Topics topics) {
         long askedNanos = System.nanoTime();
-        Map<TopicPartition, Long> ends = topics.ends(known.layout.partitions());
+        var ends = topics.ends(known.layout.partitions());
         lag.onEnds(ends, askedNanos, System.nanoTime());
     }
 

@@ -1,8 +1,10 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -12,14 +14,17 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -33,7 +38,7 @@ class Topics implements AutoCloseable {
         Topics open() throws IOException;
     }
 
-    private static final int PATIENCE_MS = 3_000;
+    static final int PATIENCE_MS = 3_000;
 
     /** The topics that exist. A topic that is deleted and made again gets another id. */
     record Layout(Map<String, String> ids, Set<TopicPartition> partitions) {
@@ -80,22 +85,25 @@ class Topics implements AutoCloseable {
     }
 
     /** They count the records that wait behind an open transaction too, which a consumer cannot have yet. */
-    Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
-        return offsets(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+    Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> partitions) {
+        return list(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     }
 
     Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
-        return offsets(partitions, which, isolation);
+        return new HashMap<>(Maps.transformValues(list(partitions, which, isolation), ListOffsetsResultInfo::offset));
     }
 
-    private Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
+    private Map<TopicPartition, ListOffsetsResultInfo> list(
+            Set<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         partitions.forEach(partition -> asked.put(partition, which));
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        await(admin.listOffsets(asked, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
-                        .all())
-                .forEach((partition, info) -> offsets.put(partition, info.offset()));
-        return offsets;
+        return await(admin.listOffsets(asked, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
+                .all());
+    }
+
+    Collection<Node> brokers() {
+        return await(admin.describeCluster(new DescribeClusterOptions().timeoutMs(PATIENCE_MS))
+                .nodes());
     }
 
     /** The group's offsets, of which some may be null. */

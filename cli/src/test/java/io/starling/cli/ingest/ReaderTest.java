@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -65,7 +66,7 @@ class ReaderTest {
         }
 
         @Override
-        synchronized Map<TopicPartition, Long> ends(Set<TopicPartition> partitions) {
+        synchronized Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> partitions) {
             questionsForEnds.countDown();
             Uninterruptibles.awaitUninterruptibly(questionsForEnds);
             return Map.of();

@@ -1,0 +1,85 @@
+package io.starling.cli.ingest;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selectable;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Asks a broker of the caller's choice, which Kafka's public clients cannot. So it uses the client beneath them, whose
+ * interface may change with Kafka's version. One thread uses it.
+ */
+final class BrokerLinks implements AutoCloseable {
+    private static final int QUESTIONS_AT_ONCE = 3;
+    private static final long FIRST_BACKOFF_MS = 50;
+    private static final long LONGEST_BACKOFF_MS = 1_000;
+
+    private final Metrics metrics = new Metrics();
+    private final NetworkClient network;
+
+    BrokerLinks(Map<String, Object> settings) {
+        var config = new AdminClientConfig(settings);
+        var log = new LogContext();
+        var channels = ClientUtils.createChannelBuilder(config, Time.SYSTEM, log);
+        network = new NetworkClient(
+                new Selector(Selector.NO_IDLE_TIMEOUT_MS, metrics, Time.SYSTEM, "links", channels, log),
+                new ManualMetadataUpdater(),
+                config.getString(CommonClientConfigs.CLIENT_ID_CONFIG),
+                QUESTIONS_AT_ONCE,
+                FIRST_BACKOFF_MS,
+                LONGEST_BACKOFF_MS,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                Selectable.USE_DEFAULT_BUFFER_SIZE,
+                Topics.PATIENCE_MS,
+                Topics.PATIENCE_MS,
+                Topics.PATIENCE_MS,
+                Time.SYSTEM,
+                true,
+                new ApiVersions(),
+                log,
+                MetadataRecoveryStrategy.NONE,
+                BootstrapConfiguration.DISABLED,
+                false);
+    }
+
+    /** Returns false if that link takes no question yet. An answer comes in {@link #listen}, or never. */
+    boolean ask(Node broker, AbstractRequest.Builder<?> question, Consumer<AbstractResponse> onAnswer) {
+        long now = Time.SYSTEM.milliseconds();
+        if (!network.ready(broker, now)) {
+            return false;
+        }
+        network.send(
+                network.newClientRequest(broker.idString(), question, now, true, Topics.PATIENCE_MS, answer -> {
+                    if (answer.hasResponse()) {
+                        onAnswer.accept(answer.responseBody());
+                    }
+                }),
+                now);
+        return true;
+    }
+
+    /** Returns after any traffic, or after this time. */
+    void listen(long millis) {
+        network.poll(millis, Time.SYSTEM.milliseconds());
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        metrics.close();
+    }
+}
