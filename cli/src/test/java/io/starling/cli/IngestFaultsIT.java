@@ -17,6 +17,8 @@ import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -26,6 +28,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
@@ -232,6 +235,47 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     @Test
+    void stopsAtRecordsThatCompactionHasDeletedButNotAtThoseOfTransactions() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        starling.run(ingest + " --until-caught-up");
+        var settings = new HashMap<>(broker.settings());
+        settings.put("transactional.id", "one");
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("fixes", "van", "aborted")).get();
+            producer.abortTransaction();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("fixes", "van", update("van", 1, "")))
+                    .get();
+            producer.commitTransaction();
+        }
+        while (committed() < 104) { // The last marker is written after the commit has returned.
+            starling.run(ingest + " --until-caught-up");
+        }
+
+        try (var producer = producer()) {
+            producer.send(new ProducerRecord<>("fixes", "van", update("van", 2, ",\"tags\":[\"busy\"]")))
+                    .get();
+            producer.send(new ProducerRecord<>("fixes", "van", update("van", 3, "")))
+                    .get();
+        }
+        compactAway(104);
+
+        assertThat(starling.run(ingest + " --until-caught-up", 1))
+                .contains("deleted records of fixes-0 unread, first at offset 104", "--to-offset 104");
+        assertThat(committed()).isEqualTo(104);
+
+        admin.alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(104)))
+                .all()
+                .get();
+        assertThat(starling.run(ingest + " --until-caught-up")).contains("fixes-0 is compacted below");
+        assertThat(client.get("van").join().getObject().getSeq()).isEqualTo(3);
+        assertThat(starling.run(ingest + " --until-caught-up --group new")).contains("fixes-0 is compacted below");
+    }
+
+    @Test
     void resultsAreStaleWhileItsGroupIsBehindAndItDoesNotStopHalfWay() throws Exception {
         upWithTopic(2);
         Files.writeString(folder.resolve("client.properties"), "group.protocol=consumer");
@@ -381,6 +425,32 @@ class IngestFaultsIT extends EndToEnd {
         }
     }
 
+    private void compactAway(long offset) throws Exception {
+        var changes = Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")
+                .entrySet()
+                .stream()
+                .map(each ->
+                        new AlterConfigOp(new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET))
+                .toList();
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "fixes"), changes))
+                .all()
+                .get();
+        try (var consumer =
+                new KafkaConsumer<>(broker.settings(), new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(List.of(FIXES));
+            for (long first = offset; first == offset; ) {
+                sendCars(0, 1); // Only a segment that has been followed by another is compacted.
+                consumer.seek(FIXES, offset);
+                var records = consumer.poll(Duration.ofSeconds(1)).records(FIXES);
+                first = records.isEmpty() ? offset : records.get(0).offset();
+            }
+        }
+    }
+
+    private static String update(String id, int seq, String more) {
+        return "{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":" + seq + ",\"lon\":10,\"lat\":50" + more + "}";
+    }
+
     private KafkaProducer<String, String> producer() {
         return new KafkaProducer<>(
                 Map.of("bootstrap.servers", broker.address, "compression.type", "zstd"),
@@ -392,8 +462,7 @@ class IngestFaultsIT extends EndToEnd {
         try (var producer = producer()) {
             for (int sent = 0; sent < count; sent++) {
                 String id = "car-" + cars++;
-                String update = "{\"op\":\"update\",\"id\":\"" + id + "\",\"seq\":1,\"lon\":10,\"lat\":50}";
-                var receipt = producer.send(new ProducerRecord<>("fixes", partition, id, update));
+                var receipt = producer.send(new ProducerRecord<>("fixes", partition, id, update(id, 1, "")));
                 if (sent == 0) {
                     receipt.get(); // A new partition can refuse the first batch and take the second, which strands the
                     // first.

@@ -40,6 +40,7 @@ final class KafkaBroker implements AutoCloseable {
                 controller.quorum.voters=1@127.0.0.1:%2$d
                 log.dirs=%3$s
                 log.cleaner.dedupe.buffer.size=2000000
+                log.cleaner.backoff.ms=100
                 offsets.topic.replication.factor=1
                 offsets.topic.num.partitions=1
                 transaction.state.log.replication.factor=1

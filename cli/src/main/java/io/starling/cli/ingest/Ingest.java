@@ -65,9 +65,11 @@ public final class Ingest {
             KafkaOptions kafka, StarlingClient client, Lag lag, boolean untilCaughtUp, BooleanSupplier stopped)
             throws IOException {
         var leaders = new Leaders(lag);
-        try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders)) {
+        try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders);
+                BrokerLinks links = kafka.links()) {
             lag.onFirstQuestion(System.nanoTime());
             canvass.start();
+            var holes = new Holes(new Batches(links, leaders), lag);
             var tally = new Tally();
             // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
             for (boolean first = true; ; first = false) {
@@ -83,7 +85,7 @@ public final class Ingest {
                         checkTopics(kafka, consumer, producer);
                     }
                     var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
-                    var reader = new Reader(consumer, List.of(keys, values), survey, partitions);
+                    var reader = new Reader(consumer, List.of(keys, values), survey, partitions, holes);
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
                     survey.start();
                     reader.subscribe(kafka.topics, ingest::finishAll);

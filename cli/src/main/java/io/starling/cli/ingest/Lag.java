@@ -86,6 +86,11 @@ public final class Lag {
                 .anyMatch(each -> each.lagNanos(nowNanos) >= (each.own ? OWN_NANOS : OTHERS_NANOS));
     }
 
+    /** Whether one of these may have a record that is not done and older than {@link #OWN_NANOS}. */
+    synchronized boolean isOwnBehind(Set<TopicPartition> own, long nowNanos) {
+        return own.stream().map(partitions::get).anyMatch(each -> each == null || each.lagNanos(nowNanos) >= OWN_NANOS);
+    }
+
     /** Whether the group has done all that the partitions held when they were first looked at. */
     synchronized boolean hasReachedFirstEnds() {
         return partitions.values().stream().allMatch(each -> each.everConfirmed && each.done >= each.firstEnd);

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.logging.Logger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -42,6 +43,7 @@ final class Leaders {
     private final Map<Integer, View> views = new HashMap<>();
     private final Map<Integer, Long> outdatedSinceNanos = new HashMap<>();
     private final Set<Integer> avoided = new HashSet<>();
+    private final Map<TopicPartition, Term> newest = new HashMap<>();
     private int detours;
     private @Nullable Detour detour;
 
@@ -66,13 +68,22 @@ final class Leaders {
         return detour;
     }
 
+    /** Calls back with the partition's latest leader, if that one answers. */
+    synchronized void find(TopicPartition partition, BiConsumer<Node, Term> onLeader) {
+        Term term = newest.get(partition);
+        View leader = term == null ? null : views.get(term.leader);
+        if (term != null && leader != null) {
+            onLeader.accept(leader.broker, term);
+        }
+    }
+
     /** Tells the lag what the views so far confirm. */
     synchronized void compare(long nowNanos) {
         views.values().removeIf(view -> nowNanos - view.askedNanos > VIEW_HOLDS_NANOS);
         if (views.isEmpty()) {
             detour = null; // The brokers may have other addresses by now.
         }
-        Map<TopicPartition, Term> newest = new HashMap<>();
+        newest.clear();
         for (View view : views.values()) {
             view.terms.forEach((partition, term) ->
                     newest.merge(partition, term, (one, other) -> one.epoch < other.epoch ? other : one));
@@ -81,7 +92,7 @@ final class Leaders {
         newest.forEach((partition, term) ->
                 confirmed.put(partition, new Lag.Leader(term.epoch, confirmedNanos(partition, term))));
         lag.onLeaders(confirmed);
-        avoidOutdated(newest);
+        avoidOutdated();
     }
 
     private @Nullable Long confirmedNanos(TopicPartition partition, Term term) {
@@ -108,11 +119,11 @@ final class Leaders {
                         !view.terms.getOrDefault(partition, term).topicId.equals(term.topicId));
     }
 
-    private void avoidOutdated(Map<TopicPartition, Term> newest) {
-        outdatedSinceNanos.keySet().removeIf(id -> !views.containsKey(id) || !isOutdated(views.get(id), newest));
+    private void avoidOutdated() {
+        outdatedSinceNanos.keySet().removeIf(id -> !views.containsKey(id) || !isOutdated(views.get(id)));
         avoided.retainAll(outdatedSinceNanos.keySet());
         views.forEach((id, view) -> {
-            if (isOutdated(view, newest)) {
+            if (isOutdated(view)) {
                 outdatedSinceNanos.putIfAbsent(id, view.askedNanos);
             }
         });
@@ -130,7 +141,7 @@ final class Leaders {
         });
     }
 
-    private static boolean isOutdated(View view, Map<TopicPartition, Term> newest) {
+    private boolean isOutdated(View view) {
         return newest.entrySet().stream().anyMatch(entry -> {
             Term first = view.terms.get(new TopicPartition(entry.getKey().topic(), 0));
             Term own = view.terms.get(entry.getKey());

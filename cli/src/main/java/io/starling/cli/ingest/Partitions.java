@@ -29,6 +29,7 @@ final class Partitions {
 
     private static final String EPOCH = " leader-epoch:";
     private static final String FIRST_WIDTH = " first-partitions:";
+    private static final String FIRST_END = " first-end:";
 
     private final Topics topics;
     private final String group;
@@ -44,6 +45,14 @@ final class Partitions {
      * the others came later, so none may be skipped. The commits pass it on.
      */
     private final Map<String, Integer> firstWidths = new HashMap<>();
+
+    /**
+     * Where each partition ended when the group began with it, or when another program had set its offset. What
+     * compaction deletes below that is taken to have been missing then. The commits pass it on.
+     */
+    private final Map<TopicPartition, Long> firstEnds = new HashMap<>();
+
+    private final Set<TopicPartition> knownToBeCompacted = new HashSet<>();
 
     /** @param start where a partition without a committed offset starts, or null if that is an error */
     Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag) {
@@ -62,23 +71,24 @@ final class Partitions {
      * the new topic's leaders for outdated, and never fetches from them.
      */
     Map<TopicPartition, OffsetAndMetadata> commits() {
-        return Maps.transformValues(
+        return Maps.transformEntries(
                 done,
-                each -> new OffsetAndMetadata(
+                (partition, each) -> new OffsetAndMetadata(
                         each.offset(),
                         each.metadata()
                                 + FIRST_WIDTH
                                 + firstWidths.get(each.metadata())
+                                + (firstEnd(partition) > each.offset() ? FIRST_END + firstEnd(partition) : "")
                                 + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse("")));
     }
 
     private static Optional<Integer> epochOf(OffsetAndMetadata offset) {
-        return numberAfter(EPOCH, offset).or(offset::leaderEpoch);
+        return numberAfter(EPOCH, offset).map(Long::intValue).or(offset::leaderEpoch);
     }
 
-    private static Optional<Integer> numberAfter(String label, OffsetAndMetadata offset) {
-        Matcher number = Pattern.compile(label + "(\\d{1,9})\\b").matcher(offset.metadata());
-        return number.find() ? Optional.of(Integer.valueOf(number.group(1))) : Optional.empty();
+    private static Optional<Long> numberAfter(String label, OffsetAndMetadata offset) {
+        Matcher number = Pattern.compile(label + "(\\d{1,18})\\b").matcher(offset.metadata());
+        return number.find() ? Optional.of(Long.valueOf(number.group(1))) : Optional.empty();
     }
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> next) {
@@ -107,6 +117,7 @@ final class Partitions {
         Map<TopicPartition, OffsetAndMetadata> committed =
                 done.keySet().containsAll(existing) ? Map.of() : topics.committed();
         learnFirstWidths(layout, committed);
+        learnFirstEnds(Sets.difference(existing, done.keySet()), committed);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
             String id = layout.ids().get(partition.topic());
@@ -115,6 +126,7 @@ final class Partitions {
             if (known == null ? partition.partition() >= firstWidth : layout.isOfAnotherTopic(partition, known)) {
                 String why = firstWidth == 0 ? " is of a topic that was made again" : " was added";
                 LOG.warning(partition + why + ", and is read from its start.");
+                firstEnds.remove(partition);
                 done.put(partition, new OffsetAndMetadata(0, id));
             } else if (known == null) {
                 fresh.add(partition);
@@ -133,6 +145,42 @@ final class Partitions {
         publish();
     }
 
+    private void learnFirstEnds(Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed) {
+        Set<TopicPartition> begun = new HashSet<>();
+        for (TopicPartition partition : taken) {
+            OffsetAndMetadata commit = committed.get(partition);
+            if (commit == null || !Layout.namesItsTopic(commit)) {
+                begun.add(partition);
+            } else {
+                firstEnds.put(partition, numberAfter(FIRST_END, commit).orElse(0L));
+            }
+        }
+        firstEnds.putAll(topics.offsets(begun, OffsetSpec.latest()));
+    }
+
+    private long firstEnd(TopicPartition partition) {
+        return firstEnds.getOrDefault(partition, 0L);
+    }
+
+    /** The first offset from this one on at which {@link #onCompacted} has something to do. */
+    long firstToCheck(TopicPartition partition, long offset) {
+        return knownToBeCompacted.contains(partition) ? Math.max(offset, firstEnd(partition)) : offset;
+    }
+
+    /** @throws IllegalStateException if that record came after the group had begun */
+    void onCompacted(TopicPartition partition, long offset) {
+        if (offset >= firstEnd(partition)) {
+            throw gap(
+                    partition,
+                    "Kafka's compaction has deleted records of %s unread, first at offset %d"
+                            .formatted(partition, offset),
+                    "--to-offset " + Objects.requireNonNull(done.get(partition)).offset());
+        }
+        knownToBeCompacted.add(partition);
+        LOG.warning(partition + " is compacted below offset " + firstEnd(partition)
+                + ", so tags and removals may be missing.");
+    }
+
     private void learnFirstWidths(Layout layout, Map<TopicPartition, OffsetAndMetadata> committed) {
         layout.ids().forEach((topic, id) -> {
             boolean remade = !firstIds.computeIfAbsent(topic, first -> id).equals(id);
@@ -141,7 +189,9 @@ final class Partitions {
         committed.forEach((partition, offset) -> {
             String id = layout.ids().get(partition.topic());
             if (id != null && offset != null) {
-                (layout.isOfAnotherTopic(partition, offset) ? Optional.of(0) : numberAfter(FIRST_WIDTH, offset))
+                (layout.isOfAnotherTopic(partition, offset)
+                                ? Optional.of(0)
+                                : numberAfter(FIRST_WIDTH, offset).map(Long::intValue))
                         .ifPresent(width -> firstWidths.merge(id, width, Math::min));
             }
         });
@@ -162,7 +212,11 @@ final class Partitions {
         topics.offsets(Set.copyOf(refused.keySet()), OffsetSpec.earliest()).forEach((partition, oldest) -> {
             OffsetAndMetadata before = Objects.requireNonNull(done.get(partition));
             if (before.offset() < oldest) {
-                throw gap(partition, before.offset(), oldest);
+                throw gap(
+                        partition,
+                        "Kafka has deleted the records %d to %d of %s unread"
+                                .formatted(before.offset(), oldest - 1, partition),
+                        "--to-earliest");
             }
             long offset =
                     divergent.containsKey(partition) ? divergent.get(partition).offset() : oldest;
@@ -172,13 +226,12 @@ final class Partitions {
         publish();
     }
 
-    private IllegalStateException gap(TopicPartition partition, long from, long oldest) {
-        return new IllegalStateException(
-                ("Kafka has deleted the records %d to %d of %s unread, so tags and removals may be"
-                                + " missing. To go on without them, stop the group's processes and run `kafka-consumer-groups.sh"
-                                + " --bootstrap-server BROKER --group %s --topic %s:%d --reset-offsets --to-earliest --execute`."
-                                + " Then have the producers send their objects' tags and removals again.")
-                        .formatted(from, oldest - 1, partition, group, partition.topic(), partition.partition()));
+    private IllegalStateException gap(TopicPartition partition, String what, String reset) {
+        return new IllegalStateException(("%s, so tags and removals may be"
+                        + " missing. To go on without them, stop the group's processes and run `kafka-consumer-groups.sh"
+                        + " --bootstrap-server BROKER --group %s --topic %s:%d --reset-offsets %s --execute`."
+                        + " Then have the producers send their objects' tags and removals again.")
+                .formatted(what, group, partition.topic(), partition.partition(), reset));
     }
 
     private Map<TopicPartition, Long> startsOf(Set<TopicPartition> fresh) {

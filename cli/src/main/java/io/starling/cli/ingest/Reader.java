@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.starling.cli.ingest.Topics.Layout;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,10 @@ final class Reader implements ConsumerRebalanceListener {
     private final List<PollBudget> budgets;
     private final Survey survey;
     private final Partitions partitions;
+    private final Holes holes;
+
+    /** In each partition, the offset after those that were given out. */
+    private final Map<TopicPartition, Long> given = new HashMap<>();
 
     /** By the listener's calls. Under the newer group protocol, the consumer's own set shrinks some polls later. */
     private final Set<TopicPartition> own = new HashSet<>();
@@ -51,11 +56,17 @@ final class Reader implements ConsumerRebalanceListener {
 
     private boolean ended;
 
-    Reader(Consumer<byte[], byte[]> consumer, List<PollBudget> budgets, Survey survey, Partitions partitions) {
+    Reader(
+            Consumer<byte[], byte[]> consumer,
+            List<PollBudget> budgets,
+            Survey survey,
+            Partitions partitions,
+            Holes holes) {
         this.consumer = consumer;
         this.budgets = budgets;
         this.survey = survey;
         this.partitions = partitions;
+        this.holes = holes;
     }
 
     /** @param finishAll returns once every record that was given out is done */
@@ -77,6 +88,8 @@ final class Reader implements ConsumerRebalanceListener {
         try {
             layout = survey.layout();
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
+                stopAtDeleted(records);
+                records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
                 return records;
             }
             goBack(invalid);
@@ -151,6 +164,17 @@ final class Reader implements ConsumerRebalanceListener {
         partitions.forget(gone);
     }
 
+    private void stopAtDeleted(ConsumerRecords<?, ?> records) {
+        Map<TopicPartition, Long> deleted;
+        do {
+            deleted = holes.firstDeleted(records, Maps.transformEntries(given, partitions::firstToCheck));
+            if (!deleted.isEmpty()) {
+                handOver(HANDOVER_PATIENCE); // The next run stops too.
+                deleted.forEach(partitions::onCompacted);
+            }
+        } while (!deleted.isEmpty());
+    }
+
     /** Sets the consumer to the first record that is not done, in each partition. */
     private void goBack(@Nullable InvalidOffsetException invalid) {
         finishAll.run();
@@ -161,6 +185,8 @@ final class Reader implements ConsumerRebalanceListener {
             partitions.onOutOfRange(outOfRange);
         }
         partitions.done().forEach(consumer::seek);
+        given.clear();
+        partitions.done().forEach((partition, next) -> given.put(partition, next.offset()));
         ahead = false;
     }
 

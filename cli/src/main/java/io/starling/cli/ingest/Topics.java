@@ -49,8 +49,12 @@ class Topics implements AutoCloseable {
         }
 
         /** An offset that was committed by another program names no id. */
+        static boolean namesItsTopic(OffsetAndMetadata offset) {
+            return offset.metadata().startsWith(ID_PREFIX);
+        }
+
         boolean isOfAnotherTopic(TopicPartition partition, OffsetAndMetadata offset) {
-            return offset.metadata().startsWith(ID_PREFIX)
+            return namesItsTopic(offset)
                     && !offset.metadata().startsWith(ids.getOrDefault(partition.topic(), ID_PREFIX + " "));
         }
     }

@@ -32,7 +32,7 @@ class ReaderTest {
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
         var partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag);
-        var reader = new Reader(consumer, List.of(), new Survey(Brokers::new, lag), partitions);
+        var reader = new Reader(consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null, lag));
         reader.subscribe(List.of("fixes"), () -> {});
         consumer.rebalance(List.of(KEPT, GIVEN_UP));
         reader.poll(Duration.ZERO);

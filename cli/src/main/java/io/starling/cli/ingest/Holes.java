@@ -1,0 +1,75 @@
+package io.starling.cli.ingest;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.starling.cli.ingest.Batches.Batch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Finds the offsets that a poll has passed over because compaction has deleted their records. A transaction's marker
+ * and aborted records are passed over too, but they are still in the log.
+ */
+final class Holes {
+    private final Batches batches;
+    private final Lag lag;
+
+    Holes(Batches batches, Lag lag) {
+        this.batches = batches;
+        this.lag = lag;
+    }
+
+    /** For each partition that has one, the first such offset from the given one on. */
+    Map<TopicPartition, Long> firstDeleted(ConsumerRecords<?, ?> records, Map<TopicPartition, Long> from) {
+        Map<TopicPartition, Long> deleted = new HashMap<>();
+        Map<TopicPartition, RangeSet<Long>> open = new HashMap<>();
+        records.nextOffsets().forEach((partition, next) -> {
+            long first = from.getOrDefault(partition, next.offset());
+            open.put(partition, passedOver(records.records(partition), first, next.offset()));
+        });
+        open.values().removeIf(RangeSet::isEmpty);
+        if (open.isEmpty() || !lag.isOwnBehind(open.keySet(), System.nanoTime())) {
+            return deleted; // They are too young to be compacted, and to ask would delay every transaction's records.
+        }
+        while (!open.isEmpty()) {
+            batches.from(Maps.transformValues(open, Holes::first)).forEach((partition, stored) -> {
+                RangeSet<Long> holes = open.getOrDefault(partition, TreeRangeSet.create());
+                stored.stream()
+                        .filter(Batch::whole)
+                        .forEach(batch -> holes.remove(Range.closedOpen(batch.first(), batch.last() + 1)));
+                if (!holes.isEmpty()
+                        && first(holes) <= stored.get(stored.size() - 1).last()) {
+                    deleted.put(partition, first(holes));
+                    holes.clear();
+                }
+            });
+            open.values().removeIf(RangeSet::isEmpty);
+        }
+        return deleted;
+    }
+
+    private static RangeSet<Long> passedOver(List<? extends ConsumerRecord<?, ?>> records, long from, long next) {
+        RangeSet<Long> holes = TreeRangeSet.create();
+        long expected = from;
+        for (ConsumerRecord<?, ?> record : records) {
+            if (record.offset() > expected) {
+                holes.add(Range.closedOpen(expected, record.offset()));
+            }
+            expected = Math.max(expected, record.offset() + 1);
+        }
+        if (next > expected) {
+            holes.add(Range.closedOpen(expected, next));
+        }
+        return holes;
+    }
+
+    private static long first(RangeSet<Long> holes) {
+        return holes.span().lowerEndpoint();
+    }
+}
