@@ -200,6 +200,31 @@ class IngestFaultsIT extends EndToEnd {
     }
 
     @Test
+    void keepsTheTagsOfKeysThatMoveWhenAPartitionIsAdded() throws Exception {
+        upWithTopic(2);
+        starling.run(ingest + " --until-caught-up");
+        addPartition(2);
+        // Whichever partition is read first, it has later reports of objects whose earlier ones are in another.
+        try (var producer = producer()) {
+            for (int from = 0; from < 3; from++) {
+                for (int to = 0; to < 3; to++) {
+                    String id = "van-" + from + "-" + to;
+                    producer.send(new ProducerRecord<>("fixes", from, id, update(id, 1, ",\"tags\":[\"busy\"]")))
+                            .get();
+                    producer.send(new ProducerRecord<>("fixes", to, id, update(id, 2, "")))
+                            .get();
+                }
+            }
+        }
+
+        starling.run(ingest + " --until-caught-up");
+
+        assertThat(client.query(Queries.circle(10, 50, 10).build()).join().getMembersList())
+                .hasSize(9)
+                .allMatch(van -> van.getSeq() == 2 && van.getTagsList().equals(List.of("busy")));
+    }
+
+    @Test
     void readsAMirrorWholeAlsoWhereNoOffsetWasCopied() throws Exception {
         upWithTopic(2);
         Files.writeString(folder.resolve("client.properties"), "auto.offset.reset=latest");

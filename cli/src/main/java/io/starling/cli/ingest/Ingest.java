@@ -85,7 +85,9 @@ public final class Ingest {
                         checkTopics(kafka, consumer, producer);
                     }
                     var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
-                    var reader = new Reader(consumer, List.of(keys, values), survey, partitions, holes);
+                    Scout.Sink sink = records -> applyAhead(records, client, tally);
+                    var growth = new Growth(route.scoutSources(), topics, partitions, sink, System::nanoTime);
+                    var reader = new Reader(consumer, List.of(keys, values), survey, partitions, holes, growth);
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
                     survey.start();
                     reader.subscribe(kafka.topics, ingest::finishAll);
@@ -154,12 +156,25 @@ public final class Ingest {
         LOG.warning("Waiting for the cluster to take the records. `starling status` says why it does not.");
     }
 
-    /** If this fails the batch stays first, so that no later one can be committed over it. */
-    private void finishOldest() {
-        PolledBatch batch = unsettled.element();
+    private static void await(PolledBatch batch) {
         while (!batch.settlesWithin(REPORT_EVERY)) {
             warnOfWait();
         }
+    }
+
+    /** They are sent again in their turn, and the bad ones are set aside then. */
+    private static void applyAhead(ConsumerRecords<byte[], byte[]> records, StarlingClient client, Tally tally) {
+        var batch = new PolledBatch(records, client);
+        await(batch);
+        Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
+        batch.conclude(counts);
+        tally.counts.merge(Outcome.APPLIED, counts.getOrDefault(Outcome.APPLIED, 0L), Long::sum);
+    }
+
+    /** If this fails the batch stays first, so that no later one can be committed over it. */
+    private void finishOldest() {
+        PolledBatch batch = unsettled.element();
+        await(batch);
         List<Rejected> rejected = batch.conclude(tally.counts);
         badRecords.setAside(rejected);
         if (!rejected.isEmpty()) {

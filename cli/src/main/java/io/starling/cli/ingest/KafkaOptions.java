@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -75,21 +76,38 @@ public final class KafkaOptions {
         if (topics.contains(badTopic)) {
             throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);
         }
-        Map<String, Object> settings = settings();
+        Map<String, Object> settings = consumerSettings();
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none"); // Or it would skip deleted records unseen.
-        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation());
-        settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);
-        settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
-        // An added partition waits for this long, and results are stale meanwhile.
-        settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
         // A killed process keeps its partitions for this long. Under the newer protocol only the broker may set it.
         if (!"consumer".equalsIgnoreCase(String.valueOf(settings.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG)))) {
             settings.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         }
         settings.put(ConsumerConfig.GROUP_ID_CONFIG, group);
-        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         return new KafkaConsumer<>(settings, keys, values);
+    }
+
+    Supplier<Scout.Source> scoutSources() throws IOException {
+        Map<String, Object> settings = consumerSettings();
+        settings.keySet().removeIf(name -> name.startsWith("group."));
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest"); // The group's consumer stops at a gap.
+        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10); // A fetch that waits holds up the broker's next one.
+        return () -> {
+            var keys = new PollBudget();
+            var values = new PollBudget();
+            return new Scout.Source(new KafkaConsumer<>(settings, keys, values), List.of(keys, values));
+        };
+    }
+
+    private Map<String, Object> consumerSettings() throws IOException {
+        Map<String, Object> settings = settings();
+        settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation());
+        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        settings.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 4000);
+        settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+        // An added partition waits for this long, and results are stale meanwhile.
+        settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
+        return settings;
     }
 
     Topics topics() throws IOException {

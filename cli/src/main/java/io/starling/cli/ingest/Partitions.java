@@ -54,6 +54,8 @@ final class Partitions {
 
     private final Set<TopicPartition> knownToBeCompacted = new HashSet<>();
 
+    private final Widths widths = new Widths();
+
     /** @param start where a partition without a committed offset starts, or null if that is an error */
     Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag) {
         this.topics = topics;
@@ -64,6 +66,38 @@ final class Partitions {
 
     Map<TopicPartition, OffsetAndMetadata> done() {
         return Map.copyOf(done);
+    }
+
+    Widths widths() {
+        return widths;
+    }
+
+    /** For each of these, whoever reads it, an offset below which no record is still to be sent. */
+    Map<TopicPartition, Long> doneByGroup(Set<TopicPartition> wanted, Layout layout) {
+        Map<TopicPartition, OffsetAndMetadata> committed =
+                done.keySet().containsAll(wanted) ? Map.of() : topics.committed();
+        Map<TopicPartition, Long> offsets = new HashMap<>();
+        Set<TopicPartition> fresh = new HashSet<>();
+        for (TopicPartition partition : wanted) {
+            OffsetAndMetadata known = done.getOrDefault(partition, committed.get(partition));
+            if (isReadFromStart(partition, known, layout)) {
+                offsets.put(partition, 0L);
+            } else if (known == null) {
+                fresh.add(partition);
+            } else {
+                offsets.put(partition, known.offset());
+            }
+        }
+        if (!fresh.isEmpty()) {
+            offsets.putAll(startsOf(fresh));
+        }
+        return offsets;
+    }
+
+    private boolean isReadFromStart(TopicPartition partition, @Nullable OffsetAndMetadata known, Layout layout) {
+        return known == null
+                ? partition.partition() >= firstWidths.getOrDefault(layout.ids().get(partition.topic()), 0)
+                : layout.isOfAnotherTopic(partition, known);
     }
 
     /**
@@ -78,6 +112,7 @@ final class Partitions {
                         each.metadata()
                                 + FIRST_WIDTH
                                 + firstWidths.get(each.metadata())
+                                + widths.inWords(each.metadata())
                                 + (firstEnd(partition) > each.offset() ? FIRST_END + firstEnd(partition) : "")
                                 + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse("")));
     }
@@ -86,7 +121,7 @@ final class Partitions {
         return numberAfter(EPOCH, offset).map(Long::intValue).or(offset::leaderEpoch);
     }
 
-    private static Optional<Long> numberAfter(String label, OffsetAndMetadata offset) {
+    static Optional<Long> numberAfter(String label, OffsetAndMetadata offset) {
         Matcher number = Pattern.compile(label + "(\\d{1,18})\\b").matcher(offset.metadata());
         return number.find() ? Optional.of(Long.valueOf(number.group(1))) : Optional.empty();
     }
@@ -105,25 +140,27 @@ final class Partitions {
 
     /** Whether each of these has an offset in the topic that has its name now. */
     boolean arePlaced(Set<TopicPartition> assigned, Layout layout) {
-        return assigned.stream()
-                .allMatch(partition -> done.containsKey(partition)
-                        && (!layout.ids().containsKey(partition.topic())
-                                || !layout.isOfAnotherTopic(partition, done.get(partition))));
+        return widths.knows(layout)
+                && assigned.stream()
+                        .allMatch(partition -> done.containsKey(partition)
+                                && (!layout.ids().containsKey(partition.topic())
+                                        || !layout.isOfAnotherTopic(partition, done.get(partition))));
     }
 
     /** Finds where each of these goes on. No record may be under way. */
     void place(Set<TopicPartition> assigned, Layout layout) {
         Set<TopicPartition> existing = Sets.intersection(assigned, layout.partitions());
         Map<TopicPartition, OffsetAndMetadata> committed =
-                done.keySet().containsAll(existing) ? Map.of() : topics.committed();
+                done.keySet().containsAll(existing) && widths.knows(layout) ? Map.of() : topics.committed();
         learnFirstWidths(layout, committed);
+        widths.learn(layout, committed);
         learnFirstEnds(Sets.difference(existing, done.keySet()), committed);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
             String id = layout.ids().get(partition.topic());
             OffsetAndMetadata known = done.getOrDefault(partition, committed.get(partition));
             int firstWidth = Objects.requireNonNull(firstWidths.get(id));
-            if (known == null ? partition.partition() >= firstWidth : layout.isOfAnotherTopic(partition, known)) {
+            if (isReadFromStart(partition, known, layout)) {
                 String why = firstWidth == 0 ? " is of a topic that was made again" : " was added";
                 LOG.warning(partition + why + ", and is read from its start.");
                 firstEnds.remove(partition);

@@ -39,6 +39,7 @@ final class Reader implements ConsumerRebalanceListener {
     private final Survey survey;
     private final Partitions partitions;
     private final Holes holes;
+    private final Growth growth;
 
     /** In each partition, the offset after those that were given out. */
     private final Map<TopicPartition, Long> given = new HashMap<>();
@@ -61,12 +62,14 @@ final class Reader implements ConsumerRebalanceListener {
             List<PollBudget> budgets,
             Survey survey,
             Partitions partitions,
-            Holes holes) {
+            Holes holes,
+            Growth growth) {
         this.consumer = consumer;
         this.budgets = budgets;
         this.survey = survey;
         this.partitions = partitions;
         this.holes = holes;
+        this.growth = growth;
     }
 
     /** @param finishAll returns once every record that was given out is done */
@@ -89,8 +92,10 @@ final class Reader implements ConsumerRebalanceListener {
             layout = survey.layout();
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
                 stopAtDeleted(records);
-                records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
-                return records;
+                if (growth.clear(records, layout)) {
+                    records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
+                    return records;
+                }
             }
             goBack(invalid);
         } catch (RetriableException failure) {
@@ -125,6 +130,7 @@ final class Reader implements ConsumerRebalanceListener {
     /** The consumer is about to be closed, perhaps after a failure, and must commit nothing then. */
     void end() {
         ended = true;
+        growth.close();
     }
 
     @Override

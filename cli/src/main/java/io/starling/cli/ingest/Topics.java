@@ -93,6 +93,10 @@ class Topics implements AutoCloseable {
         return list(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
     }
 
+    Map<TopicPartition, Long> endOffsets(Set<TopicPartition> partitions) {
+        return Map.copyOf(Maps.transformValues(ends(partitions), ListOffsetsResultInfo::offset));
+    }
+
     Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
         return new HashMap<>(Maps.transformValues(list(partitions, which, isolation), ListOffsetsResultInfo::offset));
     }

@@ -32,7 +32,9 @@ class ReaderTest {
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
         var partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag);
-        var reader = new Reader(consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null, lag));
+        var growth = new Growth(null, new Brokers(), partitions, null, () -> 0);
+        var reader = new Reader(
+                consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null, lag), growth);
         reader.subscribe(List.of("fixes"), () -> {});
         consumer.rebalance(List.of(KEPT, GIVEN_UP));
         reader.poll(Duration.ZERO);
@@ -70,6 +72,11 @@ class ReaderTest {
             questionsForEnds.countDown();
             Uninterruptibles.awaitUninterruptibly(questionsForEnds);
             return Map.of();
+        }
+
+        @Override
+        Map<TopicPartition, Long> endOffsets(Set<TopicPartition> partitions) {
+            return offsets(partitions, OffsetSpec.latest());
         }
 
         @Override

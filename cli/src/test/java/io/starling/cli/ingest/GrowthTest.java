@@ -1,0 +1,174 @@
+package io.starling.cli.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Maps;
+import io.starling.cli.ingest.Topics.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A topic with two partitions, of which this process reads one. */
+@Timeout(60)
+class GrowthTest {
+    private static final TopicPartition OTHERS = new TopicPartition("fixes", 0);
+    private static final TopicPartition OWN = new TopicPartition("fixes", 1);
+    private static final Layout LAYOUT = new Layout(Map.of("fixes", "topic-id:1"), Set.of(OTHERS, OWN));
+
+    private static final String PLAIN = "{\"op\":\"update\",\"id\":\"a\",\"seq\":9,\"lon\":1,\"lat\":1}";
+    private static final String TAGGED = PLAIN.replace("}", ",\"t\\u0061gs\":[]}");
+    private static final String REMOVAL = "{\"op\":\"remove\",\"id\":\"b\",\"seq\":1}";
+
+    private final Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> logs =
+            Map.of(OTHERS, new ArrayList<>(), OWN, new ArrayList<>());
+    private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
+    private final List<String> appliedAhead = new ArrayList<>();
+    private Partitions partitions;
+    private Growth growth;
+    private long now;
+
+    @Test
+    void removalsGoFirstAndThenTagsAlsoFromAnotherProcessesPartition() {
+        start("topic-id:1 partitions:1");
+        List.of(PLAIN, TAGGED, "tags, remove", REMOVAL).forEach(value -> append(OTHERS, value));
+
+        read(PLAIN);
+
+        assertThat(appliedAhead).containsExactly(REMOVAL, TAGGED);
+    }
+
+    @Test
+    void aRecordWithTagsWaitsOnlyForRemovals() {
+        start("topic-id:1 partitions:1");
+        List.of(TAGGED, REMOVAL).forEach(value -> append(OTHERS, value));
+
+        read(TAGGED);
+
+        assertThat(appliedAhead).containsExactly(REMOVAL);
+    }
+
+    @Test
+    void nothingIsReadAheadInATopicThatHasNotGrown() {
+        start("topic-id:1 partitions:2");
+        append(OTHERS, TAGGED);
+
+        read(PLAIN);
+
+        assertThat(appliedAhead).isEmpty();
+    }
+
+    @Test
+    void theDoubtOutlastsRestartsUntilProducersHaveLearntAndTheGroupHasCaughtUp() {
+        start("topic-id:1 partitions:1");
+        read(PLAIN);
+        now += Growth.KEYS_MOVE_NANOS - 1;
+        read(PLAIN);
+        append(OTHERS, TAGGED);
+        now += SECONDS.toNanos(1);
+        read(PLAIN);
+        assertThat(appliedAhead).containsExactly(TAGGED);
+        assertThat(metadata()).contains(" partitions:1");
+
+        committed.put(OTHERS, new OffsetAndMetadata(1));
+        append(OTHERS, REMOVAL);
+        now += SECONDS.toNanos(1);
+        read(PLAIN);
+        assertThat(appliedAhead).containsExactly(TAGGED);
+        assertThat(metadata()).contains(" partitions:2");
+    }
+
+    @Test
+    void aBacklogFromBeforeTheGroupsOwnCommitsIsInDoubt() {
+        append(OTHERS, TAGGED);
+        start("");
+        start(metadata());
+
+        read(PLAIN);
+        assertThat(appliedAhead).containsExactly(TAGGED);
+
+        committed.put(OTHERS, new OffsetAndMetadata(1));
+        now += SECONDS.toNanos(1);
+        read(PLAIN);
+        assertThat(metadata()).endsWith(" partitions:2");
+    }
+
+    private void start(String metadata) {
+        logs.keySet().forEach(partition -> committed.put(partition, new OffsetAndMetadata(0, metadata)));
+        partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), new Lag());
+        partitions.place(Set.of(OWN), LAYOUT);
+        growth = new Growth(
+                () -> new Scout.Source(new LogConsumer(), List.of()),
+                new Brokers(),
+                partitions,
+                records -> records.forEach(record -> appliedAhead.add(new String(record.value(), UTF_8))),
+                () -> now);
+    }
+
+    private String metadata() {
+        return partitions.commits().get(OWN).metadata();
+    }
+
+    private ConsumerRecord<byte[], byte[]> append(TopicPartition to, String value) {
+        var record =
+                new ConsumerRecord<>("fixes", to.partition(), logs.get(to).size(), new byte[0], value.getBytes(UTF_8));
+        logs.get(to).add(record);
+        return record;
+    }
+
+    private void read(String value) {
+        var record = append(OWN, value);
+        var next = Map.of(OWN, new OffsetAndMetadata(record.offset() + 1));
+        while (!growth.clear(new ConsumerRecords<>(Map.of(OWN, List.of(record)), next), LAYOUT)) {
+            Thread.onSpinWait();
+        }
+        partitions.onDone(next);
+    }
+
+    private final class LogConsumer extends MockConsumer<byte[], byte[]> {
+        LogConsumer() {
+            super("none");
+        }
+
+        @Override
+        public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+            logs.forEach(
+                    (partition, log) -> log.stream().skip(position(partition)).forEach(this::addRecord));
+            return super.poll(timeout);
+        }
+    }
+
+    private final class Brokers extends Topics {
+        Brokers() {
+            super(null, List.of("fixes"), "group", IsolationLevel.READ_COMMITTED);
+        }
+
+        @Override
+        Map<TopicPartition, Long> endOffsets(Set<TopicPartition> wanted) {
+            return Maps.toMap(wanted, partition -> (long) logs.get(partition).size());
+        }
+
+        @Override
+        Map<TopicPartition, Long> offsets(Set<TopicPartition> wanted, OffsetSpec which) {
+            return endOffsets(wanted);
+        }
+
+        @Override
+        Map<TopicPartition, OffsetAndMetadata> committed() {
+            return committed;
+        }
+    }
+}
