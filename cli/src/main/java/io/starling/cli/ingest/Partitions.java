@@ -105,16 +105,18 @@ final class Partitions {
      * the new topic's leaders for outdated, and never fetches from them.
      */
     Map<TopicPartition, OffsetAndMetadata> commits() {
-        return Maps.transformEntries(
-                done,
-                (partition, each) -> new OffsetAndMetadata(
+        Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+        done.forEach((partition, each) -> commits.put(
+                partition,
+                new OffsetAndMetadata(
                         each.offset(),
                         each.metadata()
                                 + FIRST_WIDTH
                                 + firstWidths.get(each.metadata())
                                 + widths.inWords(each.metadata())
                                 + (firstEnd(partition) > each.offset() ? FIRST_END + firstEnd(partition) : "")
-                                + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse("")));
+                                + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse(""))));
+        return commits;
     }
 
     private static Optional<Integer> epochOf(OffsetAndMetadata offset) {

@@ -173,7 +173,9 @@ final class Reader implements ConsumerRebalanceListener {
     private void stopAtDeleted(ConsumerRecords<?, ?> records) {
         Map<TopicPartition, Long> deleted;
         do {
-            deleted = holes.firstDeleted(records, Maps.transformEntries(given, partitions::firstToCheck));
+            Map<TopicPartition, Long> from = new HashMap<>(given);
+            from.replaceAll(partitions::firstToCheck);
+            deleted = holes.firstDeleted(records, from);
             if (!deleted.isEmpty()) {
                 handOver(HANDOVER_PATIENCE); // The next run stops too.
                 deleted.forEach(partitions::onCompacted);
