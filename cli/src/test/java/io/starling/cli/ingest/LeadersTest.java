@@ -68,7 +68,7 @@ class LeadersTest {
         pass(0, List.of(OLD, NEW));
         assertThat(leaders.detour()).isNull();
         for (int number = 1; number <= 2; number++) {
-            while (now < 3 * number * Leaders.CUT_OFF_NANOS) {
+            while (now < 3L * number * Leaders.CUT_OFF_NANOS) {
                 pass(0, List.of(OLD, NEW));
             }
             pass(1, List.of(NEW, NEW));
