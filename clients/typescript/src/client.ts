@@ -85,7 +85,7 @@ export class Starling {
 
   /** Undefined if the object is absent. */
   async get(id: string): Promise<Member | undefined> {
-    if (id === '.' || id === '..') throw new StarlingError(`fetch takes '${id}' for a folder. Use a query by id.`);
+    if (id === '.' || id === '..') throw new StarlingError(`A URL takes '${id}' for a folder. Use a query by id.`);
     const answer = await this.#read<SentMember & { snapshot: number }>(`/v1/objects/${encodeURIComponent(id)}`);
     if (!answer) return undefined;
     const { snapshot, ...sent } = answer;

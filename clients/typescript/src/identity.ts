@@ -1,4 +1,6 @@
 // Which cluster the client means, since another may come to run at one of its addresses.
+import { setMaxListeners } from 'node:events';
+import { exchange } from './http.js';
 
 export const CLUSTER_HEADER = 'starling-cluster';
 const LONG_MS = 4000;
@@ -33,15 +35,21 @@ export class Identity {
     if (this.cluster && cluster && cluster !== this.cluster) this.#isUnsure = true;
   }
 
+  /** Whether a reply that names this cluster comes from a node that the client may use. */
+  isOwn(cluster: unknown): boolean {
+    return Boolean(cluster) && (!this.cluster || cluster === this.cluster);
+  }
+
   async #askAll(): Promise<void> {
     const answers: string[] = [];
     let failure = '';
     const abort = new AbortController();
+    setMaxListeners(0, abort.signal);
     const timer = setTimeout(() => abort.abort(), this.#patienceMs);
     await Promise.all(
       this.#urls.map(async (url) => {
         const cluster = await this.#ask(url, abort.signal).catch((error: Error) => {
-          failure ||= ` (${url}: ${error.cause ?? error.message})`;
+          failure ||= ` (${url}: ${error.message})`;
           return undefined;
         });
         if (cluster === undefined) return;
@@ -71,8 +79,7 @@ export class Identity {
   }
 
   async #ask(url: string, signal: AbortSignal): Promise<string | undefined> {
-    const reply = await fetch(`${url}/readyz`, { headers: this.#headers, signal });
-    await reply.arrayBuffer();
-    return reply.headers.get(CLUSTER_HEADER) ?? (reply.status < 500 ? '' : undefined);
+    const { status, headers } = await exchange(`${url}/readyz`, this.#headers, undefined, signal);
+    return headers[CLUSTER_HEADER]?.toString() ?? (status < 500 ? '' : undefined);
   }
 }

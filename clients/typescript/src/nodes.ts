@@ -1,11 +1,16 @@
 // Which node a request goes to, and when it goes to the next.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { exchange, type Reply } from './http.js';
 import { CLUSTER_HEADER, Identity } from './identity.js';
 import { StarlingError } from './messages.js';
 
 export const PAUSE_MS = 50;
 export const LONGEST_PAUSE_MS = 1000;
 const MOST_OPEN_REQUESTS = 100;
+const MOST_QUOTED_BYTES = 1000;
+// Older nodes do not name their cluster in every reply, so an answer is also known by how it begins.
+const ANSWER = /^\{"(id|snapshot)"/;
+const ABSENT = '{"error":"there is no object ';
 
 /** A node failed a request, which may still take effect. */
 export class Unanswered extends Error {}
@@ -17,6 +22,8 @@ export class Nodes {
   readonly retryForMs: number;
   readonly #urls: string[];
   readonly #queued = new Set<() => void>();
+  /** The servers that have turned a request away, not as nodes, since the last one was served. */
+  readonly #refusers = new Set<string>();
   #open = 0;
   #answeredAt = -Infinity;
   #at: number;
@@ -43,6 +50,19 @@ export class Nodes {
 
   leave(url: string): void {
     if (url === this.current) this.#at = (this.#at + 1) % this.#urls.length;
+  }
+
+  onServed(): void {
+    this.#refusers.clear();
+  }
+
+  /** Notes a refusal, and returns whether every server would answer the same. Only a node speaks for the others. */
+  isFinal(url: string, status: number, cluster: unknown): boolean {
+    if (status < 400 || status >= 500 || status === 408 || status === 429) return false;
+    if (this.identity.isOwn(cluster)) return true;
+    if (status === 404 || status === 405) return false; // No node is behind that address, for now.
+    this.#refusers.add(url);
+    return this.#urls.every((each) => this.#refusers.has(each));
   }
 
   /** Paces the attempts at a request for `retryForMs`, and yields for each the silence after which it is given up. */
@@ -72,6 +92,7 @@ export class Nodes {
       }
       const bytes = await this.#send(path, body, silenceMs);
       this.#answeredAt = performance.now();
+      this.onServed();
       return bytes;
     } finally {
       this.#open--;
@@ -84,16 +105,19 @@ export class Nodes {
     const headers = await this.identity.headers();
     if (!headers) throw new Unanswered(`${this.#urls.join(', ')}: ${this.identity.trouble}`);
     const url = this.current;
-    const { status, bytes } = await this.#exchange(url + path, headers, body, silenceMs).catch((failure: Error) => {
+    const reply = await this.#exchange(url + path, headers, body, silenceMs).catch((failure: Error) => {
       this.leave(url);
-      throw new Unanswered(`${url}: ${failure.cause ?? failure.message}`, { cause: failure });
+      throw new Unanswered(`${url}: ${failure.message}`, { cause: failure });
     });
-    if (status === 200) return bytes;
-    if (status === 404 && body === undefined) return undefined;
-    const message = `${url}: ${status} ${bytes.toString().trim()}`;
-    if (isFinal(status)) throw new StarlingError(message);
-    this.leave(url);
-    throw new Unanswered(message);
+    const { status, bytes } = reply;
+    const [cluster, start] = [reply.headers[CLUSTER_HEADER], bytes.toString('utf8', 0, MOST_QUOTED_BYTES)];
+    this.identity.onReply(cluster);
+    if (status === 200 && (cluster || ANSWER.test(start))) return bytes;
+    if (status === 404 && body === undefined && start.startsWith(ABSENT)) return undefined;
+    const message = `${url}: ${status} ${start.trim()}`;
+    const isFinal = this.isFinal(url, status, cluster);
+    if (!(isFinal && this.identity.isOwn(cluster))) this.leave(url);
+    throw isFinal ? new StarlingError(message) : new Unanswered(message);
   }
 
   async #exchange(
@@ -101,19 +125,11 @@ export class Nodes {
     headers: Record<string, string>,
     body: string | undefined,
     silenceMs: number,
-  ): Promise<{ status: number; bytes: Buffer }> {
+  ): Promise<Reply> {
     const abort = new AbortController();
-    const timer = setTimeout(() => abort.abort(new Error('no answer')), silenceMs);
+    const timer = setTimeout(() => abort.abort(), silenceMs);
     try {
-      const method = body === undefined ? 'GET' : 'POST';
-      const reply = await fetch(url, { method, body, headers, signal: abort.signal });
-      this.identity.onReply(reply.headers.get(CLUSTER_HEADER));
-      const parts: Uint8Array[] = [];
-      for await (const part of reply.body ?? []) {
-        parts.push(part);
-        timer.refresh();
-      }
-      return { status: reply.status, bytes: Buffer.concat(parts) };
+      return await exchange(url, headers, body, abort.signal, () => timer.refresh());
     } finally {
       clearTimeout(timer);
     }
@@ -123,9 +139,4 @@ export class Nodes {
 /** A timer can fire a little early. */
 export function hasLasted(start: number, ms: number): boolean {
   return performance.now() - start >= 0.9 * ms;
-}
-
-/** Whether every node would answer the same. */
-export function isFinal(status: number): boolean {
-  return status < 500 && status !== 408 && status !== 429;
 }

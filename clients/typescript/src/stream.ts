@@ -5,7 +5,7 @@ import WebSocket from 'ws';
 import { CLUSTER_HEADER } from './identity.js';
 import { parseBytes } from './json.js';
 import type { Query, SentResult } from './messages.js';
-import { LONGEST_PAUSE_MS, PAUSE_MS, isFinal, type Nodes } from './nodes.js';
+import { LONGEST_PAUSE_MS, PAUSE_MS, type Nodes } from './nodes.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
 
 const FRESH_MS = 500;
@@ -123,11 +123,14 @@ export class Stream {
       socket.on('close', () => end('the connection ended'));
       socket.on('unexpected-response', (_, { statusCode = 0, headers: replied }) => {
         identity.onReply(replied[CLUSTER_HEADER]);
-        if (isFinal(statusCode)) this.#failAll(`${url} rejected the stream with status ${statusCode}.`);
+        if (this.#nodes.isFinal(url, statusCode, replied[CLUSTER_HEADER])) {
+          this.#failAll(`${url} rejected the stream with status ${statusCode}.`);
+        }
         end(`status ${statusCode}`);
       });
       socket.on('upgrade', (reply) => (wire = reply.socket));
       socket.on('open', () => {
+        this.#nodes.onServed();
         this.#openedAt = performance.now();
         this.#awaited = new Set(this.#watches.keys());
         this.#ping();

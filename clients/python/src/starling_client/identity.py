@@ -41,6 +41,10 @@ class Identity:
         if self.cluster and headers.get(HEADER, self.cluster) != self.cluster:
             self._is_unsure = True
 
+    def is_own(self, headers: Mapping[str, str]) -> bool:
+        """Whether a reply says that it comes from a node that the client may use."""
+        return HEADER in headers and self.cluster in (None, "", headers[HEADER])
+
     async def _ask_all(self) -> None:
         answers: Counter[str] = Counter()
         start, self._failure = time.monotonic(), ""

@@ -4,18 +4,22 @@ import math
 import random
 import ssl
 import time
-from typing import AsyncIterator, Sequence
+from typing import AsyncIterator, Mapping, Sequence
 
 import aiohttp
 from yarl import URL
 
-from .identity import Identity
+from .identity import HEADER, Identity
 from .messages import StarlingError
 from .meter import Meter
 
 PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
 MOST_OPEN_REQUESTS = 100
+MOST_QUOTED_BYTES = 1000
+# Older nodes do not name their cluster in every reply, so an answer is also known by how it begins.
+ANSWERS = (b'{"id"', b'{"snapshot"')
+ABSENT = b'{"error":"there is no object '
 
 
 class Unanswered(Exception):
@@ -36,6 +40,7 @@ class Nodes:
         self.retry_for = retry_for
         self._turns = asyncio.Semaphore(MOST_OPEN_REQUESTS)
         self._answered_at = -math.inf
+        self._refusers: set[str] = set()  # They have turned a request away, not as nodes, since the last was served.
         self.meter = Meter()
         self.session = aiohttp.ClientSession(
             trace_configs=[self.meter.tracing],
@@ -53,6 +58,20 @@ class Nodes:
     def leave(self, url: str) -> None:
         if url == self.current:
             self._urls.append(self._urls.pop(0))
+
+    def on_served(self) -> None:
+        self._refusers.clear()
+
+    def is_final(self, url: str, status: int, headers: Mapping[str, str]) -> bool:
+        """Notes a refusal, and returns whether every server would answer the same. Only a node speaks for the rest."""
+        if not 400 <= status < 500 or status in (408, 429):
+            return False
+        if self.identity.is_own(headers):
+            return True
+        if status in (404, 405):
+            return False  # No node is behind that address, for now.
+        self._refusers.add(url)
+        return self._refusers.issuperset(self._urls)
 
     async def attempts(self) -> AsyncIterator[float]:
         """Paces a request's attempts for `retry_for`, and yields for each the silence after which it is given up."""
@@ -80,6 +99,7 @@ class Nodes:
                 raise Unanswered(f"{self.current}: it has not answered the requests before this one")
             content = await self._exchange(path, body, silence)
             self._answered_at = time.monotonic()
+            self.on_served()
             return content
 
     async def headers(self) -> dict[str, str]:
@@ -102,17 +122,12 @@ class Nodes:
             self.leave(url)
             raise Unanswered(f"{url}: {str(failure) or 'no answer'}") from failure
         content = b"".join(parts)
-        if reply.status == 200:
+        if reply.status == 200 and (HEADER in reply.headers or content.startswith(ANSWERS)):
             return content
-        if reply.status == 404 and body is None:
+        if reply.status == 404 and body is None and content.startswith(ABSENT):
             return None
-        message = f"{url}: {reply.status} {content.decode(errors='replace').strip()}"
-        if is_final(reply.status):
-            raise StarlingError(message)
-        self.leave(url)
-        raise Unanswered(message)
-
-
-def is_final(status: int) -> bool:
-    """Whether every node would answer the same."""
-    return status < 500 and status not in (408, 429)
+        message = f"{url}: {reply.status} {content[:MOST_QUOTED_BYTES].decode(errors='replace').strip()}"
+        is_final = self.is_final(url, reply.status, reply.headers)
+        if not (is_final and self.identity.is_own(reply.headers)):
+            self.leave(url)
+        raise StarlingError(message) if is_final else Unanswered(message)

@@ -12,7 +12,7 @@ from typing import Any
 import aiohttp
 
 from .messages import Query, StarlingError
-from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes, Unanswered, is_final
+from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes, Unanswered
 from .watch import Progress, Watch, WatchState
 
 FRESH_SECONDS = 0.5
@@ -92,7 +92,8 @@ class Stream:
                 log.warning("%s: %s", url, failure)
                 if isinstance(failure, aiohttp.WSServerHandshakeError):
                     self._nodes.identity.on_reply(failure.headers or {})
-                    if is_final(failure.status):
+                    if self._nodes.is_final(url, failure.status, failure.headers or {}):
+                        self._nodes.leave(url)
                         return self._end_all(f"{url} rejected the stream with status {failure.status}.")
             except Exception as failure:
                 return self._end_all(f"The stream from {url} cannot be read: {failure!r}")
@@ -128,6 +129,7 @@ class Stream:
         async with asyncio.timeout_at(deadline) as timer:
             socket = await self._nodes.session.ws_connect(
                 f"{url}/v1/watch?reports=true", max_msg_size=0, headers=headers)
+            self._nodes.on_served()
             self._progress, self._ping_times, lines = Progress(), {}, 0
             self._outbox = {name: state.line for name, state in self._watches.items()}
             self._opened_at, self._awaited = time.monotonic(), set(self._watches)

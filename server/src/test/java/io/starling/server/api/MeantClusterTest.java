@@ -9,6 +9,7 @@ import io.starling.api.CallHeaders;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MeantClusterTest {
@@ -47,6 +48,18 @@ class MeantClusterTest {
             assertThat(refusal.headers().firstValue("Starling-Cluster")).hasValue("cd");
             assertThat(served.get("/v1/status", "Starling-Cluster", "cd").statusCode())
                     .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void everyRefusalNamesTheCluster() throws Exception {
+        var ports = new ScriptedPorts();
+        ports.cluster = 0xcd;
+        try (var served = new Served(ports.ports())) {
+            for (var refusal : List.of(served.get("/v1/v1/objects/a"), served.post("/v1/query", "{"))) {
+                assertThat(refusal.statusCode()).isBetween(400, 404);
+                assertThat(refusal.headers().firstValue("Starling-Cluster")).hasValue("cd");
+            }
         }
     }
 }

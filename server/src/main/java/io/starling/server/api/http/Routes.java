@@ -101,6 +101,7 @@ final class Routes {
     }
 
     private Exchange.Use<Exchange> check(Exchange exchange) throws IOException {
+        nameCluster(exchange);
         checkFraming(exchange);
         HttpRequest request = exchange.request;
         if (allowsPage(exchange)) {
@@ -214,11 +215,11 @@ final class Routes {
     private void checkCluster(Exchange exchange) {
         String meant = exchange.request.headers().get(MeantCluster.HEADER);
         MeantCluster.refusal(meant, ports.admin().cluster()).ifPresent(reason -> {
-            nameCluster(exchange);
             throw Refusal.unavailable(reason);
         });
     }
 
+    /** In every reply, so that a client can tell a node's refusal from that of some other server at its address. */
     private void nameCluster(Exchange exchange) {
         long cluster = ports.admin().cluster();
         if (cluster != 0) {
@@ -345,7 +346,6 @@ final class Routes {
     }
 
     private void ready(Exchange exchange) {
-        nameCluster(exchange);
         checkReady(exchange);
         if (StampedBytes.isFromNodeThatWantsNoNewCallers(exchange.channel)) {
             throw Refusal.unavailable("The node's link to the gateways is too slow for new callers. Try another node.");
