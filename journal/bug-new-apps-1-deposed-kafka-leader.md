@@ -21,7 +21,9 @@ ask a chosen broker, so `BrokerLinks` uses the client beneath them.
 | `ingest` is cut off with it | 825 | 0 | The whole cut |
 | The leader is killed | 0 | 0 | 10 s, as before |
 
-**Cost.** Ten small requests a second to each broker. Results are stale while an in-sync follower is silent, until Kafka drops it, by default
-after 9 s if it has died; the partition's end stands still then too. A new version of Kafka's client may need changes in `BrokerLinks`, `Canvass` and `Batches`.
+**Cost.** Ten small requests a second to each broker. A quiet partition makes results stale, and `--until-caught-up` wait, while one of its in-sync
+followers does not answer `ingest`: until Kafka drops that follower, or for as long as only `ingest` cannot reach it. From the leader's side
+that looks the same as the second row. A busy partition needs no answer, since each replicated record shows that the followers still follow.
+A new version of Kafka's client may need changes in `BrokerLinks`, `Canvass`, `LogEnds` and `Batches`.
 
 **Tests.** `LeadersTest`, and `IngestFaultsIT.leavesALeaderThatDoesNotKnowThatItHasBeenReplaced` with two real brokers.

@@ -132,16 +132,10 @@ class IngestFaultsIT extends EndToEnd {
     @Test
     @Timeout(180)
     void leavesALeaderThatDoesNotKnowThatItHasBeenReplaced() throws Exception {
-        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
-        admin.createTopics(List.of(new NewTopic("starling-bad-records", 1, (short) 1)))
-                .all()
-                .get();
-        assertThat(committed()).isZero(); // That puts the group on the first broker.
+        upWithTheGroupOnTheFirstBroker();
         try (var link = broker.openControllerLink();
-                var second = new KafkaBroker(folder, broker)) {
-            while (admin.describeCluster().nodes().get().size() < 2) {
-                Thread.sleep(50);
-            }
+                var second = new KafkaBroker(folder, broker, KafkaBroker.Linked.CONTROLLER)) {
+            awaitSecondBroker();
             createTopic(new NewTopic("fixes", Map.of(0, List.of(2, 1))));
             sendCars(0, 100);
             Process running = starling.start(ingest.replace(broker.address, second.address));
@@ -156,6 +150,30 @@ class IngestFaultsIT extends EndToEnd {
             sendCars(0, 100);
 
             until(running, () -> count() == 200 && !isStale());
+        }
+    }
+
+    @Test
+    @Timeout(180)
+    void recordsThatWaitForAFollowerCountAsABacklog() throws Exception {
+        upWithTheGroupOnTheFirstBroker();
+        var settings = new HashMap<>(broker.settings());
+        settings.put("acks", "1");
+        try (var unused = new KafkaBroker(folder, broker, KafkaBroker.Linked.LEADER);
+                var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            awaitSecondBroker();
+            createTopic(new NewTopic("fixes", Map.of(0, List.of(1, 2))));
+            producer.send(new ProducerRecord<>("fixes", "van", update("van", 1, "")))
+                    .get();
+            Process running = starling.start(ingest + " --until-caught-up");
+            until(running, () -> starling.output().contains("Reading [fixes-0]"));
+
+            staysStale(running);
+
+            try (var unusedLink = broker.openFarLink(0)) {
+                assertThat(running.waitFor()).as(starling.output()).isZero();
+            }
+            assertThat(count()).isEqualTo(1);
         }
     }
 
@@ -346,11 +364,7 @@ class IngestFaultsIT extends EndToEnd {
             Process running = starling.start(ingest + " --until-caught-up");
             until(running, () -> committed() == 100);
 
-            // Long enough for the word of its start to lapse, and for it to have stopped if it saw no backlog.
-            for (int looks = 0; looks < 40; looks++) {
-                until(running, this::isStale);
-                Thread.sleep(50);
-            }
+            staysStale(running);
             stalled.abortTransaction();
 
             assertThat(running.waitFor()).as(starling.output()).isZero();
@@ -416,6 +430,28 @@ class IngestFaultsIT extends EndToEnd {
             Thread.sleep(50);
         }
         assertThat(stale).isTrue();
+    }
+
+    /** Long enough for the word of its start to lapse, and for it to have stopped if it saw no backlog. */
+    private void staysStale(Process running) throws Exception {
+        for (int looks = 0; looks < 40; looks++) {
+            until(running, this::isStale);
+            Thread.sleep(50);
+        }
+    }
+
+    private void upWithTheGroupOnTheFirstBroker() throws Exception {
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+        admin.createTopics(List.of(new NewTopic("starling-bad-records", 1, (short) 1)))
+                .all()
+                .get();
+        assertThat(committed()).isZero(); // That makes the topic of the groups.
+    }
+
+    private void awaitSecondBroker() throws Exception {
+        while (admin.describeCluster().nodes().get().size() < 2) {
+            Thread.sleep(50);
+        }
     }
 
     private void upWithTopic(int partitions) throws Exception {

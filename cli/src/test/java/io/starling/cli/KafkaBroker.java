@@ -47,27 +47,41 @@ final class KafkaBroker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
                 group.initial.rebalance.delay.ms=0
+                replica.lag.time.max.ms=600000
                 """.formatted(
                         address, controllerPort, folder.resolve("kafka"), farPort - 1, farPort));
     }
 
-    /** Broker 2 of the first one's cluster. It reaches the controller only while the first one's link to it is open. */
-    KafkaBroker(Path folder, KafkaBroker first) throws Exception {
+    /** What broker 2 reaches only while a link of the first broker is open. */
+    enum Linked {
+        CONTROLLER,
+        LEADER
+    }
+
+    /** Broker 2 of the first one's cluster. */
+    KafkaBroker(Path folder, KafkaBroker first, Linked linked) throws Exception {
+        int port = FreePorts.find(2);
         controllerPort = first.controllerPort;
         farPort = first.farPort;
-        address = "127.0.0.1:" + FreePorts.find(1);
+        address = "127.0.0.1:" + port;
         cluster = first.cluster;
         log = folder.resolve("kafka-2.log");
-        process =
-                start(folder.resolve("kafka-2.properties"), """
+        process = start(folder.resolve("kafka-2.properties"), """
                 process.roles=broker
                 node.id=2
-                listeners=PLAINTEXT://%s
+                listeners=PLAINTEXT://%s,FAR://127.0.0.1:%d
+                listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,FAR:PLAINTEXT
+                inter.broker.listener.name=%s
                 controller.listener.names=CONTROLLER
                 controller.quorum.voters=1@127.0.0.1:%d
                 log.dirs=%s
                 log.cleaner.dedupe.buffer.size=2000000
-                """.formatted(address, farPort, folder.resolve("kafka-2")));
+                """.formatted(
+                        address,
+                        port + 1,
+                        linked == Linked.LEADER ? "FAR" : "PLAINTEXT",
+                        linked == Linked.CONTROLLER ? farPort : controllerPort,
+                        folder.resolve("kafka-2")));
     }
 
     private Process start(Path file, String settings) throws Exception {

@@ -1,14 +1,11 @@
 package io.starling.cli.ingest;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -21,8 +18,6 @@ import org.apache.kafka.common.requests.FetchResponse;
 class Batches {
     private static final int BYTES_A_PARTITION = 256 << 10;
     private static final int BYTES_A_BROKER = 8 << 20;
-
-    private static final int BACKOFF_MS = 100;
 
     /** It is whole while it has a record for each of its offsets. */
     record Batch(long first, long last, boolean whole) {}
@@ -41,36 +36,23 @@ class Batches {
      * @throws TimeoutException if the brokers give none
      */
     Map<TopicPartition, List<Batch>> from(Map<TopicPartition, Long> offsets) {
-        Map<Node, Map<TopicPartition, FetchRequest.PartitionData>> questions = new HashMap<>();
-        offsets.forEach((partition, offset) -> leaders.find(
-                partition,
-                (Node leader, Term term) -> questions
-                        .computeIfAbsent(leader, none -> new HashMap<>())
-                        .put(
-                                partition,
-                                new FetchRequest.PartitionData(
-                                        term.topicId(), offset, -1, BYTES_A_PARTITION, Optional.empty()))));
         Map<TopicPartition, List<Batch>> found = new HashMap<>();
-        int[] awaited = {questions.size()};
-        long deadline = System.nanoTime() + MILLISECONDS.toNanos(Topics.PATIENCE_MS);
-        links.listen(0); // It notices the links that have been closed since the last call.
-        while (awaited[0] > 0 && System.nanoTime() - deadline < 0) {
-            questions
-                    .entrySet()
-                    .removeIf(each -> links.ask(each.getKey(), toFetch(each.getValue()), answer -> {
-                        take(each.getValue(), answer, found);
-                        awaited[0]--;
-                    }));
-            links.listen(10);
-        }
+        links.askAll(
+                leaders.byLeader(offsets::containsKey),
+                terms -> toFetch(terms, offsets),
+                (terms, answer) -> take(terms, answer, found));
         if (found.isEmpty()) {
-            links.listen(BACKOFF_MS);
-            throw new TimeoutException("They do not say why " + offsets.keySet() + " lack some offsets");
+            throw links.backOff("They do not say why " + offsets.keySet() + " lack some offsets");
         }
         return Map.copyOf(found);
     }
 
-    private static FetchRequest.Builder toFetch(Map<TopicPartition, FetchRequest.PartitionData> wanted) {
+    private static FetchRequest.Builder toFetch(Map<TopicPartition, Term> terms, Map<TopicPartition, Long> offsets) {
+        Map<TopicPartition, FetchRequest.PartitionData> wanted = new HashMap<>();
+        terms.forEach((partition, term) -> wanted.put(
+                partition,
+                new FetchRequest.PartitionData(
+                        term.topicId(), offsets.getOrDefault(partition, 0L), -1, BYTES_A_PARTITION, Optional.empty())));
         // Versions after 12 name a topic only by its id, which old brokers do not give.
         boolean haveIds = wanted.values().stream().noneMatch(each -> each.topicId.equals(Uuid.ZERO_UUID));
         return FetchRequest.Builder.forConsumer(haveIds ? ApiKeys.FETCH.latestVersion(false) : 12, 0, 1, wanted)
@@ -78,11 +60,9 @@ class Batches {
     }
 
     private static void take(
-            Map<TopicPartition, FetchRequest.PartitionData> wanted,
-            AbstractResponse answer,
-            Map<TopicPartition, List<Batch>> found) {
+            Map<TopicPartition, Term> terms, AbstractResponse answer, Map<TopicPartition, List<Batch>> found) {
         Map<Uuid, String> names = new HashMap<>();
-        wanted.forEach((partition, each) -> names.put(each.topicId, partition.topic()));
+        terms.forEach((partition, term) -> names.put(term.topicId(), partition.topic()));
         for (var topic : ((FetchResponse) answer).data().responses()) {
             String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
             for (var partition : topic.partitions()) {

@@ -1,7 +1,12 @@
 package io.starling.cli.ingest;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
 import org.apache.kafka.clients.ClientUtils;
@@ -11,6 +16,7 @@ import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
@@ -24,7 +30,10 @@ import org.apache.kafka.common.utils.internals.LogContext;
  * interface may change with Kafka's version. One thread uses it.
  */
 final class BrokerLinks implements AutoCloseable {
-    private static final int QUESTIONS_AT_ONCE = 3;
+    /** That keeps the pace of the {@link Canvass} up to a round trip of 200 ms. */
+    private static final int QUESTIONS_AT_ONCE = 6;
+
+    private static final int PAUSE_MS = 100;
     private static final long FIRST_BACKOFF_MS = 50;
     private static final long LONGEST_BACKOFF_MS = 1_000;
 
@@ -70,6 +79,31 @@ final class BrokerLinks implements AutoCloseable {
                 }),
                 now);
         return true;
+    }
+
+    /** Asks each broker about its subject, and returns once all have answered or its patience is over. */
+    <T> void askAll(
+            Map<Node, T> subjects,
+            Function<T, AbstractRequest.Builder<?>> toQuestion,
+            BiConsumer<T, AbstractResponse> onAnswer) {
+        Map<Node, T> unasked = new HashMap<>(subjects);
+        int[] awaited = {subjects.size()};
+        long deadline = System.nanoTime() + MILLISECONDS.toNanos(Topics.PATIENCE_MS);
+        listen(0); // It notices the links that have been closed since the last call.
+        while (awaited[0] > 0 && System.nanoTime() - deadline < 0) {
+            unasked.entrySet()
+                    .removeIf(each -> ask(each.getKey(), toQuestion.apply(each.getValue()), answer -> {
+                        onAnswer.accept(each.getValue(), answer);
+                        awaited[0]--;
+                    }));
+            listen(10);
+        }
+    }
+
+    /** Pauses, since the caller will try again, and returns what it must throw. */
+    TimeoutException backOff(String why) {
+        listen(PAUSE_MS);
+        return new TimeoutException(why);
     }
 
     /** Returns after any traffic, or after this time. */

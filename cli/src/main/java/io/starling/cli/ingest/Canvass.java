@@ -18,25 +18,30 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
-/** Keeps {@link Leaders} told of each broker's view, on a thread of its own. */
+/** Keeps {@link Leaders} told of each broker's view, and the {@link Lag} of the ends, on a thread of its own. */
 final class Canvass implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger(Canvass.class.getName());
 
-    private static final long EVERY_NANOS = MILLISECONDS.toNanos(100);
+    private static final long ENDS_EVERY_NANOS = MILLISECONDS.toNanos(50);
+    private static final int ENDS_A_VIEW = 2;
 
     private final BrokerLinks links;
     private final Topics topics;
     private final List<String> names;
     private final Leaders leaders;
+    private final LogEnds ends;
+    private final Lag lag;
     private final RateLimiter searches = RateLimiter.create(1);
     private Collection<Node> brokers = List.of();
     private volatile boolean closed;
 
-    Canvass(BrokerLinks links, Topics topics, List<String> names, Leaders leaders) {
+    Canvass(BrokerLinks links, Topics topics, List<String> names, Leaders leaders, Lag lag) {
         this.links = links;
         this.topics = topics;
         this.names = names;
         this.leaders = leaders;
+        this.lag = lag;
+        ends = new LogEnds(links, leaders);
     }
 
     void start() {
@@ -89,8 +94,12 @@ final class Canvass implements AutoCloseable {
             });
             awaited[0] += asked ? 1 : 0;
         }
-        for (long left = EVERY_NANOS; left > 0; left = askedNanos + EVERY_NANOS - System.nanoTime()) {
-            links.listen(NANOSECONDS.toMillis(left) + 1);
+        for (int turn = 1; turn <= ENDS_A_VIEW; turn++) {
+            ends.askFor(lag);
+            long untilNanos = askedNanos + turn * ENDS_EVERY_NANOS;
+            do {
+                links.listen(Math.max(0, NANOSECONDS.toMillis(untilNanos - System.nanoTime())) + 1);
+            } while (System.nanoTime() - untilNanos < 0);
         }
         leaders.compare(System.nanoTime());
     }

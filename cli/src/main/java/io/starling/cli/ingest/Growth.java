@@ -32,7 +32,7 @@ final class Growth implements AutoCloseable {
     private record Scouts(Scout removals, Scout tags) {}
 
     private final Supplier<Scout.Source> sources;
-    private final Topics topics;
+    private final Scout.Ends ends;
     private final Partitions partitions;
     private final Scout.Sink sink;
     private final LongSupplier clock;
@@ -46,9 +46,14 @@ final class Growth implements AutoCloseable {
     /** The ends from when no more keys moved. The doubt is over once the group has done all below them. */
     private @Nullable Map<TopicPartition, Long> lastEnds;
 
-    Growth(Supplier<Scout.Source> sources, Topics topics, Partitions partitions, Scout.Sink sink, LongSupplier clock) {
+    Growth(
+            Supplier<Scout.Source> sources,
+            Scout.Ends ends,
+            Partitions partitions,
+            Scout.Sink sink,
+            LongSupplier clock) {
         this.sources = sources;
-        this.topics = topics;
+        this.ends = ends;
         this.partitions = partitions;
         this.sink = sink;
         this.clock = clock;
@@ -65,8 +70,8 @@ final class Growth implements AutoCloseable {
         }
         if (scouts == null) {
             Map<TopicPartition, Long> done = partitions.doneByGroup(doubted, layout);
-            var removals = new Scout(sources.get(), topics, done, PolledBatch::isRemoval, null, sink);
-            scouts = new Scouts(removals, new Scout(sources.get(), topics, done, PolledBatch::hasTags, removals, sink));
+            var removals = new Scout(sources.get(), ends, done, PolledBatch::isRemoval, null, sink);
+            scouts = new Scouts(removals, new Scout(sources.get(), ends, done, PolledBatch::hasTags, removals, sink));
         }
         long deadline = System.nanoTime() + TURN_NANOS;
         return scouts.removals.clear(records, deadline)
@@ -107,7 +112,7 @@ final class Growth implements AutoCloseable {
 
     private void lookAtGroup() {
         if (lastEnds == null && clock.getAsLong() - movedNanos >= 0) {
-            lastEnds = topics.endOffsets(doubted);
+            lastEnds = ends.of(doubted);
         }
         Map<TopicPartition, Long> done = partitions.doneByGroup(doubted, layout);
         lookedNanos = clock.getAsLong();

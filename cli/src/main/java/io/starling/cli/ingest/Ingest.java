@@ -65,11 +65,12 @@ public final class Ingest {
             KafkaOptions kafka, StarlingClient client, Lag lag, boolean untilCaughtUp, BooleanSupplier stopped)
             throws IOException {
         var leaders = new Leaders(lag);
-        try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders);
+        try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders, lag);
                 BrokerLinks links = kafka.links()) {
             lag.onFirstQuestion(System.nanoTime());
             canvass.start();
             var holes = new Holes(new Batches(links, leaders), lag);
+            var ends = new LogEnds(links, leaders);
             var tally = new Tally();
             // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
             for (boolean first = true; ; first = false) {
@@ -86,7 +87,7 @@ public final class Ingest {
                     }
                     var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
                     Scout.Sink sink = records -> applyAhead(records, client, tally);
-                    var growth = new Growth(route.scoutSources(), topics, partitions, sink, System::nanoTime);
+                    var growth = new Growth(route.scoutSources(), ends::await, partitions, sink, System::nanoTime);
                     var reader = new Reader(consumer, List.of(keys, values), survey, partitions, holes, growth);
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
                     survey.start();

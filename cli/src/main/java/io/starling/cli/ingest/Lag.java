@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +29,11 @@ public final class Lag {
 
     private record End(long offset, int epoch, long atNanos) {}
 
-    /** @param confirmedNanos when the brokers were asked who last confirmed it, or null if they do not */
-    record Leader(int epoch, @Nullable Long confirmedNanos) {}
+    /**
+     * @param confirmedNanos when the brokers were asked who last confirmed it, or null if they do not
+     * @param disputed whether they know different topics of its name
+     */
+    record Leader(int epoch, @Nullable Long confirmedNanos, boolean disputed) {}
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
@@ -41,11 +45,26 @@ public final class Lag {
         int caughtUpEpoch;
         boolean own;
         int epoch = -1;
+        long wayNanos = LONGEST_WAY_NANOS;
+
+        @Nullable
+        Long newestAskedNanos;
 
         /** Up to then it had no later leader, whose records the ends would lack. */
         long confirmedNanos;
 
         boolean everConfirmed;
+        boolean disputed;
+
+        @Nullable
+        End reached;
+
+        void confirm(long nanos) {
+            if (!disputed) {
+                confirmedNanos = nanos - confirmedNanos > 0 ? nanos : confirmedNanos;
+                everConfirmed = true;
+            }
+        }
 
         long lagNanos(long nowNanos) {
             return Math.max(nowNanos - caughtUpNanos, nowNanos - confirmedNanos);
@@ -63,17 +82,32 @@ public final class Lag {
             }
         }
 
+        void onEnd(long end, int endsEpoch, long askedNanos, long answeredNanos) {
+            if (endsEpoch < epoch || (newestAskedNanos != null && askedNanos - newestAskedNanos < 0)) {
+                return;
+            }
+            newestAskedNanos = askedNanos;
+            wayNanos = Math.min(wayNanos, (answeredNanos - askedNanos) / 2);
+            firstEnd = Math.min(firstEnd, end);
+            ends.removeIf(earlier -> earlier.offset >= end);
+            ends.add(new End(end, endsEpoch, askedNanos + wayNanos));
+            advance();
+            if (ends.size() > MOST_ENDS) {
+                ends.remove();
+            }
+        }
+
         void advance() {
             while (!ends.isEmpty() && ends.element().offset <= done) {
-                caughtUpEpoch = ends.element().epoch;
-                caughtUpNanos = ends.remove().atNanos;
+                End end = ends.remove();
+                reached = end;
+                caughtUpEpoch = end.epoch;
+                caughtUpNanos = end.atNanos;
             }
         }
     }
 
     private final Map<TopicPartition, Partition> partitions = new HashMap<>();
-    private long wayNanos = LONGEST_WAY_NANOS;
-    private @Nullable Long newestAskedNanos;
     private boolean listed;
     private @Nullable Long firstAskedNanos;
 
@@ -125,9 +159,9 @@ public final class Lag {
             Leader leader = leaders.get(name);
             if (leader != null) {
                 partition.onEpoch(leader.epoch);
-                if (allTracked && leader.confirmedNanos != null) {
-                    partition.confirmedNanos = leader.confirmedNanos + wayNanos;
-                    partition.everConfirmed = true;
+                partition.disputed = !allTracked || leader.disputed;
+                if (leader.confirmedNanos != null) {
+                    partition.confirm(leader.confirmedNanos + partition.wayNanos);
                 }
             }
         });
@@ -135,25 +169,26 @@ public final class Lag {
 
     /** Answers may come out of order, and from a leader that has been replaced. */
     synchronized void onEnds(Map<TopicPartition, ListOffsetsResultInfo> ends, long askedNanos, long answeredNanos) {
-        if (ends.isEmpty() || (newestAskedNanos != null && askedNanos - newestAskedNanos < 0)) {
-            return;
-        }
-        newestAskedNanos = askedNanos;
-        wayNanos = Math.min(wayNanos, (answeredNanos - askedNanos) / 2);
-        partitions.forEach((name, partition) -> {
-            ListOffsetsResultInfo answer = ends.get(name);
-            int epoch = answer == null ? -1 : answer.leaderEpoch().orElse(Integer.MAX_VALUE);
-            if (answer != null && epoch >= partition.epoch) {
-                long end = answer.offset();
-                partition.firstEnd = Math.min(partition.firstEnd, end);
-                partition.ends.removeIf(earlier -> earlier.offset >= end);
-                partition.ends.add(new End(end, epoch, askedNanos + wayNanos));
-                partition.advance();
-                if (partition.ends.size() > MOST_ENDS) {
-                    partition.ends.remove();
-                }
+        ends.forEach((name, answer) -> {
+            Partition partition = partitions.get(name);
+            if (partition != null) {
+                partition.onEnd(
+                        answer.offset(), answer.leaderEpoch().orElse(Integer.MAX_VALUE), askedNanos, answeredNanos);
             }
         });
+    }
+
+    /**
+     * A consumer has got the record before this offset, which the leader of this epoch wrote. So the in-sync replicas
+     * still followed that one when its log was shorter, whether or not they answer this process.
+     */
+    synchronized void onReplicated(TopicPartition name, long offset, int epoch) {
+        Partition partition = partitions.get(name);
+        if (partition != null && partition.epoch == epoch) {
+            Stream.concat(Stream.ofNullable(partition.reached), partition.ends.stream())
+                    .filter(end -> end.epoch == epoch && end.offset < offset)
+                    .forEach(end -> partition.confirm(end.atNanos));
+        }
     }
 
     /** Takes every partition that this process reads, with the offset below which its records are done. */

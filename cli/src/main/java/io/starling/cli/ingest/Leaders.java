@@ -10,7 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.logging.Logger;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -68,13 +68,16 @@ final class Leaders {
         return detour;
     }
 
-    /** Calls back with the partition's latest leader, if that one answers. */
-    synchronized void find(TopicPartition partition, BiConsumer<Node, Term> onLeader) {
-        Term term = newest.get(partition);
-        View leader = term == null ? null : views.get(term.leader);
-        if (term != null && leader != null) {
-            onLeader.accept(leader.broker, term);
-        }
+    /** These partitions by their latest leaders, without those whose leaders do not answer. */
+    synchronized Map<Node, Map<TopicPartition, Term>> byLeader(Predicate<TopicPartition> wanted) {
+        Map<Node, Map<TopicPartition, Term>> led = new HashMap<>();
+        newest.forEach((partition, term) -> {
+            View leader = views.get(term.leader);
+            if (leader != null && wanted.test(partition)) {
+                led.computeIfAbsent(leader.broker, none -> new HashMap<>()).put(partition, term);
+            }
+        });
+        return led;
     }
 
     /** Tells the lag what the views so far confirm. */
@@ -89,8 +92,9 @@ final class Leaders {
                     newest.merge(partition, term, (one, other) -> one.epoch < other.epoch ? other : one));
         }
         Map<TopicPartition, Lag.Leader> confirmed = new HashMap<>();
-        newest.forEach((partition, term) ->
-                confirmed.put(partition, new Lag.Leader(term.epoch, confirmedNanos(partition, term))));
+        newest.forEach((partition, term) -> confirmed.put(
+                partition,
+                new Lag.Leader(term.epoch, confirmedNanos(partition, term), isOfTwoTopics(partition, term))));
         lag.onLeaders(confirmed);
         avoidOutdated();
     }
@@ -98,7 +102,7 @@ final class Leaders {
     private @Nullable Long confirmedNanos(TopicPartition partition, Term term) {
         View leader = views.get(term.leader);
         Term own = leader == null ? null : leader.terms.get(partition);
-        if (leader == null || own == null || own.epoch != term.epoch || isOfTwoTopics(partition, term)) {
+        if (leader == null || own == null || own.epoch != term.epoch) {
             return null;
         }
         long nanos = leader.askedNanos;

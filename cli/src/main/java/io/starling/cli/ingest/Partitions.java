@@ -119,7 +119,7 @@ final class Partitions {
         return commits;
     }
 
-    private static Optional<Integer> epochOf(OffsetAndMetadata offset) {
+    static Optional<Integer> epochOf(OffsetAndMetadata offset) {
         return numberAfter(EPOCH, offset).map(Long::intValue).or(offset::leaderEpoch);
     }
 
@@ -132,6 +132,8 @@ final class Partitions {
         next.forEach((partition, offset) -> done.computeIfPresent(
                 partition,
                 (same, before) -> new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), before.metadata())));
+        next.forEach((partition, offset) ->
+                offset.leaderEpoch().ifPresent(epoch -> lag.onReplicated(partition, offset.offset(), epoch)));
         publish();
     }
 

@@ -22,13 +22,18 @@ final class Scout implements AutoCloseable {
         void apply(ConsumerRecords<byte[], byte[]> records);
     }
 
+    /** Where the partitions' logs end now. */
+    interface Ends {
+        Map<TopicPartition, Long> of(Set<TopicPartition> partitions);
+    }
+
     /** A consumer of no group, with the budgets that must be renewed for each of its polls. */
     record Source(Consumer<byte[], byte[]> consumer, List<PollBudget> budgets) {}
 
     private static final Duration POLL = Duration.ofMillis(10);
 
     private final Source source;
-    private final Topics topics;
+    private final Ends ends;
     private final Predicate<ConsumerRecord<byte[], byte[]>> wanted;
     private final @Nullable Scout before;
     private final Sink sink;
@@ -48,13 +53,13 @@ final class Scout implements AutoCloseable {
     /** @param before has the records that this one's must not overtake */
     Scout(
             Source source,
-            Topics topics,
+            Ends ends,
             Map<TopicPartition, Long> starts,
             Predicate<ConsumerRecord<byte[], byte[]>> wanted,
             @Nullable Scout before,
             Sink sink) {
         this.source = source;
-        this.topics = topics;
+        this.ends = ends;
         this.wanted = wanted;
         this.before = before;
         this.sink = sink;
@@ -81,10 +86,15 @@ final class Scout implements AutoCloseable {
     boolean clear(ConsumerRecords<?, ?> records, long deadlineNanos) {
         Map<TopicPartition, Long> next = Maps.transformValues(
                 Maps.filterKeys(records.nextOffsets(), reached::containsKey), OffsetAndMetadata::offset);
+        if (target != null) { // A new leader may have cut a log short.
+            Map<TopicPartition, Long> lowered = new HashMap<>(target);
+            ends.of(target.keySet()).forEach((partition, end) -> lowered.merge(partition, end, Math::min));
+            target = lowered;
+        }
         while (!covers(cleared, next)) {
             if (target == null) {
                 next.forEach((partition, offset) -> seen.merge(partition, offset, Math::max));
-                target = topics.endOffsets(Set.copyOf(reached.keySet()));
+                target = ends.of(Set.copyOf(reached.keySet()));
             }
             while (!covers(reached, target)) {
                 if (System.nanoTime() - deadlineNanos >= 0 || !step(deadlineNanos)) {

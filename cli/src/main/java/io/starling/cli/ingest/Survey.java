@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.starling.cli.ingest.Topics.Layout;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,16 +18,11 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Keeps a {@link Lag} told of the ends and the group's commits, and keeps the topics' layout recent. It has threads of
+ * Keeps a {@link Lag} told of the partitions and the group's commits, and keeps the topics' layout recent. It has threads of
  * its own, which no wait for the cluster holds up.
  */
 final class Survey implements AutoCloseable {
     private static final Logger LOG = Logger.getLogger(Survey.class.getName());
-
-    private static final long ENDS_EVERY_MS = 50;
-
-    /** So many questions for the ends may be under way, which keeps their pace up to a round trip of 150 ms. */
-    private static final int ENDS_AT_ONCE = 3;
 
     private static final long LAYOUT_EVERY_MS = 100;
     private static final long COMMITS_EVERY_MS = 200;
@@ -41,13 +35,12 @@ final class Survey implements AutoCloseable {
     private record Known(Layout layout, long askedNanos, long untilNanos) {}
 
     // A connection carries one question at a time, so with distant brokers they would hold each other up.
-    private final List<Topics> forEnds = new ArrayList<>();
     private final Topics forLayout;
     private final Topics forCommits;
 
     private final Lag lag;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            ENDS_AT_ONCE + 2,
+            2,
             new ThreadFactoryBuilder()
                     .setDaemon(true)
                     .setNameFormat("survey-%d")
@@ -56,16 +49,11 @@ final class Survey implements AutoCloseable {
 
     Survey(Topics.Source brokers, Lag lag) throws IOException {
         this.lag = lag;
-        while (forEnds.size() < ENDS_AT_ONCE) {
-            forEnds.add(brokers.open());
-        }
         forLayout = brokers.open();
         forCommits = brokers.open();
     }
 
     void start() {
-        RateLimiter ends = every(ENDS_EVERY_MS);
-        forEnds.forEach(topics -> repeat(() -> askEnds(topics), ends));
         repeat(this::askLayout, every(LAYOUT_EVERY_MS));
         repeat(this::askCommits, every(COMMITS_EVERY_MS));
     }
@@ -93,14 +81,7 @@ final class Survey implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdown();
-        forEnds.forEach(Topics::close);
         List.of(forLayout, forCommits).forEach(Topics::close);
-    }
-
-    private void askEnds(Topics topics) {
-        long askedNanos = System.nanoTime();
-        var ends = topics.ends(known.layout.partitions());
-        lag.onEnds(ends, askedNanos, System.nanoTime());
     }
 
     private void askCommits() {
@@ -109,6 +90,7 @@ final class Survey implements AutoCloseable {
             forCommits.committed().forEach((partition, offset) -> {
                 if (offset != null && !known.layout.isOfAnotherTopic(partition, offset)) {
                     committed.put(partition, offset.offset());
+                    Partitions.epochOf(offset).ifPresent(epoch -> lag.onReplicated(partition, offset.offset(), epoch));
                 }
             });
             lag.onCommitted(committed);

@@ -88,25 +88,12 @@ class Topics implements AutoCloseable {
         return layout;
     }
 
-    /** They count the records that wait behind an open transaction too, which a consumer cannot have yet. */
-    Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> partitions) {
-        return list(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
-    }
-
-    Map<TopicPartition, Long> endOffsets(Set<TopicPartition> partitions) {
-        return Map.copyOf(Maps.transformValues(ends(partitions), ListOffsetsResultInfo::offset));
-    }
-
     Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
-        return new HashMap<>(Maps.transformValues(list(partitions, which, isolation), ListOffsetsResultInfo::offset));
-    }
-
-    private Map<TopicPartition, ListOffsetsResultInfo> list(
-            Set<TopicPartition> partitions, OffsetSpec which, IsolationLevel level) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         partitions.forEach(partition -> asked.put(partition, which));
-        return await(admin.listOffsets(asked, new ListOffsetsOptions(level).timeoutMs(PATIENCE_MS))
+        var answers = await(admin.listOffsets(asked, new ListOffsetsOptions(isolation).timeoutMs(PATIENCE_MS))
                 .all());
+        return new HashMap<>(Maps.transformValues(answers, ListOffsetsResultInfo::offset));
     }
 
     Collection<Node> brokers() {

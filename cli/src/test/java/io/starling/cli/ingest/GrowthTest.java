@@ -21,6 +21,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic with two partitions, of which this process reads one. */
 @Timeout(60)
@@ -92,6 +93,24 @@ class GrowthTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "apps-2: nothing shows when the last producer has learnt of the new partitions",
+            withExceptions = AssertionError.class)
+    void tagsGoFirstAlsoIfTheirKeyMovesAfterSixMinutes() {
+        start("topic-id:1 partitions:1");
+        read(PLAIN);
+        now += Growth.KEYS_MOVE_NANOS;
+        read(PLAIN);
+        now += SECONDS.toNanos(1);
+        read(PLAIN);
+        append(OTHERS, TAGGED);
+
+        read(PLAIN);
+
+        assertThat(appliedAhead).containsExactly(TAGGED);
+    }
+
+    @Test
     void aBacklogFromBeforeTheGroupsOwnCommitsIsInDoubt() {
         append(OTHERS, TAGGED);
         start("");
@@ -112,10 +131,14 @@ class GrowthTest {
         partitions.place(Set.of(OWN), LAYOUT);
         growth = new Growth(
                 () -> new Scout.Source(new LogConsumer(), List.of()),
-                new Brokers(),
+                this::endsOf,
                 partitions,
                 records -> records.forEach(record -> appliedAhead.add(new String(record.value(), UTF_8))),
                 () -> now);
+    }
+
+    private Map<TopicPartition, Long> endsOf(Set<TopicPartition> wanted) {
+        return Maps.toMap(wanted, partition -> (long) logs.get(partition).size());
     }
 
     private String metadata() {
@@ -157,13 +180,8 @@ class GrowthTest {
         }
 
         @Override
-        Map<TopicPartition, Long> endOffsets(Set<TopicPartition> wanted) {
-            return Maps.toMap(wanted, partition -> (long) logs.get(partition).size());
-        }
-
-        @Override
         Map<TopicPartition, Long> offsets(Set<TopicPartition> wanted, OffsetSpec which) {
-            return endOffsets(wanted);
+            return endsOf(wanted);
         }
 
         @Override

@@ -17,7 +17,7 @@ class LagTest {
 
     LagTest() {
         lag.track(Set.of(FIXES), 0);
-        lag.onLeaders(Map.of(FIXES, new Lag.Leader(0, 1_000_000 * MILLI))); // No leader is in doubt here.
+        lag.onLeaders(Map.of(FIXES, new Lag.Leader(0, 1_000_000 * MILLI, false))); // No leader is in doubt here.
     }
 
     private static Map<TopicPartition, ListOffsetsResultInfo> endAt(long offset) {

@@ -54,6 +54,17 @@ class LeadersTest {
     }
 
     @Test
+    void aRecordThatTheLeaderHasReplicatedSinceSpeaksForASilentReplica() {
+        pass(0, List.of(OLD));
+        lag.onReplicated(FIXES, 7, 0);
+        lag.onReplicated(FIXES, 8, 1);
+        assertThat(lag.isBehind(now)).as("an earlier one, or a successor's").isTrue();
+
+        lag.onReplicated(FIXES, 8, 0);
+        assertThat(lag.isBehind(now)).isFalse();
+    }
+
+    @Test
     void isBehindWhileOnlyAnotherBrokerKnowsOfAPartitionOrTopic() {
         Term term = OLD.get(FIXES);
         pass(0, List.of(OLD, Map.of(FIXES, term, new TopicPartition("fixes", 1), term)));

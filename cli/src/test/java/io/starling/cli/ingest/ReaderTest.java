@@ -3,14 +3,11 @@ package io.starling.cli.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CountDownLatch;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,13 +23,12 @@ class ReaderTest {
     private static final TopicPartition GIVEN_UP = new TopicPartition("fixes", 1);
 
     private final Lag lag = new Lag();
-    private final CountDownLatch questionsForEnds = new CountDownLatch(3);
 
     @Test
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
         var partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag);
-        var growth = new Growth(null, new Brokers(), partitions, null, () -> 0);
+        var growth = new Growth(null, all -> Maps.toMap(all, any -> 0L), partitions, null, () -> 0);
         var reader = new Reader(
                 consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null, lag), growth);
         reader.subscribe(List.of("fixes"), () -> {});
@@ -46,18 +42,7 @@ class ReaderTest {
         assertThat(partitions.done()).containsOnlyKeys(KEPT);
     }
 
-    @Test
-    void asksForTheEndsAgainWhileAnswersAreOnTheirWay() throws Exception {
-        try (var survey = new Survey(Brokers::new, lag)) {
-            survey.start();
-
-            assertThat(Uninterruptibles.awaitUninterruptibly(questionsForEnds, Duration.ofSeconds(30)))
-                    .isTrue();
-        }
-    }
-
-    /** One connection, which carries one question at a time. No end is told before three have been asked for. */
-    private final class Brokers extends Topics {
+    private static final class Brokers extends Topics {
         Brokers() {
             super(null, List.of("fixes"), "group", IsolationLevel.READ_COMMITTED);
         }
@@ -65,18 +50,6 @@ class ReaderTest {
         @Override
         Layout layout() {
             return new Layout(Map.of("fixes", "topic-id:1"), Set.of(KEPT, GIVEN_UP));
-        }
-
-        @Override
-        synchronized Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> partitions) {
-            questionsForEnds.countDown();
-            Uninterruptibles.awaitUninterruptibly(questionsForEnds);
-            return Map.of();
-        }
-
-        @Override
-        Map<TopicPartition, Long> endOffsets(Set<TopicPartition> partitions) {
-            return offsets(partitions, OffsetSpec.latest());
         }
 
         @Override
