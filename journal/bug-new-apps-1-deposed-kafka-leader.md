@@ -26,4 +26,5 @@ followers does not answer `ingest`: until Kafka drops that follower, or for as l
 that looks the same as the second row. A busy partition needs no answer, since each replicated record shows that the followers still follow.
 A new version of Kafka's client may need changes in `BrokerLinks`, `Canvass`, `LogEnds` and `Batches`.
 
-**Tests.** `LeadersTest`, and `IngestFaultsIT.leavesALeaderThatDoesNotKnowThatItHasBeenReplaced` with two real brokers.
+**Tests.** `LeadersTest`. `IngestFaultsIT.leavesALeaderThatDoesNotKnowThatItHasBeenReplaced` has two real brokers, but passes without the fix too:
+its cut stops the old leader's heartbeats, and seemingly not its reading of the controller's log.

@@ -16,7 +16,7 @@ processes need not wait for each other. `Growth` ends the doubt once the group h
 `Widths` keeps it in the commits. A new group cannot know whether its topic has grown, so its first backlog is in doubt too.
 
 **Cost.** While in doubt, each process fetches the whole topic up to twice more, and sends its removals and tags. Records take a few more
-round trips, and an open transaction holds up all partitions. On an overloaded machine, only 140 of 389 and 388 of 633 progress lines were fresh meanwhile. A key that moves within about 200 ms of the change, before `ingest` has seen it,
+round trips, and an open transaction holds up all partitions. On an overloaded machine, from 2% to 61% of the progress lines were fresh meanwhile, in three runs. A key that moves within about 200 ms of the change, before `ingest` has seen it,
 or after six minutes, is not covered.
 
 **Tests.** `GrowthTest` in `cli`, where the key that moves after six minutes is expected to fail, and `IngestFaultsIT.keepsTheTagsOfKeysThatMoveWhenAPartitionIsAdded`.
