@@ -2,6 +2,9 @@
 import { once } from 'node:events';
 import http, { type IncomingMessage } from 'node:http';
 import https from 'node:https';
+import { lookupInTurns } from './addresses.js';
+
+const lookup = lookupInTurns();
 
 export interface Reply {
   status: number;
@@ -18,7 +21,7 @@ export async function exchange(
   onPart = (): unknown => undefined,
 ): Promise<Reply> {
   const method = body === undefined ? 'GET' : 'POST';
-  const request = (url.startsWith('https:') ? https : http).request(url, { method, headers, signal });
+  const request = (url.startsWith('https:') ? https : http).request(url, { method, headers, signal, lookup });
   request.on('error', () => {}); // One that matters also ends the wait for the reply, or its reading.
   try {
     const [reply] = (await once(request.end(body), 'response', { signal })) as [IncomingMessage];

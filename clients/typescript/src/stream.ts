@@ -2,6 +2,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
+import { lookupInTurns } from './addresses.js';
 import { CLUSTER_HEADER } from './identity.js';
 import { parseBytes } from './json.js';
 import type { Query, SentResult } from './messages.js';
@@ -30,6 +31,7 @@ const log = debuglog('starling');
 /** Pings its node, and registers everything at the next one when this one has not been fresh for too long. */
 export class Stream {
   readonly #nodes: Nodes;
+  readonly #lookup = lookupInTurns();
   readonly #watches = new Map<string, WatchState>();
   readonly #pingTimes = new Map<number, number>();
   #progress: Progress = { snapshot: 0, freshUntil: -Infinity, lagging: new Set() };
@@ -96,7 +98,7 @@ export class Stream {
     if (!headers) return identity.trouble;
     if (this.#watches.size === 0) return 'no watch is left';
     const { cluster } = identity;
-    const socket = new WebSocket(`${url}/v1/watch?reports=true`, { headers, maxPayload: 0 });
+    const socket = new WebSocket(`${url}/v1/watch?reports=true`, { headers, maxPayload: 0, lookup: this.#lookup });
     this.#socket = socket;
     this.#progress = { ...this.#progress, freshUntil: -Infinity };
     let deadline = performance.now() + this.#patienceMs;
