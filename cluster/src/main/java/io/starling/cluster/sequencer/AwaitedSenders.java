@@ -18,7 +18,7 @@ final class AwaitedSenders {
 
     private static final long FORGET_NANOS = SECONDS.toNanos(3);
 
-    /** Counts from when the ledger stores again. The sender may have ended for good. */
+    /** Counts from when the ledger stores and the regions serve again. The sender may have ended for good. */
     private static final long PATIENCE_NANOS = SECONDS.toNanos(10);
 
     /** Senders have no names. Those that can reach a node are back this long after the first, by their own pauses and a balancer's. */
@@ -60,7 +60,10 @@ final class AwaitedSenders {
             senders = before;
             heardNanos = nowNanos;
         }
-        if ((before != Senders.NONE && snapshot - state.snapshot() > OUTAGE_MICROS) || (!plannedAny && isAny())) {
+        // Cuts may go on while no node is ready, and then no balancer passes a sender on.
+        boolean out = snapshot - state.snapshot() > OUTAGE_MICROS
+                || !state.configuration().outage().isEmpty();
+        if ((before != Senders.NONE && out) || (!plannedAny && isAny())) {
             senders = Senders.AWAITED;
             resumedNanos = nowNanos;
             oneIsBack = false;

@@ -104,6 +104,27 @@ class SenderBehindTest {
         assertThat(staleCuts).hasSizeGreaterThan(10).containsOnly(true);
     }
 
+    @ParameterizedTest(name = "one reaches a node meanwhile: {0}")
+    @ValueSource(booleans = {false, true})
+    void theWaitBeginsOnlyOnceTheRegionsServeAgain(boolean oneIsDirect) {
+        ALL.forEach(name -> world.node(name).powerLoss());
+        world.runFor(millis(2000));
+        ALL.forEach(name -> nodes.start(name, ALL, 0));
+        world.runFor(millis(3000));
+        say(false, oneIsDirect ? 3000 : 0);
+        world.runFor(millis(12_000));
+        assertThat(nodes.status("a").orElseThrow().getProblemsList()).contains("The regions are loading.");
+
+        nodes.start("d", ALL);
+        staleCuts.clear();
+        world.runFor(millis(5000));
+        assertThat(nodes.status("a").orElseThrow().getProblemsList()).doesNotContain("The regions are loading.");
+        assertThat(staleCuts).hasSizeGreaterThan(10).containsOnly(true);
+
+        say(false, 1700);
+        assertThat(staleCuts).endsWith(false);
+    }
+
     @Test
     void oneThatNeverComesBackIsGivenUp() {
         restart(3);

@@ -26,8 +26,12 @@ public final class WholeNodes {
     private final Map<String, Node> nodes = new HashMap<>();
 
     public void start(String name, List<String> seeds) {
+        start(name, seeds, 1);
+    }
+
+    public void start(String name, List<String> seeds, int hosts) {
         var settings =
-                new NodeSettings(name, seeds, name + ":7000", name, "", 1, EnumSet.allOf(NodeSettings.Role.class));
+                new NodeSettings(name, seeds, name + ":7000", name, "", hosts, EnumSet.allOf(NodeSettings.Role.class));
         nodes.put(name, Node.start(settings, world.node(name).boot()));
     }
 
