@@ -33,6 +33,7 @@ final class Beats {
     private int emptyBeats = MOST_EMPTY_BEATS;
     private boolean barrierWanted;
     private boolean watched;
+    private boolean refusing;
 
     Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times) {
         this.env = env;
@@ -99,13 +100,14 @@ final class Beats {
         requests.drainTo(log);
         log.send();
         long now = env.nanos();
+        refusing = requests.keepsRefusing(now) || log.isLargeOneLate(now) || (refusing && log.isLiveOneOverdue(now));
         var beat = Beat.newBuilder()
                 .setSentNanos(now)
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setWatched(watched)
                 .setSenderStays(requests.senderStays(now))
-                .setRefusing(requests.keepsRefusing(now) || log.isLargeOneLate(now));
+                .setRefusing(refusing);
         requests.describeSenders(beat, now);
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;

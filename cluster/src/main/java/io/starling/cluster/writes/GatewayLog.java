@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class GatewayLog {
     private static final int MOST_UNCOMMITTED = 64;
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(120);
     private static final long MOST_RESENT_BYTES = 8 << 20;
-    private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+    static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
     /** A request that is not live is held back for no longer, so that it still has time for its answer once it is sent. */
     private static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(2);
@@ -41,6 +42,7 @@ final class GatewayLog {
     private final DoubleConsumer gatherSeconds;
     private final BatchLayout layout = new BatchLayout();
     private final LoadWindow window = new LoadWindow();
+    private final Congestion congestion = new Congestion();
     private final ArrayDeque<PackedRequest> live = new ArrayDeque<>();
     private final ArrayDeque<PackedRequest> loads = new ArrayDeque<>();
     private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
@@ -97,6 +99,11 @@ final class GatewayLog {
                 "The cutter has committed %d batches of this gateway's log, but only %d were sent",
                 record.getLength(),
                 sent);
+        for (OpenBatch batch : open) {
+            if (isUncommitted(batch) && batch.writer.getId() == record.getId() && batch.number <= record.getLength()) {
+                congestion.onCommitted(env.nanos() - batch.madeNanos, env.nanos());
+            }
+        }
         log = record;
         if (record.getSealed()) {
             takeBackVoid();
@@ -209,6 +216,14 @@ final class GatewayLog {
                 .anyMatch(request -> request.isLive() && request.isLarge());
     }
 
+    /** Whether a live request that may be a retry has not got through yet, in the time after which it would be sent again. */
+    boolean isLiveOneOverdue(long nowNanos) {
+        return Stream.concat(
+                        live.stream(),
+                        open.stream().filter(this::isUncommitted).flatMap(batch -> batch.requests.stream()))
+                .anyMatch(request -> request.isLive() && nowNanos - request.admittedNanos > RESEND_NANOS);
+    }
+
     void expire() {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
         if (log != null) {
@@ -227,6 +242,9 @@ final class GatewayLog {
                 if (isUncommitted(batch)) {
                     givenUp = true;
                     end(); // Nobody would send it again, and no later batch can be committed without it.
+                }
+                if (givenUp) {
+                    congestion.onVoid(batch.bytes, now);
                 }
                 batch.failAsUnknown(why);
             }
@@ -251,10 +269,14 @@ final class GatewayLog {
 
     private long allowanceNanos() {
         long nanos = 0;
+        long bytes = 0;
         for (OpenBatch batch : open) {
-            nanos += isUncommitted(batch) ? batch.allowanceNanos : 0;
+            if (isUncommitted(batch)) {
+                nanos += batch.allowanceNanos;
+                bytes += batch.bytes;
+            }
         }
-        return nanos;
+        return Math.max(nanos, congestion.allowanceNanos(bytes, env.nanos()));
     }
 
     private boolean isUncommitted(OpenBatch batch) {
@@ -264,6 +286,7 @@ final class GatewayLog {
     /** What a sealed log did not commit never applies, so it can go into the next one. */
     private void takeBackVoid() {
         while (!open.isEmpty() && isUncommitted(open.getLast())) {
+            congestion.onVoid(open.getLast().bytes, env.nanos());
             List<PackedRequest> requests = open.removeLast().requests;
             for (int i = requests.size() - 1; i >= 0; i--) {
                 queueOf(requests.get(i)).addFirst(requests.get(i));

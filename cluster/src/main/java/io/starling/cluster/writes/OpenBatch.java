@@ -17,7 +17,7 @@ import java.util.List;
 /** A batch that has been sent, and waits for each shard's outcomes from any one of its copies. */
 final class OpenBatch {
     /** A request is never divided, so a large one gets time for its copies on a link of about 100 Mbit/s. */
-    private static final long NANOS_PER_BYTE = 250;
+    static final long NANOS_PER_BYTE = 250;
 
     final WriterRecord writer;
     final long number;

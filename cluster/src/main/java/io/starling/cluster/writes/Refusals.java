@@ -19,6 +19,9 @@ final class Refusals {
     /** A sender that seldom writes and is refused each time also counts. */
     private static final long FORGET_NANOS = MILLISECONDS.toNanos(2_000);
 
+    /** Such a sender's pause, and the time that its next try may take to fail. */
+    private static final long RETRIED_NANOS = FORGET_NANOS + GatewayLog.PATIENCE_NANOS;
+
     /** Clients and balancers leave an unready node within two seconds, and a slow failover has ended by then too. */
     private static final long STAYING_NANOS = MILLISECONDS.toNanos(10_000);
 
@@ -49,6 +52,9 @@ final class Refusals {
 
     /** The last try of a sender who is always late, or whose request is too large for the links. */
     private OptionalLong alwaysLateNanos = OptionalLong.empty();
+
+    /** When a request last failed that had been let in. */
+    private OptionalLong failedNanos = OptionalLong.empty();
 
     /** @param inTime how many of that node's requests have not been late since the last that was */
     private record Delays(int bursts, long lastNanos, int inTime) {
@@ -84,9 +90,16 @@ final class Refusals {
         }
     }
 
-    /** Follows the failure of a large request. Its retry is long on its way, and small ones that apply say nothing of it. */
-    synchronized void onLargeFailed(long nowNanos) {
-        alwaysLateNanos = OptionalLong.of(nowNanos);
+    /**
+     * Follows the failure of a request that was let in. If it was too large for the links, its retry is long on its way, and
+     * small ones that apply say nothing of it. That is assumed of a large one at once, and of any at a second failure.
+     */
+    synchronized void onFailed(boolean large, long nowNanos) {
+        long apartNanos = nowNanos - failedNanos.orElse(nowNanos);
+        if (large || (apartNanos > QUIET_NANOS && apartNanos <= RETRIED_NANOS)) {
+            alwaysLateNanos = OptionalLong.of(nowNanos);
+        }
+        failedNanos = OptionalLong.of(nowNanos);
     }
 
     void onPassedInTime(Writes request, int passer) {
@@ -108,6 +121,7 @@ final class Refusals {
         any = false;
         delays.clear();
         alwaysLateNanos = OptionalLong.empty();
+        failedNanos = OptionalLong.empty();
     }
 
     synchronized boolean keepComing(long nowNanos) {

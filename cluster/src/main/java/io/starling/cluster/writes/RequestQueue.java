@@ -200,9 +200,7 @@ final class RequestQueue implements PackedRequest.Listener {
             failed.accept(request.writes());
             if (request.isLive()) {
                 refusals.onRefused(now);
-                if (request.isLarge()) {
-                    refusals.onLargeFailed(now);
-                }
+                refusals.onFailed(request.isLarge(), now);
             }
         }
         if (request.writes() >= LEAST_WRITES_FOR_SPARES) {

@@ -15,6 +15,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway is given more bytes than its links carry, while live cars report there. */
 class NarrowLinkTest {
@@ -29,6 +31,7 @@ class NarrowLinkTest {
     private final List<Boolean> staleCuts = new ArrayList<>();
     private final Random random = new Random(1);
     private int largestBytes = Integer.MAX_VALUE;
+    private boolean anotherGatewayIsBusy;
 
     private record Reply(Outcome outcome, long waitNanos) {}
 
@@ -86,6 +89,51 @@ class NarrowLinkTest {
         assertThat(staleCuts).endsWith(false);
     }
 
+    @ParameterizedTest(name = "{0} ms apart")
+    @ValueSource(ints = {100, 500, 1500})
+    void andForOneOfAClientsSizeFromItsSecondFailureOn(int pauseMs) {
+        largestBytes = 100_000;
+        anotherGatewayIsBusy = true;
+        for (int tries = 1; tries <= 5; tries++) {
+            send(Kind.LIVE, 4000, others);
+            while (others.size() < tries) {
+                drive(STEP_MS);
+            }
+            if (tries == 2) {
+                drive(200);
+                staleCuts.clear();
+            }
+            drive(pauseMs);
+        }
+
+        assertThat(others).extracting(Reply::outcome).containsOnly(Outcome.REFUSED);
+        assertThat(staleCuts).containsOnly(true);
+        drive(3000);
+        assertThat(staleCuts).endsWith(false);
+    }
+
+    @Test
+    void aLiveBacklogIsNotSealedOutAgainBehindItsOwnVoidBatches() {
+        narrow(20);
+        anotherGatewayIsBusy = true;
+        int sent = 0;
+        for (int ms = 0; ms < 10_000 && applied() < 3; ms += STEP_MS) {
+            for (; sent - others.size() + applied() < 3; sent++) {
+                send(Kind.LIVE, 10_000, others);
+            }
+            drive(STEP_MS);
+        }
+
+        assertThat(others).first().extracting(Reply::outcome).isEqualTo(Outcome.REFUSED);
+        assertThat(applied()).isEqualTo(3);
+        drive(4000);
+        assertThat(staleCuts).endsWith(false);
+    }
+
+    private long applied() {
+        return others.stream().filter(reply -> reply.outcome == Outcome.APPLIED).count();
+    }
+
     private void narrow(int megabitsPerSecond) {
         ALL.stream()
                 .filter(other -> !other.equals(gateway))
@@ -95,7 +143,12 @@ class NarrowLinkTest {
     private void drive(int forMs) {
         for (int ms = 0; ms < forMs; ms += STEP_MS) {
             send(Kind.LIVE, 1, car);
-            world.runFor(millis(STEP_MS));
+            for (int part = 0; part < STEP_MS; part += 10) {
+                if (anotherGatewayIsBusy) {
+                    nodes.send("c", world.nanos(), Kind.LIVE, outcome -> {});
+                }
+                world.runFor(millis(10));
+            }
         }
     }
 

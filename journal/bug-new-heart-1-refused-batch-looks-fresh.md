@@ -1,0 +1,14 @@
+# heart-1, loads-2: a live batch was refused in every try on a narrow link, and results were fresh
+
+**Found by** the independent test of the core, and by an independent try of the fix of [large-1](bug-new-large-1-failing-request-looks-fresh.md), both run by a model. That fix left it.
+
+**How it showed.** On an uplink of 10 to 40 Mbit/s, a batch of up to 1 MiB was refused in each try. A car's small writes applied there in between, and up to 855 of 871 lines were fresh.
+
+**Cause.** An applied write ends a run of refusals after 300 ms, and each try took longer to fail. Only requests of over 1 MiB kept results stale.
+
+**Fix.** Any live request that fails 0.3 to 5 s after another makes its gateway count as refusing for 2 s. It goes on counting so while a live request has waited for over 120 ms,
+or results were fresh for 0.1 s at each failure. In the finder's cases that still failed, 0 of 2,130 lines were fresh. With [heart-2](bug-new-heart-2-backlog-sealed-out.md) the retry also gets more time.
+
+**Cost.** Two separate failures at one gateway within 5 s make all results stale for 2 s.
+
+**Test.** `NarrowLinkTest.andForOneOfAClientsSizeFromItsSecondFailureOn`.
