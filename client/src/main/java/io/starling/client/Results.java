@@ -119,6 +119,10 @@ final class Results {
             ShownResult shown = changes.after;
             shown.untold = false;
             if (!shown.closed) {
+                if (shown.toldStale && !shown.query.isStale()) {
+                    shown.sawFresh = true;
+                    recheck(shown.query);
+                }
                 try {
                     shown.listener.onResult(shown.query, changes);
                 } catch (Throwable e) {
@@ -173,7 +177,9 @@ final class Results {
 
     private void tellStaleness(StandingQuery query, long floor) {
         boolean stale = query.isStaleBelow(floor);
-        if (stale != query.shown.toldStale && query.shownVersion > 0 && !query.shown.closed) {
+        boolean turned = stale != query.shown.toldStale || query.shown.sawFresh;
+        query.shown.sawFresh = false;
+        if (turned && query.shownVersion > 0 && !query.shown.closed) {
             query.shown.toldStale = stale;
             if (query.shown.fed) {
                 query.registration.stream().onTold(query);

@@ -20,6 +20,9 @@ final class ShownResult extends Members {
     boolean untold;
     boolean toldStale;
 
+    /** Whether the listener, last told "stale", has had a result that was fresh when the call began. */
+    boolean sawFresh;
+
     volatile boolean closed;
 
     ShownResult(StandingQuery query, WatchListener listener) {

@@ -40,6 +40,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
 
     private final BitSet behind = new BitSet();
     private final List<Integer> except = new ArrayList<>();
+    private Runnable duringResult = () -> {};
     private long snapshot = 1000;
     private StarlingClient direct;
     private StandingQuery query;
@@ -196,6 +197,24 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
         time.jump(100);
 
         expect("+[] ~[] -[] first", "fresh");
+    }
+
+    @Test
+    void aListenerThatSawAFreshResultHearsThatItTurnedStaleMeanwhile() {
+        query.replace(QUERY);
+        time.advance(10);
+        Subscriber stream = streamOf(home);
+        stream.send(WatchFrame.newBuilder().addReceipts(receipt(2)));
+        pass(500);
+        expect("stale");
+        duringResult = () -> {
+            heard.add(query.isStale() ? "saw stale" : "saw fresh");
+            time.jump(600);
+        };
+
+        stream.send(frame(snapshot, reset("c")));
+
+        expect("+[c] ~[] -[a, b] first", "saw fresh", "stale");
     }
 
     @Test
@@ -554,6 +573,7 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     public void onResult(StandingQuery query, Changes changes) {
         heard.add("+" + ids(changes.entered()) + " ~" + ids(changes.moved()) + " -" + ids(changes.left())
                 + (changes.first() ? " first" : ""));
+        duringResult.run();
     }
 
     @Override
