@@ -115,7 +115,7 @@ final class Reads {
     }
 
     void onExportAsk(Address from, ExportAsk ask) {
-        var result = ExportResult.newBuilder().setToken(ask.getToken());
+        var result = ExportResult.newBuilder().setToken(ask.getToken()).setNumber(ask.getNumber());
         switch (ask.getAction()) {
             case HOLD -> hold(ask, result);
             case FETCH -> fetch(ask, result);

@@ -41,6 +41,8 @@ final class Exporter {
     private final Set<String> silent = new TreeSet<>();
     private int attempts;
     private long token;
+    private long lastNumber;
+    private long fetchNumber;
 
     /** 0 between attempts. */
     private long snapshot;
@@ -49,7 +51,6 @@ final class Exporter {
     private int shard;
     private int slot;
     private long holdNanos;
-    private long fetchNanos;
     private long activeNanos;
     private @Nullable Reply<ExportPart> reader;
     private @Nullable String failure;
@@ -95,9 +96,6 @@ final class Exporter {
             goRoundTheSilent();
         } else if (nowNanos - holdNanos > ASK_AGAIN_NANOS) {
             tell(ExportAsk.Action.HOLD);
-            if (nowNanos - fetchNanos > ASK_AGAIN_NANOS) {
-                serve();
-            }
         }
     }
 
@@ -117,7 +115,18 @@ final class Exporter {
         } else if (!allHeld()) {
             result.getHeldList().forEach(held::set);
             serve();
+        } else if (showsFetchLost(node, result)) {
+            serve();
         }
+    }
+
+    /**
+     * A node answers in order, so its answer to a later ask comes behind the slice. No clock can tell a lost slice from
+     * a late one, and on a narrow link repeats would crowd out the next.
+     */
+    private boolean showsFetchLost(String node, ExportResult result) {
+        return result.getNumber() > fetchNumber
+                && shardsByNode.getOrDefault(node, List.of()).contains(shard);
     }
 
     private void attempt(long newest) {
@@ -188,7 +197,6 @@ final class Exporter {
             reader = null;
             reply.done(part().build());
         } else if (allHeld()) {
-            fetchNanos = env.nanos();
             shardsByNode.forEach((node, shards) -> {
                 if (shards.contains(shard)) {
                     send(
@@ -197,6 +205,7 @@ final class Exporter {
                                     .addShards(shard)
                                     .setSlot(slot)
                                     .setKeys(atKeys));
+                    fetchNumber = lastNumber;
                 }
             });
         }
@@ -220,6 +229,6 @@ final class Exporter {
     }
 
     private void send(String node, ExportAsk.Builder ask) {
-        Mail.toLedger(env, node, LedgerMessage.newBuilder().setExportAsk(ask));
+        Mail.toLedger(env, node, LedgerMessage.newBuilder().setExportAsk(ask.setNumber(++lastNumber)));
     }
 }
