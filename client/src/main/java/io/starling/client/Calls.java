@@ -147,6 +147,11 @@ final class Calls {
         private final long deadlineNanos = loop.now() + options.timeout.toNanos();
         private final Map<Gateway, Runnable> attempts = new LinkedHashMap<>();
         private final Set<Gateway> tried = new HashSet<>();
+
+        /** Attempts on connections that were given up. They may only be slow, so they stay until the call ends. */
+        private final List<Runnable> stranded = new ArrayList<>(0);
+
+        private int addressTurn;
         private long heardNanos;
         private boolean begun;
         private int failures;
@@ -204,6 +209,10 @@ final class Calls {
                 if (other != null && spendRepeat()) {
                     directory.suspect(gateway);
                     attempt(other);
+                } else if (other == null && gateway.answersAfter(addressTurn) && spendRepeat()) {
+                    // The new connection may lead to another node.
+                    stranded.add(attempts.remove(gateway));
+                    attempt(gateway);
                 }
             }
         }
@@ -217,6 +226,7 @@ final class Calls {
         private void attempt(Gateway gateway) {
             long askedNanos = loop.now();
             heardNanos = askedNanos;
+            int strandedBefore = stranded.size();
             var listener = new ClientCall.Listener<A>() {
                 private final List<A> parts = new ArrayList<>(1);
 
@@ -233,13 +243,17 @@ final class Calls {
 
                 @Override
                 public void onClose(Status status, Metadata trailers) {
-                    attempts.remove(gateway);
-                    if (open.contains(Call.this)) {
+                    boolean isStranded = stranded.size() > strandedBefore;
+                    if (!isStranded) {
+                        attempts.remove(gateway);
+                    }
+                    if (open.contains(Call.this) && (!isStranded || (status.isOk() && !parts.isEmpty()))) {
                         onAttemptEnded(gateway, status, parts);
                     }
                 }
             };
             attempts.put(gateway, sender.send(gateway, deadlineNanos - heardNanos, listener));
+            addressTurn = gateway.addressTurn();
         }
 
         private void onAttemptEnded(Gateway gateway, Status status, List<A> parts) {
@@ -282,6 +296,7 @@ final class Calls {
         private void finish() {
             open.remove(this);
             attempts.values().forEach(Runnable::run);
+            stranded.forEach(Runnable::run);
         }
     }
 }

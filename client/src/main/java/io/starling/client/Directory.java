@@ -55,6 +55,7 @@ final class Directory {
         private final int rank = loop.random().nextInt();
 
         private @Nullable ManagedChannel channel;
+        private int addressTurn;
         private @Nullable AskLink askLink;
         private boolean advertised;
         private boolean draining;
@@ -85,7 +86,8 @@ final class Directory {
                 Q request,
                 ClientCall.Listener<A> listener) {
             if (channel == null) {
-                channel = loop.channelTo(address);
+                addressTurn = loop.addressTurns.current(address);
+                channel = loop.channelTo(address, addressTurn);
             }
             ClientCall<Q, A> call = channel.newCall(method, options);
             call.start(listener, headers);
@@ -100,6 +102,16 @@ final class Directory {
                 askLink.start();
             }
             askLink.ask(query, listener);
+        }
+
+        /** Whether it answers on a connection that was made after those of this turn were given up. */
+        boolean answersAfter(int turn) {
+            return answering && addressTurn > turn;
+        }
+
+        /** The turn of the connection that the last call took. */
+        int addressTurn() {
+            return addressTurn;
         }
 
         /** Lets the calls under way finish, and sends the questions elsewhere.
@@ -340,6 +352,7 @@ final class Directory {
 
     private void leave(Gateway gateway) {
         gateway.answering = false;
+        loop.addressTurns.failed(gateway.address, gateway.addressTurn);
         gateway.disconnect();
         backoff.failed(gateway.address, loop.now(), gateway.reached || gateway.given ? 0 : PROBE_NANOS);
     }
@@ -362,6 +375,7 @@ final class Directory {
         for (Gateway gone : where(gateway -> !gateway.advertised && !gateway.given)) {
             gone.disconnect();
             known.remove(gone.address);
+            loop.addressTurns.forget(gone.address);
         }
         List<String> apis =
                 cluster.getNodesList().stream().map(NodeStatus::getApi).toList();

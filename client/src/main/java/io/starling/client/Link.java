@@ -51,6 +51,7 @@ abstract class Link {
     final String gateway;
     final Loop loop;
     final long openedNanos;
+    private final int addressTurn;
     private final ManagedChannel channel;
     private final ClientCall<InputStream, Incoming> call;
     private byte[] spare = NO_BYTES;
@@ -65,7 +66,8 @@ abstract class Link {
         this.gateway = gateway;
         this.openedNanos = loop.now();
         this.heardNanos = openedNanos;
-        this.channel = loop.channelTo(gateway);
+        this.addressTurn = loop.addressTurns.current(gateway);
+        this.channel = loop.channelTo(gateway, addressTurn);
         var options = CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
             @Override
             public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
@@ -123,6 +125,9 @@ abstract class Link {
         if (!ended) {
             ended = true;
             channel.shutdownNow();
+            if (!status.isOk()) {
+                loop.addressTurns.failed(gateway, addressTurn);
+            }
             onEnd(status);
         }
     }

@@ -33,6 +33,9 @@ abstract class Loop {
     /** The cluster that its calls are meant for, or empty until that is known. Any thread may set it. */
     volatile String clusterId = "";
 
+    /** A client gives all its loops the same one, before it uses them. */
+    AddressTurns addressTurns = new AddressTurns();
+
     private final @Nullable String token;
     private final boolean live;
     private long tickedNanos;
@@ -50,8 +53,8 @@ abstract class Loop {
     /** Any thread may call. Returns false if the loop has shut down. */
     abstract boolean schedule(long delayNanos, Runnable task);
 
-    /** Makes a channel whose callbacks run on this loop. It connects at its first call. */
-    abstract ManagedChannel channelTo(String gateway);
+    /** Makes a channel whose callbacks run on this loop. It connects at its first call, first to that turn's address. */
+    abstract ManagedChannel channelTo(String gateway, int turn);
 
     /** Any thread may ask, for its own use. */
     RandomGenerator random() {

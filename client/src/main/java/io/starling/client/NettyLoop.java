@@ -70,9 +70,11 @@ final class NettyLoop extends Loop {
     }
 
     @Override
-    ManagedChannel channelTo(String gateway) {
+    @SuppressWarnings("deprecation") // The successor of nameResolverFactory would change every channel of the process.
+    ManagedChannel channelTo(String gateway, int turn) {
         var address = ClientOptions.parseAddress(gateway);
         return NettyChannelBuilder.forAddress(address.getHostString(), address.getPort(), credentials)
+                .nameResolverFactory(new RotatedNames(turn))
                 .eventLoopGroup(thread)
                 .channelType(NioSocketChannel.class)
                 // gRPC's own pool frees a chunk whenever it is empty, and would map a new one for most large messages.

@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 public final class StarlingClient implements AutoCloseable {
     private final ClientOptions options;
     private final List<Loop> loops = new ArrayList<>();
+    private final AddressTurns addressTurns = new AddressTurns();
     private final Loop callLoop;
     private final Directory directory;
     private final Calls calls;
@@ -173,6 +174,7 @@ public final class StarlingClient implements AutoCloseable {
 
     private Loop newLoop(String name) {
         var loop = options.loops.make(name, options);
+        loop.addressTurns = addressTurns;
         loops.add(loop);
         return loop;
     }

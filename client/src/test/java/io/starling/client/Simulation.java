@@ -97,7 +97,7 @@ final class Simulation implements Loop.Factory {
         }
 
         @Override
-        ManagedChannel channelTo(String gateway) {
+        ManagedChannel channelTo(String gateway, int turn) {
             return InProcessChannelBuilder.forName(gateway)
                     .executor(this::execute)
                     .disableRetry()

@@ -48,7 +48,7 @@ public final class WorldLoop extends Loop {
     }
 
     @Override
-    ManagedChannel channelTo(String gateway) {
+    ManagedChannel channelTo(String gateway, int turn) {
         return channels.apply(gateway);
     }
 
