@@ -29,6 +29,19 @@ A second series, with seed 41002 and 3b4ad476, which has nearly all later fixes.
 
 The medians of freshness are 51 ms for 0.4.0 and 54 for the new code, which is within the spread of either. Run 6 missed the waits, and had the most time withheld.
 
+A third series, with seed 41004 and 28422e4d, on a busy host. No checked answer was wrong.
+
+| Run | Commit | Seconds that the host withheld | Freshness p99, ms | Stale | Refused writes | Server cores | Resident GB |
+|---|---|---|---|---|---|---|---|
+| 1 | 0.4.0 | 919 | never | 99% | 3,124,815 | 8.8 | 16.1 |
+| 2 | 28422e4d | 610 | never | 99% | 9,329,995 | 10.0 | 17.0 |
+| 3 | 0.4.0 | 83 | 64 | 0 | 0 | 10.0 | 7.8 |
+| 4 | 28422e4d | 653 | never | 99% | 5,326,569 | 12.1 | 19.4 |
+| 5 | 0.4.0 | 287 | 63 | 0 | 0 | 9.1 | 7.8 |
+| 6 | 28422e4d | 22 | 69 | 0 | 0 | 10.6 | 8.0 |
+
+Run 6 missed the wait for acknowledgements, with 54 ms.
+
 Single runs of 44a6d255 with the same flags, on the development machine, had no wrong answer, refused write or lost node.
 `stadium` with seed 7 met the waits, with a p99 of 35 ms. `mixed` with seed 90733 missed them: p99 214 ms, 0.3% stale, and 29 GB.
 

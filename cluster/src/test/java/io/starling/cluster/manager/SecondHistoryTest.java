@@ -239,6 +239,28 @@ class SecondHistoryTest {
         assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "seed 3103124: a drained node does not vouch for the folder of one of two voters",
+            withExceptions = AssertionError.class)
+    void twoVotersGoOnBesideADrainedNodeAfterAPowerCutThatEmptiesOne() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
+        IntStream.range(0, 4).forEach(cluster::start);
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
+        cluster.drain(1);
+        cluster.world.runFor(millis(1_000));
+        cluster.world.node(name(3)).crash();
+        cluster.world.runFor(millis(15_000));
+        Preconditions.checkState(cluster.place(10, 10).contains(Outcome.APPLIED));
+
+        IntStream.range(0, 3).forEach(node -> cluster.world.node(name(node)).powerLoss());
+        cluster.world.node(name(0)).wipe();
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(20_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
+    }
+
     /** The cluster has four nodes, loses the second in good order, and then the first is rolled back beside it. */
     private static void checkThatItWaitsOnThisFolder(TestCluster cluster, Runnable older) {
         cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);

@@ -17,6 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway is given more bytes than its links carry, while live cars report there. */
 class NarrowLinkTest {
@@ -58,6 +59,16 @@ class NarrowLinkTest {
         assertThat(others).hasSize(100).allMatch(reply -> reply.outcome == Outcome.APPLIED);
         assertThat(car).allMatch(reply -> reply.outcome == Outcome.APPLIED && reply.waitNanos < millis(250));
         assertThat(staleCuts).containsOnly(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "loads-3: a request is never divided", withExceptions = AssertionError.class)
+    void norBehindOneLargeRequestOfIt() {
+        narrow(10);
+        send(Kind.BULK, 12_000, others);
+        drive(3000);
+
+        assertThat(car).allMatch(reply -> reply.outcome == Outcome.APPLIED && reply.waitNanos < millis(250));
     }
 
     @Test
