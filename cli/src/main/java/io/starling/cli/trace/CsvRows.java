@@ -23,19 +23,22 @@ record CsvRows(InputFile file, Header header, CsvOptions options) {
     /** Gives each with its line. */
     void forEach(ObjLongConsumer<CSVRecord> action) throws IOException {
         long line = 1;
+        boolean pastTitle = false;
         List<String> replaced = List.of();
         var text = new RowReader(file.text(options.encoding));
         try (CSVParser parser = header.format().parse(text)) {
             for (CSVRecord row : parser) {
                 text.rowChars = 0;
                 long lastLine = parser.getCurrentLineNumber();
-                if (lastLine > line && row.getRecordNumber() >= header.row()) {
+                pastTitle = pastTitle || row.getRecordNumber() >= header.row() || hasCoordinates(row);
+                if (lastLine > line && pastTitle) {
                     refuseSwallowedRows(row, line, lastLine);
                 }
                 if (header.row() == 0 && row.getRecordNumber() == 1 && looksLikeHeader(row)) {
                     replaced = row.toList(); // The file's own, in whose place the user has given names.
                 }
-                if (row.getRecordNumber() > header.row()
+                if (pastTitle
+                        && row.getRecordNumber() != header.row()
                         && !isEmpty(row)
                         && (replaced.isEmpty() || !replaced.equals(row.toList()))
                         && !isHeaderAgain(row, line)) {
@@ -84,6 +87,14 @@ record CsvRows(InputFile file, Header header, CsvOptions options) {
                     "Line %d: a quote opens and takes in the rows up to line %d. Close it or take it out",
                     line, lastLine);
         }
+    }
+
+    /** Fixes stand before the header where a file was sorted, or joined to one that has none. */
+    private boolean hasCoordinates(CSVRecord row) {
+        return !isEmpty(row)
+                && !row.get(0).startsWith("#")
+                && Cells.isNumber(header.cell(row, Column.LAT))
+                && Cells.isNumber(header.cell(row, Column.LON));
     }
 
     private static boolean isEmpty(CSVRecord row) {

@@ -363,6 +363,18 @@ class TracesTest {
     }
 
     @Test
+    void readsTheFixesThatStandBeforeTheHeader() throws IOException {
+        String csv = "Fixes,of March,2024\nbike,1711036800,1,1\ncar,1711036801,2,2\n" + HEADER + "van,1711036802,3,3\n";
+        assertThat(read(csv, false)).extracting(Step::line).containsExactly(2L, 3L, 5L);
+    }
+
+    @Test
+    void aBadLineBeforeTheHeaderIsNoTitle() {
+        assertThatThrownBy(() -> read("bike,1711036800,1,1\ncar,1711036801,,\n" + HEADER, false))
+                .hasMessageContaining("Line 2");
+    }
+
+    @Test
     void aFileThatIsSortedByIdDoesNotRunBackwards() throws IOException {
         List<Step> steps = read(HEADER + "a,1711036805,1,1\na,1711036805,2,2\nb,1711036800,3,3\n", false);
         assertThat(steps).extracting(Step::line).containsExactly(4L, 2L, 3L);
