@@ -31,6 +31,9 @@ final class Batch {
     /** The gateway that failed all of the last attempt, or empty. */
     String failedAt = "";
 
+    /** Whether a gateway answered the last attempt. */
+    boolean failedByReply;
+
     long notBeforeNanos;
 
     /** Its writes' time counts from no earlier than this. */

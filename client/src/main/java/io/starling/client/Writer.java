@@ -49,6 +49,10 @@ final class Writer implements WriteLinks.Listener {
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
     private Batch filling = new Batch(0);
+
+    /** When a reply last settled a write. */
+    private long progressNanos;
+
     private boolean ticking;
     private boolean closed;
 
@@ -210,9 +214,17 @@ final class Writer implements WriteLinks.Listener {
         long now = loop.now();
         onRoom();
         List<Batch> overdue = new ArrayList<>();
+        ready.forEach(this::excuseWait);
         ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
         overdue.forEach(batch -> giveUp(batch, now));
         seal();
+    }
+
+    /** A job's writes share the link, so while others get through, one that had no reply has only awaited its turn. */
+    private void excuseWait(Batch batch) {
+        if (stopsAtFailure && !batch.failedByReply) {
+            batch.startNanos = Math.max(batch.startNanos, progressNanos);
+        }
     }
 
     private boolean isOverdue(Batch batch, long now) {
@@ -230,6 +242,7 @@ final class Writer implements WriteLinks.Listener {
             ready.addFirst(resting.remove());
         }
         while (!closed && !ready.isEmpty()) {
+            excuseWait(ready.element());
             if (stopped != null) {
                 onDenied(stopped);
             } else if (isOverdue(ready.element(), now)) {
@@ -247,6 +260,7 @@ final class Writer implements WriteLinks.Listener {
     @Override
     public void onReply(Batch batch, WriteReply reply, boolean atOnce) {
         Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
+        retry.failedByReply = true;
         if (wouldCrowdOut(reply)) {
             retry.notBeforeNanos += retryNanos;
         }
@@ -264,7 +278,10 @@ final class Writer implements WriteLinks.Listener {
                 switch (outcome) {
                     case REFUSED, UNKNOWN, UNRECOGNIZED ->
                         fail(run.submission, index, outcome != Outcome.REFUSED, retry, failure);
-                    default -> settle(run.submission, index, outcome, reply.getSnapshots(position), detail);
+                    default -> {
+                        progressNanos = loop.now();
+                        settle(run.submission, index, outcome, reply.getSnapshots(position), detail);
+                    }
                 }
             }
         }
@@ -273,6 +290,7 @@ final class Writer implements WriteLinks.Listener {
 
     @Override
     public void onAllApplied(Batch batch, long snapshot) {
+        progressNanos = loop.now();
         for (Batch.Run run : batch.runs) {
             run.submission.results.setApplied(run.from, run.to, snapshot);
             onSettled(run.submission, run.to - run.from);
@@ -283,6 +301,7 @@ final class Writer implements WriteLinks.Listener {
     @Override
     public void onLost(Batch batch, String reason) {
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
+        excuseWait(retry);
         WriteDetail failure = error(reason);
         batch.forEach((submission, index) -> fail(submission, index, true, retry, failure));
         conclude(batch, retry);
@@ -334,6 +353,7 @@ final class Writer implements WriteLinks.Listener {
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
     private void giveUp(Batch batch, String reason, long now) {
         Batch rest = batch.successor(batch.failures, batch.reason);
+        rest.failedByReply = batch.failedByReply;
         WriteDetail cause = error(reason);
         batch.forEach((submission, index) -> {
             if (now - batch.sinceNanos(submission) >= patienceNanos(batch)) {

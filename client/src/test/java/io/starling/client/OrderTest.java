@@ -3,6 +3,7 @@ package io.starling.client;
 import static io.starling.client.ScriptedGateway.reply;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Status;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
@@ -200,6 +201,52 @@ class OrderTest extends TwoGateways {
         }
 
         assertThat(time.await(settled).outcome(3)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aJobsWritesDoNotRunOutOfTimeWhileOthersFillTheLink() {
+        List<Runnable> held = new ArrayList<>();
+        first.onWrite = (request, replies) -> held.add(() -> replies.onNext(reply(request, Outcome.APPLIED)));
+        var results = sendApart(300);
+
+        while (!held.isEmpty()) {
+            time.advance(held.size() > 250 ? 300 : 1);
+            held.remove(0).run();
+            time.settle();
+        }
+
+        assertThat(results).allMatch(result -> time.await(result).outcome() == Outcome.APPLIED);
+    }
+
+    @Test
+    void aJobRepeatsALostRequestIfOthersWereAnsweredMeanwhile() {
+        List<Runnable> held = new ArrayList<>();
+        first.onWrite = (request, replies) -> held.add(
+                held.isEmpty()
+                        ? () -> replies.onNext(reply(request, Outcome.APPLIED))
+                        : () -> replies.onError(Status.UNAVAILABLE.asException()));
+        var results = sendApart(2);
+        answer(Outcome.APPLIED);
+
+        for (Runnable next : held) {
+            time.advance(6_000);
+            next.run();
+        }
+
+        assertThat(time.await(results.get(1)).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    /** A job with 10 s of patience, whose writes are of different objects and each go in a request of their own. */
+    private List<CompletableFuture<WriteResult>> sendApart(int count) {
+        Duration patience = Duration.ofSeconds(10);
+        var job = options(first).pinned(true).live(false).stopAtFailure(true);
+        StarlingClient client = connect(job.timeout(patience).retryFor(patience));
+        List<CompletableFuture<WriteResult>> results = new ArrayList<>();
+        for (int car = 0; car < count; car++) {
+            results.add(client.write(plain("car" + car, 1)));
+            time.advance(20);
+        }
+        return results;
     }
 
     /** The last outcome goes for all further requests. */
