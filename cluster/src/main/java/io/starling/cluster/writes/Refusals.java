@@ -56,6 +56,8 @@ final class Refusals {
     /** When a request last failed that had been let in. */
     private OptionalLong failedNanos = OptionalLong.empty();
 
+    private boolean appliedSinceFailure;
+
     /** @param inTime how many of that node's requests have not been late since the last that was */
     private record Delays(int bursts, long lastNanos, int inTime) {
         boolean isForgotten(long nowNanos) {
@@ -92,13 +94,17 @@ final class Refusals {
 
     /**
      * Follows the failure of a request that was let in. If it was too large for the links, its retry is long on its way, and
-     * small ones that apply say nothing of it. That is assumed of a large one at once, and of any at a second failure.
+     * small ones that apply say nothing of it. That is assumed of a large one at once, and of any at a second failure,
+     * if others applied between the two.
      */
     synchronized void onFailed(boolean large, long nowNanos) {
         long apartNanos = nowNanos - failedNanos.orElse(nowNanos);
-        if (large || (apartNanos > QUIET_NANOS && apartNanos <= RETRIED_NANOS)) {
+        boolean again = appliedSinceFailure && apartNanos > QUIET_NANOS && apartNanos <= RETRIED_NANOS;
+        boolean goesOn = alwaysLateNanos.isPresent() && nowNanos - alwaysLateNanos.getAsLong() <= RETRIED_NANOS;
+        if (large || again || goesOn) {
             alwaysLateNanos = OptionalLong.of(nowNanos);
         }
+        appliedSinceFailure = false;
         failedNanos = OptionalLong.of(nowNanos);
     }
 
@@ -114,6 +120,7 @@ final class Refusals {
 
     synchronized void onApplied() {
         appliedSince = true;
+        appliedSinceFailure = true;
     }
 
     /** Their cause has gone. */
