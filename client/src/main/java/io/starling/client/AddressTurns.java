@@ -10,6 +10,17 @@ import java.util.concurrent.ConcurrentHashMap;
 final class AddressTurns {
     private final Map<String, Integer> turns = new ConcurrentHashMap<>();
 
+    private final Map<String, Integer> counts = new ConcurrentHashMap<>();
+
+    /** How many addresses the name had when it was last resolved. */
+    int count(String gateway) {
+        return counts.getOrDefault(gateway, 1);
+    }
+
+    void onResolved(String gateway, int addresses) {
+        counts.put(gateway, Math.max(1, addresses));
+    }
+
     int current(String gateway) {
         return turns.getOrDefault(gateway, 0);
     }
@@ -21,5 +32,6 @@ final class AddressTurns {
 
     void forget(String gateway) {
         turns.remove(gateway);
+        counts.remove(gateway);
     }
 }

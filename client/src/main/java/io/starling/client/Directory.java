@@ -56,6 +56,10 @@ final class Directory {
 
         private @Nullable ManagedChannel channel;
         private int addressTurn;
+
+        /** By its place among the name's addresses, the cluster that each named when it was last asked. */
+        private final Map<Integer, String> named = new HashMap<>();
+
         private @Nullable AskLink askLink;
         private boolean advertised;
         private boolean draining;
@@ -102,6 +106,14 @@ final class Directory {
                 askLink.start();
             }
             askLink.ask(query, listener);
+        }
+
+        /** Notes what the present address has named, or null for none. */
+        private boolean isSaidByMostAddresses(@Nullable String cluster) {
+            int addresses = loop.addressTurns.count(address);
+            named.keySet().removeIf(place -> place >= addresses);
+            named.compute(addressTurn % addresses, (same, before) -> cluster);
+            return 2 * Collections.frequency(named.values(), cluster) > addresses;
         }
 
         /** Whether it answers on a connection that was made after those of this turn were given up. */
@@ -320,7 +332,9 @@ final class Directory {
         }
         gateway.said = cluster;
         if (gateway.given) {
-            identity.onReply(gateway.address, cluster == null ? null : cluster.getClusterId(), loop.now());
+            String id = cluster == null ? null : cluster.getClusterId();
+            boolean speaksForName = gateway.isSaidByMostAddresses(id);
+            identity.onReply(gateway.address, speaksForName || !identity.isRival(id) ? id : null, loop.now());
         }
         if (cluster != null) {
             review(gateway);

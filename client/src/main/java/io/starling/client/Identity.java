@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,11 @@ final class Identity {
 
     boolean isOurs(String cluster) {
         return cluster.equals(settled) && !isDisputed();
+    }
+
+    /** Whether this cluster would displace one that most addresses have named. */
+    boolean isRival(@Nullable String cluster) {
+        return confirmed && !Objects.equals(cluster, settled);
     }
 
     /** Whether a little more waiting would tell nothing new. */

@@ -74,7 +74,7 @@ final class NettyLoop extends Loop {
     ManagedChannel channelTo(String gateway, int turn) {
         var address = ClientOptions.parseAddress(gateway);
         return NettyChannelBuilder.forAddress(address.getHostString(), address.getPort(), credentials)
-                .nameResolverFactory(new RotatedNames(turn))
+                .nameResolverFactory(new RotatedNames(turn, count -> addressTurns.onResolved(gateway, count)))
                 .eventLoopGroup(thread)
                 .channelType(NioSocketChannel.class)
                 // gRPC's own pool frees a chunk whenever it is empty, and would map a new one for most large messages.

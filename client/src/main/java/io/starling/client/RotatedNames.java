@@ -8,6 +8,7 @@ import io.grpc.StatusOr;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** gRPC's own resolver, with the addresses rotated by so many places. TLS still verifies the name as it was given. */
@@ -15,9 +16,12 @@ final class RotatedNames extends NameResolver.Factory {
     private final NameResolver.Factory usual =
             NameResolverRegistry.getDefaultRegistry().asFactory();
     private final int places;
+    private final IntConsumer onCount;
 
-    RotatedNames(int places) {
+    /** @param onCount hears how many addresses the name has */
+    RotatedNames(int places, IntConsumer onCount) {
         this.places = places;
+        this.onCount = onCount;
     }
 
     @Override
@@ -36,6 +40,7 @@ final class RotatedNames extends NameResolver.Factory {
             return result;
         }
         var addresses = new ArrayList<>(result.getAddressesOrError().getValue());
+        onCount.accept(addresses.size());
         Collections.rotate(addresses, -places);
         return result.toBuilder()
                 .setAddressesOrError(StatusOr.fromValue(addresses))

@@ -62,6 +62,8 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** It fails every new call. */
     volatile boolean down;
 
+    volatile Runnable onStatus = () -> {};
+
     volatile BiConsumer<WriteRequest, StreamObserver<WriteReply>> onWrite =
             (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED));
     volatile Consumer<StreamObserver<Answer>> onQuery = answers -> answers.onError(Status.UNAVAILABLE.asException());
@@ -134,6 +136,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
         statusCalls.incrementAndGet();
+        onStatus.run();
         Runnable answer = () -> {
             replies.onNext(status);
             replies.onCompleted();

@@ -65,6 +65,32 @@ class SeveralAddressesTest {
         }
     }
 
+    @Test
+    void anotherClusterAtOneOfTheAddressesIsNotTakenForASuccessor() {
+        second.status = ScriptedGateway.cluster("trial", second.node());
+        try (var client = StarlingClient.connect(options)) {
+            assertThat(client.status().join().getClusterId()).isEqualTo("c");
+
+            second.onStatus = () -> first.down = false;
+            first.down = true;
+
+            assertThat(client.status().join().getClusterId()).isEqualTo("c");
+            assertThat(second.statusCalls).hasPositiveValue();
+        }
+    }
+
+    @Test
+    void oneAtAllOfThemIs() {
+        try (var client = StarlingClient.connect(options)) {
+            assertThat(client.status().join().getClusterId()).isEqualTo("c");
+
+            second.status = ScriptedGateway.cluster("restored", first.node(), second.node());
+            first.status = second.status;
+
+            assertThat(client.status().join().getClusterId()).isEqualTo("restored");
+        }
+    }
+
     private static Outcome write(StarlingClient client, long seq) {
         return client.write(Writes.update("car", seq, 0, 0).build()).join().outcome();
     }
