@@ -85,7 +85,8 @@ public final class RegionFeed {
         return contentsWaiting;
     }
 
-    long bytes() {
+    /** The rows that wait. */
+    public long bytes() {
         return queue.bytesThrough(Long.MAX_VALUE);
     }
 

@@ -20,6 +20,9 @@ final class BatchIntake {
 
     private static final long MOST_WAITING_BYTES = 32 << 20;
 
+    /** While the node is short, the backlog is full at this part of its size. */
+    private static final int PARTS_WHILE_SHORT = 4;
+
     private final Env env;
     private final StepBacklog backlog;
     private final SharedLog log;
@@ -29,6 +32,7 @@ final class BatchIntake {
     private final Object2LongMap<String> dueNanos = new Object2LongArrayMap<>();
 
     private final Timer gathering;
+    private long chargedBytes;
 
     BatchIntake(Env env, StepBacklog backlog, SharedLog log, long mostBytes) {
         this.env = env;
@@ -40,7 +44,14 @@ final class BatchIntake {
     }
 
     boolean isFull() {
-        return backlog.bytes() > mostBytes;
+        chargeBacklog();
+        return backlog.bytes() > (env.room().isShort() ? mostBytes / PARTS_WHILE_SHORT : mostBytes);
+    }
+
+    /** Brings the node's account up to date. */
+    void chargeBacklog() {
+        env.room().charge(backlog.bytes() - chargedBytes);
+        chargedBytes = backlog.bytes();
     }
 
     /** Its disk is so far behind that it takes no batch at all. Its copies then catch up like any that were away. */

@@ -162,6 +162,7 @@ final class OpenLedger {
     /** Syncs first, since the next cut waits for that, and applies while the disk works. */
     void work() {
         log.flush();
+        intake.chargeBacklog();
         if (stepper.work() && !intake.isStalled()) {
             gaps.review();
         }

@@ -63,6 +63,11 @@ final class HostedRegion implements RegionSink {
         return BARE_MEMBER_BYTES + index.longestLabelsBytes();
     }
 
+    /** What its objects and its waiting rows take. */
+    long bytes() {
+        return index.bytes() + feed.bytes();
+    }
+
     void begin() {
         beganNanos = env.nanos();
     }

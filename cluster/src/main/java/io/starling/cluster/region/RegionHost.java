@@ -144,7 +144,7 @@ public final class RegionHost implements Actor {
             HostedRegion region = Collections.max(
                     regions.values(),
                     Comparator.comparing((HostedRegion each) -> !each.isReady() && each.index.objects() > 0)
-                            .thenComparingLong(each -> each.index.bytes()));
+                            .thenComparingLong(HostedRegion::bytes));
             LOG.warn(
                     "Region {} will be rebuilt: its {} objects do not fit in this node's heap. Add nodes or memory.",
                     region.id,
@@ -154,15 +154,14 @@ public final class RegionHost implements Actor {
         }
     }
 
-    /** Returns what their objects take. Their waiting rows are charged too. */
+    /** Returns what they take. Waiting rows count, since a host that is short falls ever further behind with them. */
     private long chargeRegions() {
         long bytes = 0;
         for (HostedRegion region : regions.values()) {
-            bytes += region.index.bytes();
+            bytes += region.bytes();
         }
-        long withRows = bytes + feeds.queuedBytes();
-        env.room().charge(withRows - chargedBytes);
-        chargedBytes = withRows;
+        env.room().charge(bytes - chargedBytes);
+        chargedBytes = bytes;
         return bytes;
     }
 

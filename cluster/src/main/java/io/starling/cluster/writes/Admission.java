@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.env.NodeRoom;
 import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 
@@ -11,11 +12,16 @@ import java.util.ArrayDeque;
  */
 final class Admission {
     private static final long MOST_BYTES = 64 << 20;
+
+    /** While the node is short, the requests keep to this part of its room. */
+    private static final int ROOM_PARTS_WHILE_SHORT = 16;
+
     /** A request costs about as much as this many rows, besides its own. */
     private static final int ROWS_PER_REQUEST = 10;
 
     private final ArrayDeque<Answered> unabsorbed = new ArrayDeque<>();
     private final RowLimit limit;
+    private final NodeRoom room;
     private long rows;
     private long bytes;
 
@@ -25,7 +31,8 @@ final class Admission {
     /** The rows that applied at one snapshot, and when the newest of them was let in. */
     private record Answered(long snapshot, long rows, long admittedNanos) {}
 
-    Admission(long nowNanos) {
+    Admission(NodeRoom room, long nowNanos) {
+        this.room = room;
         limit = new RowLimit(nowNanos);
     }
 
@@ -34,7 +41,7 @@ final class Admission {
         int weight = live ? 1 : 2;
         // A load that came in under a higher limit has only its half of this one.
         long counted = live ? rows - Math.max(0, loadRows - limit.rows() / 2) : rows;
-        if (weight * bytes >= MOST_BYTES || weight * counted >= limit.rows()) {
+        if (weight * bytes >= mostBytes() || weight * counted >= limit.rows()) {
             return false;
         }
         rows += writes + ROWS_PER_REQUEST;
@@ -45,6 +52,7 @@ final class Admission {
     synchronized void onPacked(int packedBytes, int surcharge) {
         rows += surcharge;
         bytes += packedBytes;
+        room.charge(packedBytes);
     }
 
     synchronized void addLoad(int writes) {
@@ -58,6 +66,7 @@ final class Admission {
     /** An admitted request has had its reply. It applied at this snapshot, or 0 if it failed. */
     synchronized void onReplied(int writes, int packedBytes, long admittedNanos, long snapshot) {
         bytes -= packedBytes;
+        room.charge(-packedBytes);
         Invariant.check(bytes >= 0, "More bytes were answered than let in: %d are under way", bytes);
         long own = (long) writes + ROWS_PER_REQUEST;
         if (snapshot == 0) {
@@ -87,5 +96,9 @@ final class Admission {
     /** Those under way. */
     synchronized long rows() {
         return rows;
+    }
+
+    private long mostBytes() {
+        return room.isShort() ? Math.min(MOST_BYTES, room.limitBytes() / ROOM_PARTS_WHILE_SHORT) : MOST_BYTES;
     }
 }

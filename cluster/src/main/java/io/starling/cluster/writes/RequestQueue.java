@@ -21,8 +21,6 @@ import java.util.function.DoubleConsumer;
 final class RequestQueue implements PackedRequest.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
 
-    private static final int SPARE_BYTES = 16 << 20;
-
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
     private static final int LEAST_WRITES_FOR_SPARES = 32;
 
@@ -32,8 +30,8 @@ final class RequestQueue implements PackedRequest.Listener {
     private final Runnable onArrivals;
     private final Admission admission;
     private final Refusals refusals = new Refusals();
-    private final Spares<Packer> packers = new Spares<>(Packer::new, Packer::capacity, SPARE_BYTES);
-    private final Spares<SortedRows> spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, SPARE_BYTES);
+    private final Spares<Packer> packers;
+    private final Spares<SortedRows> spareRows;
     private final Queue<PackedRequest> arrived = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicBoolean announced = new AtomicBoolean();
@@ -54,7 +52,9 @@ final class RequestQueue implements PackedRequest.Listener {
     RequestQueue(Env env, Lease lease, SendersBehind behind, Runnable onArrivals) {
         this.env = env;
         this.lease = lease;
-        admission = new Admission(env.nanos());
+        admission = new Admission(env.room(), env.nanos());
+        packers = new Spares<>(Packer::new, Packer::capacity, env.room());
+        spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
         this.behind = behind;
         this.onArrivals = onArrivals;
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");

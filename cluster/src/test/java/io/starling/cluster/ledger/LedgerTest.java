@@ -564,6 +564,24 @@ class LedgerTest {
     }
 
     @Test
+    void nodesThatAreShortGoOnTakingWrites() {
+        var cluster = new LedgerCluster(5);
+        for (String name : LEDGERS) {
+            cluster.world.node(name).crash();
+            cluster.world.node(name).heapBytes(SMALL_HEAP);
+            cluster.boot(name);
+            cluster.awaitHealth();
+        }
+        List<String> all = Stream.concat(LEDGERS.stream(), Stream.of("gateway")).toList();
+        all.forEach(name -> cluster.world.node(name).room().onMeasured(1L << 40));
+        cluster.outcomes.clear();
+        cluster.run(2000);
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
+        all.forEach(name -> cluster.world.node(name).room().onMeasured(0));
+        cluster.finish();
+    }
+
+    @Test
     void aReplayKeepsInMemoryOnlyWhatItHasRoomForAndServesTheRestFromTheLog() {
         var world = new World(1);
         SimDisk disk = world.node("a").disk(Address.LEDGER);

@@ -8,6 +8,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.NodeRoom;
+import io.starling.cluster.memory.NodeMemory;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,38 @@ final class HostMemoryTest {
         assertThat(subscriber.behindMicros("north-east")).isLessThan(25_000);
         assertThat(rig.world.runUntil(() -> rig.settled() && subscriber.allFresh(), millis(3000)))
                 .isTrue();
+    }
+
+    @Test
+    void aHostThatIsShortCountsTheRowsThatWaitForItsRegions() {
+        int heapBytes = 600_000;
+        Rig rig = new Rig(5, 4_000, 4L << 30, heapBytes);
+        NodeRoom room = rig.world.node("h0").room();
+        long regionBytes = room.usedBytes();
+        room.onMeasured(2 * room.limitBytes());
+        long otherBytes = room.usedBytes() - regionBytes;
+        rig.world.runFor(millis(300));
+        assertThat(rig.lostRegions).isZero();
+
+        // Rows go on arriving, but no snapshot becomes complete.
+        rig.changesPerCut = 400;
+        rig.world.network().tap((from, to, message) -> {
+            if (!to.node().equals("h0") || !message.getFeed().hasData()) {
+                return message;
+            }
+            var changed = message.toBuilder();
+            changed.getFeedBuilder().getDataBuilder().clearThrough();
+            return changed.build();
+        });
+        long[] mostBytes = {0};
+        assertThat(rig.world.runUntil(
+                        () -> {
+                            mostBytes[0] = Math.max(mostBytes[0], room.usedBytes() - otherBytes);
+                            return rig.lostRegions > 0;
+                        },
+                        millis(3000)))
+                .isTrue();
+        assertThat(mostBytes[0]).isBetween(regionBytes, (long) (NodeMemory.DATA_SHARE * heapBytes));
     }
 
     @Test

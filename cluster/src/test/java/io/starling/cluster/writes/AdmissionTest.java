@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.env.NodeRoom;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +10,8 @@ class AdmissionTest {
     private static final long MILLI = 1_000_000;
     private static final int ROWS = 500;
 
-    private final Admission admission = new Admission(0);
+    private final NodeRoom room = new NodeRoom(86 << 20);
+    private final Admission admission = new Admission(room, 0);
     private final Refusals refusals = new Refusals();
     private final ArrayDeque<Long> queue = new ArrayDeque<>();
     private long nowNanos;
@@ -80,6 +82,33 @@ class AdmissionTest {
             admission.onAbsorbed(ms, ms * MILLI);
         }
         assertThat(admission.admit(1, false)).isFalse();
+    }
+
+    @Test
+    void aNodeThatRunsShortLetsInLittleMoreButNeverNothing() {
+        room.onMeasured(room.limitBytes() - (7 << 20));
+        assertThat(fillMiB(false)).isEqualTo(8);
+        assertThat(fillMiB(true)).isZero();
+        admission.onReplied(8, 8 << 20, 0, 0);
+        assertThat(room.usedBytes()).isEqualTo(room.limitBytes() - (7 << 20));
+
+        room.onMeasured(2 * room.limitBytes());
+        assertThat(fillMiB(false)).isEqualTo(3);
+        assertThat(fillMiB(true)).isEqualTo(3);
+    }
+
+    @Test
+    void aNodeWithRoomLetsInAllThatIsDocumented() {
+        assertThat(fillMiB(false)).isEqualTo(32);
+        assertThat(fillMiB(true)).isEqualTo(32);
+    }
+
+    private int fillMiB(boolean live) {
+        int mib = 0;
+        for (; admission.admit(1, live); mib++) {
+            admission.onPacked(1 << 20, 0);
+        }
+        return mib;
     }
 
     @Test
