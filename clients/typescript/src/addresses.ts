@@ -1,6 +1,18 @@
 // Which of a name's addresses a new connection goes to.
-import dns from 'node:dns';
-import type { LookupFunction } from 'node:net';
+import dns, { type LookupAddress } from 'node:dns';
+import { isIP, type LookupFunction } from 'node:net';
+
+/** Whether its host is a name, which may have several addresses. */
+export function hasName(url: string): boolean {
+  return !isIP(new URL(url).hostname.replace(/^\[|\]$/g, ''));
+}
+
+export function addressesOf(url: string, signal: AbortSignal): Promise<LookupAddress[]> {
+  return new Promise((resolve, reject) => {
+    signal.addEventListener('abort', () => reject(new Error('no answer')));
+    dns.lookup(new URL(url).hostname, { all: true }, (failure, found) => (failure ? reject(failure) : resolve(found)));
+  });
+}
 
 /** Gives each address its turn. Node would stay with the first that accepts, as a frozen or cut-off node still does. */
 export function lookupInTurns(): LookupFunction {

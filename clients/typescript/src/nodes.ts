@@ -1,5 +1,6 @@
 // Which node a request goes to, and when it goes to the next.
 import { setTimeout as sleep } from 'node:timers/promises';
+import { hasName } from './addresses.js';
 import { exchange, type Reply } from './http.js';
 import { CLUSTER_HEADER, Identity } from './identity.js';
 import { StarlingError } from './messages.js';
@@ -22,8 +23,8 @@ export class Nodes {
   readonly retryForMs: number;
   readonly #urls: string[];
   readonly #queued = new Set<() => void>();
-  /** The servers that have turned a request away, not as nodes, since the last one was served. */
-  readonly #refusers = new Set<string>();
+  /** For each server, the addresses that have turned a request away, not as nodes, since the last one was served. */
+  readonly #refusers = new Map<string, Set<string | undefined>>();
   #open = 0;
   #answeredAt = -Infinity;
   #at: number;
@@ -57,12 +58,13 @@ export class Nodes {
   }
 
   /** Notes a refusal, and returns whether every server would answer the same. Only a node speaks for the others. */
-  isFinal(url: string, status: number, cluster: unknown): boolean {
+  isFinal(url: string, status: number, cluster: unknown, address: string | undefined): boolean {
     if (status < 400 || status >= 500 || status === 408 || status === 429) return false;
     if (this.identity.isOwn(cluster)) return true;
     if (status === 404 || status === 405) return false; // No node is behind that address, for now.
-    this.#refusers.add(url);
-    return this.#urls.every((each) => this.#refusers.has(each));
+    if (!this.identity.knows(url, address)) return false;
+    this.#refusers.set(url, (this.#refusers.get(url) ?? new Set<string | undefined>()).add(address));
+    return this.#urls.every((each) => this.identity.areAll(each, this.#refusers.get(each)));
   }
 
   /** Paces the attempts at a request for `retryForMs`, and yields for each the silence after which it is given up. */
@@ -115,8 +117,11 @@ export class Nodes {
     if (status === 200 && (cluster || ANSWER.test(start))) return bytes;
     if (status === 404 && body === undefined && start.startsWith(ABSENT)) return undefined;
     const message = `${url}: ${status} ${start.trim()}`;
-    const isFinal = this.isFinal(url, status, cluster);
-    if (!(isFinal && this.identity.isOwn(cluster))) this.leave(url);
+    const isFinal = this.isFinal(url, status, cluster, reply.address);
+    if (!(isFinal && this.identity.isOwn(cluster))) {
+      this.leave(url);
+      if (hasName(url)) reply.hangUp(); // Only a new connection goes to its next address.
+    }
     throw isFinal ? new StarlingError(message) : new Unanswered(message);
   }
 

@@ -123,9 +123,9 @@ export class Stream {
       }, PING_MS);
       socket.on('error', (failure) => end(failure.message));
       socket.on('close', () => end('the connection ended'));
-      socket.on('unexpected-response', (_, { statusCode = 0, headers: replied }) => {
+      socket.on('unexpected-response', (_, { statusCode = 0, headers: replied, socket: { remoteAddress } }) => {
         identity.onReply(replied[CLUSTER_HEADER]);
-        if (this.#nodes.isFinal(url, statusCode, replied[CLUSTER_HEADER])) {
+        if (this.#nodes.isFinal(url, statusCode, replied[CLUSTER_HEADER], remoteAddress)) {
           this.#failAll(`${url} rejected the stream with status ${statusCode}.`);
         }
         end(`status ${statusCode}`);

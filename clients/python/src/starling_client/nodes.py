@@ -4,11 +4,12 @@ import math
 import random
 import ssl
 import time
-from typing import AsyncIterator, Mapping, Sequence
+from typing import AsyncIterator, Mapping, Sequence, cast
 
 import aiohttp
 from yarl import URL
 
+from .addresses import Reply, connector, has_name, replier
 from .identity import HEADER, Identity
 from .messages import StarlingError
 from .meter import Meter
@@ -40,13 +41,14 @@ class Nodes:
         self.retry_for = retry_for
         self._turns = asyncio.Semaphore(MOST_OPEN_REQUESTS)
         self._answered_at = -math.inf
-        self._refusers: set[str] = set()  # They have turned a request away, not as nodes, since the last was served.
+        # For each server, the addresses that have turned a request away, not as nodes, since the last was served.
+        self._refusers: dict[str, set[str]] = {}
         self.meter = Meter()
         self.session = aiohttp.ClientSession(
             trace_configs=[self.meter.tracing],
             headers={"Authorization": f"Bearer {token}"} if token else None,
-            connector=aiohttp.TCPConnector(ssl=tls, limit=0) if tls else aiohttp.TCPConnector(limit=0))
-        self.identity = Identity(self._urls, self.session, patience)
+            connector=connector(tls), response_class=Reply)
+        self.identity = Identity(self._urls, self.session, tls, patience)
 
     @property
     def current(self) -> str:
@@ -70,8 +72,10 @@ class Nodes:
             return True
         if status in (404, 405):
             return False  # No node is behind that address, for now.
-        self._refusers.add(url)
-        return self._refusers.issuperset(self._urls)
+        if not self.identity.knows(url, replier.get()):
+            return False
+        self._refusers.setdefault(url, set()).add(replier.get())
+        return all(self.identity.are_all(each, self._refusers.get(each, set())) for each in self._urls)
 
     async def attempts(self) -> AsyncIterator[float]:
         """Paces a request's attempts for `retry_for`, and yields for each the silence after which it is given up."""
@@ -130,4 +134,6 @@ class Nodes:
         is_final = self.is_final(url, reply.status, reply.headers)
         if not (is_final and self.identity.is_own(reply.headers)):
             self.leave(url)
+            if has_name(url):
+                cast(Reply, reply).hang_up()  # Only a new connection goes to its next address.
         raise StarlingError(message) if is_final else Unanswered(message)
