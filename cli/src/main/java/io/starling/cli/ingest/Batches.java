@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -16,11 +17,14 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /** Reads the logs as they are stored, with the markers and aborted records that a consumer hides. One thread uses it. */
 class Batches {
-    private static final int BYTES_A_PARTITION = 256 << 10;
+    private static final int BYTES_A_PARTITION = 1 << 20;
     private static final int BYTES_A_BROKER = 8 << 20;
 
-    /** It is whole while it has a record for each of its offsets. */
-    record Batch(long first, long last, boolean whole) {}
+    /** A broker answers a fetch over the quota with nothing, and the link waits until it may ask again. */
+    private static final int MOST_TRIES = 4;
+
+    /** It is whole while it has a record for each of its offsets. A marker ends a transaction. */
+    record Batch(long first, long last, boolean whole, boolean marker) {}
 
     private final BrokerLinks links;
     private final Leaders leaders;
@@ -37,10 +41,13 @@ class Batches {
      */
     Map<TopicPartition, List<Batch>> from(Map<TopicPartition, Long> offsets) {
         Map<TopicPartition, List<Batch>> found = new HashMap<>();
-        links.askAll(
-                leaders.byLeader(offsets::containsKey),
-                terms -> toFetch(terms, offsets),
-                (terms, answer) -> take(terms, answer, found));
+        var throttled = new AtomicBoolean(true);
+        for (int tries = 0; tries < MOST_TRIES && found.isEmpty() && throttled.getAndSet(false); tries++) {
+            links.askAll(leaders.byLeader(offsets::containsKey), terms -> toFetch(terms, offsets), (terms, answer) -> {
+                take(terms, answer, found);
+                throttled.compareAndSet(false, answer.throttleTimeMs() > 0);
+            });
+        }
         if (found.isEmpty()) {
             throw links.backOff("They do not say why " + offsets.keySet() + " lack some offsets");
         }
@@ -71,7 +78,7 @@ class Batches {
                     boolean whole = count != null && count == batch.lastOffset() - batch.baseOffset() + 1;
                     found.computeIfAbsent(
                                     new TopicPartition(name, partition.partitionIndex()), none -> new ArrayList<>())
-                            .add(new Batch(batch.baseOffset(), batch.lastOffset(), whole));
+                            .add(new Batch(batch.baseOffset(), batch.lastOffset(), whole, batch.isControlBatch()));
                 }
             }
         }

@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -8,6 +9,7 @@ import io.starling.cli.ingest.Batches.Batch;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -20,6 +22,12 @@ final class Holes {
     private final Batches batches;
     private final Lag lag;
 
+    /** The markers that a fetch has shown ahead of the polls. Only they are kept, since a record may yet be deleted. */
+    private final Map<TopicPartition, RangeSet<Long>> markers = new HashMap<>();
+
+    /** Where each partition's last poll ended. Offsets that are read again may have been given anew. */
+    private final Map<TopicPartition, Long> polled = new HashMap<>();
+
     Holes(Batches batches, Lag lag) {
         this.batches = batches;
         this.lag = lag;
@@ -31,7 +39,13 @@ final class Holes {
         Map<TopicPartition, RangeSet<Long>> open = new HashMap<>();
         records.nextOffsets().forEach((partition, next) -> {
             long first = from.getOrDefault(partition, next.offset());
-            open.put(partition, passedOver(records.records(partition), first, next.offset()));
+            if (first < polled.getOrDefault(partition, 0L)) {
+                markers.remove(partition);
+            }
+            polled.put(partition, next.offset());
+            RangeSet<Long> holes = passedOver(records.records(partition), first, next.offset());
+            holes.removeAll(markers.getOrDefault(partition, ImmutableRangeSet.of()));
+            open.put(partition, holes);
         });
         open.values().removeIf(RangeSet::isEmpty);
         if (open.isEmpty() || !lag.isOwnBehind(open.keySet(), System.nanoTime())) {
@@ -40,9 +54,8 @@ final class Holes {
         while (!open.isEmpty()) {
             batches.from(Maps.transformValues(open, Holes::first)).forEach((partition, stored) -> {
                 RangeSet<Long> holes = open.getOrDefault(partition, TreeRangeSet.create());
-                stored.stream()
-                        .filter(Batch::whole)
-                        .forEach(batch -> holes.remove(Range.closedOpen(batch.first(), batch.last() + 1)));
+                holes.removeAll(offsetsOf(stored, Batch::whole));
+                markers.put(partition, offsetsOf(stored, batch -> batch.whole() && batch.marker()));
                 if (!holes.isEmpty()
                         && first(holes) <= stored.get(stored.size() - 1).last()) {
                     deleted.put(partition, first(holes));
@@ -67,6 +80,13 @@ final class Holes {
             holes.add(Range.closedOpen(expected, next));
         }
         return holes;
+    }
+
+    private static RangeSet<Long> offsetsOf(List<Batch> stored, Predicate<Batch> wanted) {
+        return TreeRangeSet.create(stored.stream()
+                .filter(wanted)
+                .map(batch -> Range.closedOpen(batch.first(), batch.last() + 1))
+                .toList());
     }
 
     private static long first(RangeSet<Long> holes) {
