@@ -7,8 +7,10 @@
 **Cause.** An applied write ends a run of refusals after 300 ms, and each try took longer to fail. Only requests of over 1 MiB kept results stale.
 
 **Fix.** Any live request that fails 0.3 to 5 s after another, with applied writes between them, makes its gateway count as refusing for 2 s, and so does each further failure.
-Without that condition, results stayed stale for 2 s after a stall of all writes, which `TwoMachinesTest` showed. A gateway goes on counting so while a live request has waited for over 120 ms,
+Without that condition, results stayed stale for 2 s after a stall of all writes, which `TwoMachinesTest` showed. A gateway goes on counting so while a live request from that time has waited for over 120 ms,
 or results were fresh for 0.1 s at each failure. In the finder's cases that still failed, 0 of 2,130 lines were fresh. With [heart-2](bug-new-heart-2-backlog-sealed-out.md) the retry also gets more time.
+
+**What is left.** One failure alone makes nothing stale, as after any single burst of refusals. So results can be fresh between the first two.
 
 **Cost.** Two separate failures at one gateway within 5 s make all results stale for 2 s.
 

@@ -34,6 +34,7 @@ final class Beats {
     private boolean barrierWanted;
     private boolean watched;
     private boolean refusing;
+    private long refusedNanos;
 
     Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times) {
         this.env = env;
@@ -94,13 +95,23 @@ final class Beats {
         return rhythm.followingRoundNanos();
     }
 
+    /** It lasts while a request is late that came amid the refusals, since that may be a retry which will fail too. */
+    private void reviewRefusing(long nowNanos) {
+        if (requests.keepsRefusing(nowNanos) || log.isLargeOneLate(nowNanos)) {
+            refusing = true;
+            refusedNanos = nowNanos;
+        } else {
+            refusing = refusing && log.isLiveOneOverdue(refusedNanos, nowNanos);
+        }
+    }
+
     private void beat() {
         // Whatever was handed over before this time is in the requests by now.
         long handedNanos = intake.handedNanos();
         requests.drainTo(log);
         log.send();
         long now = env.nanos();
-        refusing = requests.keepsRefusing(now) || log.isLargeOneLate(now) || (refusing && log.isLiveOneOverdue(now));
+        reviewRefusing(now);
         var beat = Beat.newBuilder()
                 .setSentNanos(now)
                 .setHeard(times.newest())

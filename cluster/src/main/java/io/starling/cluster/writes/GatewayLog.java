@@ -216,12 +216,13 @@ final class GatewayLog {
                 .anyMatch(request -> request.isLive() && request.isLarge());
     }
 
-    /** Whether a live request that may be a retry has not got through yet, in the time after which it would be sent again. */
-    boolean isLiveOneOverdue(long nowNanos) {
+    /** Whether a live request that was let in by then has not got through, in the time after which it is sent again. */
+    boolean isLiveOneOverdue(long admittedByNanos, long nowNanos) {
         return Stream.concat(
                         live.stream(),
                         open.stream().filter(this::isUncommitted).flatMap(batch -> batch.requests.stream()))
-                .anyMatch(request -> request.isLive() && nowNanos - request.admittedNanos > RESEND_NANOS);
+                .filter(request -> request.isLive() && request.admittedNanos - admittedByNanos <= 0)
+                .anyMatch(request -> nowNanos - request.admittedNanos > RESEND_NANOS);
     }
 
     void expire() {

@@ -124,6 +124,27 @@ class NarrowLinkTest {
     }
 
     @Test
+    void butNotForLaterWritesThatAreOnlySlow() {
+        ALL.stream().filter(other -> !other.equals(gateway)).forEach(other -> {
+            world.network().lengthen(gateway, other, millis(100));
+            world.network().lengthen(other, gateway, millis(100));
+        });
+        largestBytes = 2 << 20;
+        send(Kind.LIVE, 40_000, others);
+        drive(7000);
+        assertThat(staleCuts).contains(true);
+        staleCuts.clear();
+        car.clear();
+
+        drive(1000);
+
+        assertThat(car)
+                .isNotEmpty()
+                .allMatch(reply -> reply.outcome == Outcome.APPLIED && reply.waitNanos > millis(150));
+        assertThat(staleCuts).containsOnly(false);
+    }
+
+    @Test
     void aLiveBacklogIsNotSealedOutAgainBehindItsOwnVoidBatches() {
         narrow(20);
         anotherGatewayIsBusy = true;
