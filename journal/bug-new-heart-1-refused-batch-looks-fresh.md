@@ -10,8 +10,9 @@
 Without that condition, results stayed stale for 2 s after a stall of all writes, which `TwoMachinesTest` showed. A gateway goes on counting so while a live request from that time has waited for over 120 ms,
 or results were fresh for 0.1 s at each failure. In the finder's cases that still failed, 0 of 2,130 lines were fresh. With [heart-2](bug-new-heart-2-backlog-sealed-out.md) the retry also gets more time.
 
-**What is left.** One failure alone makes nothing stale, as after any single burst of refusals. So results can be fresh between the first two.
+**What is left.** One failure alone makes nothing stale, as after any single burst of refusals. So results can be fresh between the first two. Later runs had 0 to 18 fresh lines, of 145 to 1,203.
+To be stale for 2 s after every single failure would turn each short pause of a gateway into an outage of all results.
 
 **Cost.** Two separate failures at one gateway within 5 s make all results stale for 2 s.
 
-**Test.** `NarrowLinkTest.andForOneOfAClientsSizeFromItsSecondFailureOn`.
+**Tests.** `NarrowLinkTest.andForOneOfAClientsSizeFromItsSecondFailureOn`. `andFromItsFirstFailureOn` is expected to fail.

@@ -124,6 +124,20 @@ class NarrowLinkTest {
     }
 
     @Test
+    @ExpectedToFail(value = "heart-1: one failure looks like a hiccup", withExceptions = AssertionError.class)
+    void andFromItsFirstFailureOn() {
+        largestBytes = 100_000;
+        anotherGatewayIsBusy = true;
+        send(Kind.LIVE, 4000, others);
+        drive(600);
+        staleCuts.clear();
+
+        drive(1000);
+
+        assertThat(staleCuts).containsOnly(true);
+    }
+
+    @Test
     void butNotForLaterWritesThatAreOnlySlow() {
         ALL.stream().filter(other -> !other.equals(gateway)).forEach(other -> {
             world.network().lengthen(gateway, other, millis(100));
