@@ -30,6 +30,7 @@ final class Partitions {
     private static final String EPOCH = " leader-epoch:";
     private static final String FIRST_WIDTH = " first-partitions:";
     private static final String FIRST_END = " first-end:";
+    private static final String AT_OLDEST = " at-oldest";
 
     private final Topics topics;
     private final String group;
@@ -51,6 +52,12 @@ final class Partitions {
      * compaction deletes below that is taken to have been missing then. The commits pass it on.
      */
     private final Map<TopicPartition, Long> firstEnds = new HashMap<>();
+
+    /**
+     * The oldest offset of each partition that the group has begun, until a record of it is done. A group that waits
+     * there for its {@link Growth} has yet to start, so it follows what retention leaves. The commits pass it on.
+     */
+    private final Map<TopicPartition, Long> firstOldest = new HashMap<>();
 
     private final Set<TopicPartition> knownToBeCompacted = new HashSet<>();
 
@@ -115,6 +122,7 @@ final class Partitions {
                                 + firstWidths.get(each.metadata())
                                 + widths.inWords(each.metadata())
                                 + (firstEnd(partition) > each.offset() ? FIRST_END + firstEnd(partition) : "")
+                                + (waitsAtOldest(partition, each) ? AT_OLDEST : "")
                                 + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse(""))));
         return commits;
     }
@@ -129,6 +137,7 @@ final class Partitions {
     }
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> next) {
+        firstOldest.keySet().removeAll(next.keySet());
         next.forEach((partition, offset) -> done.computeIfPresent(
                 partition,
                 (same, before) -> new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), before.metadata())));
@@ -158,7 +167,7 @@ final class Partitions {
                 done.keySet().containsAll(existing) && widths.knows(layout) ? Map.of() : topics.committed();
         learnFirstWidths(layout, committed);
         widths.learn(layout, committed);
-        learnFirstEnds(Sets.difference(existing, done.keySet()), committed);
+        learnFirstEnds(Sets.difference(existing, done.keySet()), committed, layout);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
             String id = layout.ids().get(partition.topic());
@@ -186,7 +195,9 @@ final class Partitions {
         publish();
     }
 
-    private void learnFirstEnds(Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed) {
+    private void learnFirstEnds(
+            Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed, Layout layout) {
+        firstOldest.keySet().removeAll(taken);
         Set<TopicPartition> begun = new HashSet<>();
         for (TopicPartition partition : taken) {
             OffsetAndMetadata commit = committed.get(partition);
@@ -194,9 +205,18 @@ final class Partitions {
                 begun.add(partition);
             } else {
                 firstEnds.put(partition, numberAfter(FIRST_END, commit).orElse(0L));
+                if (commit.metadata().contains(AT_OLDEST)) {
+                    firstOldest.put(partition, commit.offset());
+                }
             }
         }
         firstEnds.putAll(topics.offsets(begun, OffsetSpec.latest()));
+        begun.removeIf(partition -> !widths.isInDoubt(partition.topic(), layout));
+        firstOldest.putAll(topics.offsets(begun, OffsetSpec.earliest()));
+    }
+
+    private boolean waitsAtOldest(TopicPartition partition, OffsetAndMetadata at) {
+        return firstOldest.getOrDefault(partition, -1L) == at.offset() && at.offset() < firstEnd(partition);
     }
 
     private long firstEnd(TopicPartition partition) {
@@ -252,6 +272,13 @@ final class Partitions {
                 failure instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
         topics.offsets(Set.copyOf(refused.keySet()), OffsetSpec.earliest()).forEach((partition, oldest) -> {
             OffsetAndMetadata before = Objects.requireNonNull(done.get(partition));
+            if (before.offset() < oldest && oldest <= firstEnd(partition) && waitsAtOldest(partition, before)) {
+                LOG.warning("Kafka has deleted the oldest records of " + partition
+                        + " before the group did any, so it starts at " + oldest + ".");
+                firstOldest.put(partition, oldest);
+                done.put(partition, new OffsetAndMetadata(oldest, before.metadata()));
+                return;
+            }
             if (before.offset() < oldest) {
                 throw gap(
                         partition,

@@ -3,11 +3,13 @@ package io.starling.cli.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.starling.cli.ingest.Topics.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,10 +19,13 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A topic with two partitions, of which this process reads one. */
@@ -41,6 +46,7 @@ class GrowthTest {
     private Partitions partitions;
     private Growth growth;
     private long now;
+    private long oldest;
 
     @Test
     void removalsGoFirstAndThenTagsAlsoFromAnotherProcessesPartition() {
@@ -125,8 +131,63 @@ class GrowthTest {
         assertThat(metadata()).endsWith(" partitions:2");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewOrResetGroupFollowsTheOldestRecordUntilItHasDoneOne(boolean reset) {
+        fill(5);
+        if (reset) {
+            committed.put(OWN, new OffsetAndMetadata(0));
+        }
+        start();
+        deleteBelow(1);
+        committed.putAll(partitions.commits());
+        start();
+        deleteBelow(2);
+        assertThat(partitions.done().get(OWN).offset()).isEqualTo(2);
+
+        partitions.onDone(Map.of(OWN, new OffsetAndMetadata(3)));
+        assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
+        committed.putAll(partitions.commits());
+        start();
+        assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
+    }
+
+    @Test
+    void recordsThatCameAfterTheGroupBeganAreAGapThoughItHasDoneNone() {
+        fill(1);
+        start();
+        fill(1);
+
+        assertThatThrownBy(() -> deleteBelow(2)).hasMessageContaining("deleted the records 0 to 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void anOffsetThatWasNotSetToTheOldestRecordDoesNotFollowIt(long offset) {
+        fill(5);
+        oldest = 1;
+        committed.put(OWN, new OffsetAndMetadata(offset));
+        start();
+
+        assertThatThrownBy(() -> deleteBelow(3)).hasMessageContaining("deleted the records " + offset + " to 2");
+    }
+
+    private void fill(int count) {
+        Collections.nCopies(count, PLAIN).forEach(value -> append(OWN, value));
+    }
+
+    private void deleteBelow(long offset) {
+        oldest = offset;
+        partitions.onOutOfRange(new OffsetOutOfRangeException(
+                Map.of(OWN, partitions.done().get(OWN).offset())));
+    }
+
     private void start(String metadata) {
         logs.keySet().forEach(partition -> committed.put(partition, new OffsetAndMetadata(0, metadata)));
+        start();
+    }
+
+    private void start() {
         partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), new Lag());
         partitions.place(Set.of(OWN), LAYOUT);
         growth = new Growth(
@@ -181,7 +242,8 @@ class GrowthTest {
 
         @Override
         Map<TopicPartition, Long> offsets(Set<TopicPartition> wanted, OffsetSpec which) {
-            return endsOf(wanted);
+            return new HashMap<>(
+                    which instanceof OffsetSpec.EarliestSpec ? Maps.toMap(wanted, any -> oldest) : endsOf(wanted));
         }
 
         @Override
