@@ -13,5 +13,7 @@ if the records came after the group began, or if the offset was not the oldest.
 
 **Cost.** The backlog starts later by the time of the reading ahead. A group that has done records still stops if retention reaches it while it
 reads ahead: after a restart, after partitions are added, or when all its first records had tags, which lets them out before the scan for tags.
+As before apps-2, it also stops if retention runs just after its first records. One run of the case stopped after one segment, about a second
+after its scan should have ended, which fits that.
 
 **Tests.** `GrowthTest.aNewOrResetGroupFollowsTheOldestRecordUntilItHasDoneOne`, and the two after it for what stays a gap.

@@ -40,6 +40,7 @@ final class Growth implements AutoCloseable {
     private Layout layout = new Layout(Map.of(), Set.of());
     private Set<TopicPartition> doubted = Set.of();
     private @Nullable Scouts scouts;
+    private Runnable meanwhile = () -> {};
     private long movedNanos;
     private long lookedNanos;
 
@@ -59,6 +60,11 @@ final class Growth implements AutoCloseable {
         this.clock = clock;
     }
 
+    /** Earlier records count as lag until their outcomes are seen, which must not wait for the scouts. */
+    void whileWaiting(Runnable seeOutcomes) {
+        meanwhile = seeOutcomes;
+    }
+
     /** Returns true if these records may be sent, and false if it needs another call for them. */
     boolean clear(ConsumerRecords<byte[], byte[]> records, Layout current) {
         follow(current);
@@ -70,13 +76,14 @@ final class Growth implements AutoCloseable {
         }
         if (scouts == null) {
             Map<TopicPartition, Long> done = partitions.doneByGroup(doubted, layout);
-            var removals = new Scout(sources.get(), ends, done, PolledBatch::isRemoval, null, sink);
-            scouts = new Scouts(removals, new Scout(sources.get(), ends, done, PolledBatch::hasTags, removals, sink));
+            var removals = new Scout(sources.get(), ends, done, PolledBatch::isRemoval, null, sink, meanwhile);
+            scouts = new Scouts(
+                    removals, new Scout(sources.get(), ends, done, PolledBatch::hasTags, removals, sink, meanwhile));
         }
         long deadline = System.nanoTime() + TURN_NANOS;
-        return scouts.removals.clear(records, deadline)
-                && (Streams.stream(records).allMatch(each -> PolledBatch.hasTags(each) || PolledBatch.isRemoval(each))
-                        || scouts.tags.clear(records, deadline));
+        return (Streams.stream(records).allMatch(each -> PolledBatch.hasTags(each) || PolledBatch.isRemoval(each))
+                        || scouts.tags.clear(records, deadline))
+                && scouts.removals.clear(records, deadline);
     }
 
     @Override

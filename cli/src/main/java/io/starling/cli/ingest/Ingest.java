@@ -90,6 +90,7 @@ public final class Ingest {
                     var growth = new Growth(route.scoutSources(), ends::await, partitions, sink, System::nanoTime);
                     var reader = new Reader(consumer, List.of(keys, values), survey, partitions, holes, growth);
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
+                    growth.whileWaiting(ingest::finishSettled);
                     survey.start();
                     reader.subscribe(kafka.topics, ingest::finishAll);
                     BooleanSupplier enough = () ->
@@ -139,10 +140,7 @@ public final class Ingest {
             unsettled.add(batch);
             unsettledBytes += batch.bytes();
         }
-        while (unsettledBytes > MOST_UNSETTLED_BYTES
-                || (!unsettled.isEmpty() && unsettled.element().settlesWithin(Duration.ZERO))) {
-            finishOldest();
-        }
+        finishSettled();
         long now = System.nanoTime();
         if (now - reportedNanos >= REPORT_EVERY.toNanos()) {
             reportedNanos = now;
@@ -150,6 +148,14 @@ public final class Ingest {
             if (!unsettled.isEmpty() && unsettled.element().age().compareTo(REPORT_EVERY) > 0) {
                 warnOfWait();
             }
+        }
+    }
+
+    /** It waits only while too many bytes are under way. */
+    private void finishSettled() {
+        while (unsettledBytes > MOST_UNSETTLED_BYTES
+                || (!unsettled.isEmpty() && unsettled.element().settlesWithin(Duration.ZERO))) {
+            finishOldest();
         }
     }
 

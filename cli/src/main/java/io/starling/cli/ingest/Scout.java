@@ -37,6 +37,7 @@ final class Scout implements AutoCloseable {
     private final Predicate<ConsumerRecord<byte[], byte[]>> wanted;
     private final @Nullable Scout before;
     private final Sink sink;
+    private final Runnable meanwhile;
 
     /** Below these, all wanted records are applied. */
     private final Map<TopicPartition, Long> reached;
@@ -57,12 +58,14 @@ final class Scout implements AutoCloseable {
             Map<TopicPartition, Long> starts,
             Predicate<ConsumerRecord<byte[], byte[]>> wanted,
             @Nullable Scout before,
-            Sink sink) {
+            Sink sink,
+            Runnable meanwhile) {
         this.source = source;
         this.ends = ends;
         this.wanted = wanted;
         this.before = before;
         this.sink = sink;
+        this.meanwhile = meanwhile;
         reached = new HashMap<>(starts);
         source.consumer.assign(starts.keySet());
         starts.forEach(source.consumer::seek);
@@ -84,8 +87,11 @@ final class Scout implements AutoCloseable {
 
     /** Applies all wanted records that were written before these. Returns false if it must go on after the deadline. */
     boolean clear(ConsumerRecords<?, ?> records, long deadlineNanos) {
-        Map<TopicPartition, Long> next = Maps.transformValues(
-                Maps.filterKeys(records.nextOffsets(), reached::containsKey), OffsetAndMetadata::offset);
+        Map<TopicPartition, OffsetAndMetadata> next = Maps.filterKeys(records.nextOffsets(), reached::containsKey);
+        return clear(Maps.transformValues(next, OffsetAndMetadata::offset), deadlineNanos);
+    }
+
+    private boolean clear(Map<TopicPartition, Long> next, long deadlineNanos) {
         if (target != null) { // A new leader may have cut a log short.
             Map<TopicPartition, Long> lowered = new HashMap<>(target);
             ends.of(target.keySet()).forEach((partition, end) -> lowered.merge(partition, end, Math::min));
@@ -93,11 +99,24 @@ final class Scout implements AutoCloseable {
         }
         while (!covers(cleared, next)) {
             if (target == null) {
+                if (seen.isEmpty()) { // One round clears the whole backlog, so that the reader does not stop at its
+                    // start.
+                    seen.putAll(ends.of(Set.copyOf(reached.keySet())));
+                }
                 next.forEach((partition, offset) -> seen.merge(partition, offset, Math::max));
                 target = ends.of(Set.copyOf(reached.keySet()));
+                source.consumer.resume(target.keySet());
+            }
+            if (before != null) { // Both wait at once, for their fetches and for the same open transactions.
+                if (!covers(reached, target)) {
+                    fetch(target);
+                }
+                if (!before.clear(target, deadlineNanos)) {
+                    return false;
+                }
             }
             while (!covers(reached, target)) {
-                if (System.nanoTime() - deadlineNanos >= 0 || !step(deadlineNanos)) {
+                if (System.nanoTime() - deadlineNanos >= 0 || !step(target, deadlineNanos)) {
                     return false;
                 }
             }
@@ -113,17 +132,36 @@ final class Scout implements AutoCloseable {
         source.consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
 
-    private boolean step(long deadlineNanos) {
-        if (held.nextOffsets().isEmpty()) {
-            source.budgets.forEach(PollBudget::renew);
-            ConsumerRecords<byte[], byte[]> all = source.consumer.poll(POLL);
-            Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> chosen = new HashMap<>();
-            all.partitions()
-                    .forEach(partition -> chosen.put(
-                            partition,
-                            all.records(partition).stream().filter(wanted).toList()));
-            held = new ConsumerRecords<>(chosen, all.nextOffsets());
+    /** It holds nothing beyond these ends, for which the scout before it would have to go further. */
+    private void fetch(Map<TopicPartition, Long> upTo) {
+        if (!held.nextOffsets().isEmpty()) {
+            return;
         }
+        meanwhile.run();
+        source.budgets.forEach(PollBudget::renew);
+        ConsumerRecords<byte[], byte[]> all = source.consumer.poll(POLL);
+        Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> chosen = new HashMap<>();
+        Map<TopicPartition, OffsetAndMetadata> next = new HashMap<>(all.nextOffsets());
+        all.nextOffsets().forEach((partition, after) -> {
+            long limit = before == null
+                    ? Long.MAX_VALUE
+                    : Math.max(upTo.getOrDefault(partition, 0L), reached.getOrDefault(partition, 0L));
+            chosen.put(
+                    partition,
+                    all.records(partition).stream()
+                            .filter(each -> each.offset() < limit && wanted.test(each))
+                            .toList());
+            if (after.offset() > limit) {
+                next.put(partition, new OffsetAndMetadata(limit));
+                source.consumer.seek(partition, limit);
+                source.consumer.pause(Set.of(partition));
+            }
+        });
+        held = new ConsumerRecords<>(chosen, next);
+    }
+
+    private boolean step(Map<TopicPartition, Long> upTo, long deadlineNanos) {
+        fetch(upTo);
         if (held.count() > 0) {
             if (before != null && !before.clear(held, deadlineNanos)) {
                 return false;

@@ -1,6 +1,7 @@
 package io.starling.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -35,6 +36,8 @@ class GrowthTest {
     private static final TopicPartition OWN = new TopicPartition("fixes", 1);
     private static final Layout LAYOUT = new Layout(Map.of("fixes", "topic-id:1"), Set.of(OTHERS, OWN));
 
+    private static final int POLLS_PER_TRANSACTION = 8;
+
     private static final String PLAIN = "{\"op\":\"update\",\"id\":\"a\",\"seq\":9,\"lon\":1,\"lat\":1}";
     private static final String TAGGED = PLAIN.replace("}", ",\"t\\u0061gs\":[]}");
     private static final String REMOVAL = "{\"op\":\"remove\",\"id\":\"b\",\"seq\":1}";
@@ -47,6 +50,13 @@ class GrowthTest {
     private Growth growth;
     private long now;
     private long oldest;
+    private long tripNanos;
+
+    /** While it is set, the last record of the other partition is in an open transaction. */
+    private boolean transactions;
+
+    private int emptyPolls;
+    private Runnable onApplied = () -> {};
 
     @Test
     void removalsGoFirstAndThenTagsAlsoFromAnotherProcessesPartition() {
@@ -172,6 +182,63 @@ class GrowthTest {
         assertThatThrownBy(() -> deleteBelow(3)).hasMessageContaining("deleted the records " + offset + " to 2");
     }
 
+    @Test
+    void aRecordWaitsOnlyForTheTransactionThatWasOpenWhenItCame() {
+        start("topic-id:1 partitions:1");
+        transactions = true;
+        append(OTHERS, TAGGED);
+
+        for (int reads = 1; reads <= 3; reads++) {
+            read(PLAIN);
+            assertThat(appliedAhead).hasSize(reads);
+            assertThat(logs.get(OTHERS)).as("transactions begun").hasSize(reads + 1);
+        }
+    }
+
+    @Test
+    void earlierOutcomesAreSeenWhileARecordWaits() {
+        start("topic-id:1 partitions:1");
+        transactions = true;
+        append(OTHERS, TAGGED);
+        growth.whileWaiting(() -> transactions = false);
+
+        read(PLAIN);
+
+        assertThat(logs.get(OTHERS)).as("transactions begun").hasSize(1);
+    }
+
+    @Test
+    void tagsThatCameAfterTheEndsWereAskedWaitForTheirOwnRemovals() {
+        start("topic-id:1 partitions:1");
+        append(OTHERS, TAGGED);
+        onApplied = () -> {
+            onApplied = () -> {};
+            append(OTHERS, REMOVAL);
+            append(OTHERS, TAGGED);
+        };
+        append(OTHERS, REMOVAL);
+
+        read(PLAIN);
+        read(PLAIN);
+
+        assertThat(appliedAhead).containsExactly(REMOVAL, TAGGED, REMOVAL, TAGGED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "topics-3: reading ahead takes too many round trips to distant brokers",
+            withExceptions = AssertionError.class)
+    void aRecordIsInTimeAtARoundTripOf100Ms() {
+        start("topic-id:1 partitions:1");
+        read(PLAIN);
+        tripNanos = MILLISECONDS.toNanos(100);
+        now += tripNanos * 3 / 2; // Its own way from the brokers.
+
+        read(PLAIN);
+
+        assertThat(now).isLessThan(Lag.OWN_NANOS);
+    }
+
     private void fill(int count) {
         Collections.nCopies(count, PLAIN).forEach(value -> append(OWN, value));
     }
@@ -192,9 +259,15 @@ class GrowthTest {
         partitions.place(Set.of(OWN), LAYOUT);
         growth = new Growth(
                 () -> new Scout.Source(new LogConsumer(), List.of()),
-                this::endsOf,
+                wanted -> {
+                    now += tripNanos;
+                    return endsOf(wanted);
+                },
                 partitions,
-                records -> records.forEach(record -> appliedAhead.add(new String(record.value(), UTF_8))),
+                records -> {
+                    records.forEach(record -> appliedAhead.add(new String(record.value(), UTF_8)));
+                    onApplied.run();
+                },
                 () -> now);
     }
 
@@ -229,9 +302,15 @@ class GrowthTest {
 
         @Override
         public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-            logs.forEach(
-                    (partition, log) -> log.stream().skip(position(partition)).forEach(this::addRecord));
-            return super.poll(timeout);
+            logs.forEach((partition, log) -> log.stream()
+                    .limit(log.size() - (transactions && partition.equals(OTHERS) ? 1 : 0))
+                    .skip(position(partition))
+                    .forEach(this::addRecord));
+            ConsumerRecords<byte[], byte[]> records = super.poll(timeout);
+            if (transactions && records.isEmpty() && ++emptyPolls % POLLS_PER_TRANSACTION == 0) {
+                append(OTHERS, TAGGED);
+            }
+            return records;
         }
     }
 
