@@ -245,7 +245,7 @@ final class GatewayLog {
                     end(); // Nobody would send it again, and no later batch can be committed without it.
                 }
                 if (givenUp) {
-                    congestion.onVoid(batch.bytes, now);
+                    onVoid(batch);
                 }
                 batch.failAsUnknown(why);
             }
@@ -287,11 +287,18 @@ final class GatewayLog {
     /** What a sealed log did not commit never applies, so it can go into the next one. */
     private void takeBackVoid() {
         while (!open.isEmpty() && isUncommitted(open.getLast())) {
-            congestion.onVoid(open.getLast().bytes, env.nanos());
+            onVoid(open.getLast());
             List<PackedRequest> requests = open.removeLast().requests;
             for (int i = requests.size() - 1; i >= 0; i--) {
                 queueOf(requests.get(i)).addFirst(requests.get(i));
             }
+        }
+    }
+
+    private void onVoid(OpenBatch batch) {
+        congestion.onVoid(batch.bytes, env.nanos());
+        if (env.nanos() - batch.madeNanos > RESEND_NANOS) {
+            batch.requests.forEach(request -> request.wasStuck = true);
         }
     }
 

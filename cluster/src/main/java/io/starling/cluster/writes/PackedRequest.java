@@ -20,6 +20,9 @@ final class PackedRequest {
     /** Valid until the reply. */
     final SortedRows rows;
 
+    /** Whether it was long on its way and did not get through. One that only waited out a pause of its node was not. */
+    boolean wasStuck;
+
     private final EncodedReply outcomes;
     private final Listener listener;
     private final Consumer<ByteString> reply;

@@ -94,14 +94,14 @@ final class Refusals {
 
     /**
      * Follows the failure of a request that was let in. If it was too large for the links, its retry is long on its way, and
-     * small ones that apply say nothing of it. That is assumed of a large one at once, and of any at a second failure,
-     * if others applied between the two.
+     * small ones that apply say nothing of it. That is assumed of a large one at once, and of one that got stuck
+     * at a second failure, if others applied between the two.
      */
-    synchronized void onFailed(boolean large, long nowNanos) {
+    synchronized void onFailed(PackedRequest request, long nowNanos) {
         long apartNanos = nowNanos - failedNanos.orElse(nowNanos);
         boolean again = appliedSinceFailure && apartNanos > QUIET_NANOS && apartNanos <= RETRIED_NANOS;
         boolean goesOn = alwaysLateNanos.isPresent() && nowNanos - alwaysLateNanos.getAsLong() <= RETRIED_NANOS;
-        if (large || again || goesOn) {
+        if (request.isLarge() || (again && request.wasStuck) || goesOn) {
             alwaysLateNanos = OptionalLong.of(nowNanos);
         }
         appliedSinceFailure = false;

@@ -200,7 +200,7 @@ final class RequestQueue implements PackedRequest.Listener {
             failed.accept(request.writes());
             if (request.isLive()) {
                 refusals.onRefused(now);
-                refusals.onFailed(request.isLarge(), now);
+                refusals.onFailed(request, now);
             }
         }
         if (request.writes() >= LEAST_WRITES_FOR_SPARES) {

@@ -159,6 +159,21 @@ class NarrowLinkTest {
     }
 
     @Test
+    void norForWritesThatFailSinceTheirGatewayPausesAgainAndAgain() {
+        anotherGatewayIsBusy = true;
+        for (int pauses = 0; pauses < 4; pauses++) {
+            world.node(gateway).pause();
+            send(Kind.LIVE, 1, others);
+            world.runFor(millis(300));
+            world.node(gateway).resume();
+            drive(2200);
+        }
+
+        assertThat(others).extracting(Reply::outcome).containsOnly(Outcome.REFUSED);
+        assertThat(staleCuts).containsOnly(false);
+    }
+
+    @Test
     void aLiveBacklogIsNotSealedOutAgainBehindItsOwnVoidBatches() {
         narrow(20);
         anotherGatewayIsBusy = true;
