@@ -1,7 +1,7 @@
 # hang-10: a stall outlasted its cause
 
 **Found by** the independent test under hard traffic, and the tester of the core, each run by a model. Four causes were found and
-fixed. At the full load, [results are now fresh 0 to 7 s after a burst](300-what-the-fixes-cost.md#after-a-burst), where 0.4.0 took 7 s or more.
+fixed. At the full load, [results are now fresh 0 to 7 s after a burst](../300-what-the-fixes-cost.md#after-a-burst), where 0.4.0 took 7 s or more.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

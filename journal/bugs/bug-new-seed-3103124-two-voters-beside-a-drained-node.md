@@ -4,7 +4,7 @@
 
 **How it showed.** Of four nodes, one was drained and one was lost for good. The two voters and the drained node then lost power, and one voter its disk. The cluster refused everything, and nothing was lost.
 
-**Cause.** The voter that is left cannot tell whether its folder is the newest, and [waits for an operator's word](../docs/consensus.md#restarts). A drained node stores no steps, so it cannot vouch for that folder.
+**Cause.** The voter that is left cannot tell whether its folder is the newest, and [waits for an operator's word](../../docs/consensus.md#restarts). A drained node stores no steps, so it cannot vouch for that folder.
 
 **Not fixed.** To go on unasked would serve a folder that may have been rolled back. A drained node would have to store each step, which was not tried.
 

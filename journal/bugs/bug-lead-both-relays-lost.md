@@ -10,4 +10,4 @@
 | Two hosts crash that relay nothing, and hold a box's two twins | Refused until 8.6 s after the crash |
 
 **Cause.** None was found in the relays. A relay is also a host, and with only two groups the two relays are likely to share a box. A box whose
-hosts are all silent is [built anew](../docs/placement.md) only when they are removed, after 8 s. Nothing was changed, and it has no test.
+hosts are all silent is [built anew](../../docs/placement.md) only when they are removed, after 8 s. Nothing was changed, and it has no test.

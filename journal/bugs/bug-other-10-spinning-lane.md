@@ -1,6 +1,6 @@
 # other-10: the watchdog missed a lane that spins
 
-**Found by** the review of known issues, run by a model, from [240](240-stuck-cuts-stuck-threads-and-lone-upgrades.md). No real job is known to spin.
+**Found by** the review of known issues, run by a model, from [240](../240-stuck-cuts-stuck-threads-and-lone-upgrades.md). No real job is known to spin.
 
 **Cause.** A lane counted as stuck only if it used no CPU.
 
