@@ -1,4 +1,4 @@
-# Build from an unpacked package: docker build -f deploy/Dockerfile -t starling:0.5.0 .
+# Build from an unpacked package: docker build -f deploy/Dockerfile -t starling:0.6.0 .
 FROM eclipse-temurin:25-jre
 
 COPY bin /opt/starling/bin

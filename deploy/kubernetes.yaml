@@ -65,7 +65,7 @@ spec:
                 matchLabels: {app: starling}
       containers:
         - name: node
-          image: starling:0.5.0
+          image: starling:0.6.0
           args:
             - node
             - --dir=/var/lib/starling
