@@ -4,6 +4,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
@@ -97,7 +98,7 @@ final class Checkpoints {
 
     private static CheckpointHead head(int shard, long step, long snapshot) {
         return CheckpointHead.newBuilder()
-                .setFormat(LedgerFiles.FORMAT)
+                .setFormat(DiskFormat.CURRENT)
                 .setShard(shard)
                 .setStep(step)
                 .setSnapshot(snapshot)

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.SegmentWriter;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
 import io.starling.cluster.wire.Step;
@@ -179,7 +179,7 @@ final class SharedLog {
 
     private List<LogRecord> takeWaiting(boolean last) {
         List<LogRecord> records = new ArrayList<>(1);
-        var record = LogRecord.newBuilder().setFormat(LedgerFiles.FORMAT).setSegment(segment.number);
+        var record = LogRecord.newBuilder().setFormat(DiskFormat.CURRENT).setSegment(segment.number);
         int bytes = 0;
         for (LogFact fact : waiting) {
             if (bytes >= ENOUGH_RECORD_BYTES) {

@@ -3,7 +3,7 @@ package io.starling.cluster.writes;
 import io.starling.api.Cursor;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -88,7 +88,7 @@ final class OpenBatch {
                 .setOpened(writer.getOpened())
                 .setGateway(writer.getNode())
                 .setNumber(number)
-                .setFormat(Row.FORMAT)
+                .setFormat(DiskFormat.CURRENT)
                 .setLimit(limit)
                 .setDictionary(layout.dictionary)
                 .setDearRows(dearRows)

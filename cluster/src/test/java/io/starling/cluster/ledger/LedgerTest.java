@@ -20,10 +20,9 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.SegmentWriter;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.IdBytes;
-import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.SimDisk;
@@ -589,14 +588,14 @@ class LedgerTest {
         int steps = 200;
         for (int step = 1; step <= steps; step++) {
             // No second copy has stored more than the first step, so a peer may ask for any other.
-            var record = LogRecord.newBuilder().setFormat(LedgerFiles.FORMAT).setSegment(1);
+            var record = LogRecord.newBuilder().setFormat(DiskFormat.CURRENT).setSegment(1);
             record.addFactsBuilder().setFounded(1);
             record.addFactsBuilder()
                     .getBatchBuilder()
                     .setWriter(1)
                     .setOpened(1)
                     .setNumber(step)
-                    .setFormat(Row.FORMAT)
+                    .setFormat(DiskFormat.CURRENT)
                     .setShards(1)
                     .addEntries(ByteString.copyFrom(new byte[100_000]));
             record.addFactsBuilder()

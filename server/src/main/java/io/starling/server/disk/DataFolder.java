@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,11 +15,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
-    private static final int FORMAT = 4;
-    private static final List<String> READABLE_FORMATS = List.of("1", "2", "3", "4");
+    private static final List<String> READABLE_FORMATS = IntStream.rangeClosed(1, DiskFormat.CURRENT)
+            .mapToObj(Integer::toString)
+            .toList();
     private static final String IDENTITY_FILE = "identity";
     private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
     private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");
@@ -43,7 +46,7 @@ public final class DataFolder implements AutoCloseable {
         try {
             awaitLock(lock, folder);
             Path file = folder.resolve(IDENTITY_FILE);
-            String identity = "format=" + FORMAT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
+            String identity = "format=" + DiskFormat.CURRENT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
             if (Files.exists(file)) {
                 checkIdentity(folder, cluster, node);
             } else {
@@ -92,7 +95,7 @@ public final class DataFolder implements AutoCloseable {
         boolean hasFormat = format.lookingAt();
         if (hasFormat && !READABLE_FORMATS.contains(format.group(1))) {
             throw new IOException(folder + " has format " + format.group(1) + ", and this release reads up to format "
-                    + FORMAT + ". Run the release that wrote it.");
+                    + DiskFormat.CURRENT + ". Run the release that wrote it.");
         }
         Matcher owner = OWNER_LINES.matcher(hasFormat ? text.substring(format.end()) : "");
         if (!owner.matches()) {

@@ -77,13 +77,13 @@ class DataFolderTest {
             data.adoptFormat();
             assertThat(data.isOfEarlierFormat()).isFalse();
         }
-        assertThat(identity).hasContent("format=4\ncluster=ours\nnode=a:1\n");
+        assertThat(identity).hasContent("format=5\ncluster=ours\nnode=a:1\n");
     }
 
     @Test
     void aLaterFormatAndACorruptIdentityAreToldApart() throws IOException {
-        Files.writeString(folder.resolve("identity"), "format=5\nanything");
-        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format 5");
+        Files.writeString(folder.resolve("identity"), "format=6\nanything");
+        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format 6");
         Files.write(folder.resolve("identity"), new byte[] {0, -1, 3});
         assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
     }

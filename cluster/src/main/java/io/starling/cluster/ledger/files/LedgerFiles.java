@@ -1,12 +1,11 @@
 package io.starling.cluster.ledger.files;
 
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.model.Invariant;
 import java.util.Locale;
 
 /** The names of the files in the ledger's folder, and the version of what they hold. */
 public final class LedgerFiles {
-    public static final int FORMAT = 4;
-
     /** Its files are laid out alike, and its rows say which rules they follow. */
     private static final int EARLIEST_FORMAT = 2;
 
@@ -34,10 +33,10 @@ public final class LedgerFiles {
 
     public static void checkFormat(String name, int format) {
         Invariant.check(
-                format >= EARLIEST_FORMAT && format <= FORMAT,
+                format >= EARLIEST_FORMAT && format <= DiskFormat.CURRENT,
                 "The ledger's file %s has format %d, but this version reads up to format %d. Run the version that wrote it.",
                 name,
                 format,
-                FORMAT);
+                DiskFormat.CURRENT);
     }
 }

@@ -22,10 +22,7 @@ import java.nio.ByteOrder;
  * id means nothing.
  */
 public final class Row {
-    /** That of the rows that {@link RowWriter} writes. */
-    public static final int FORMAT = 4;
-
-    /** The first whose rows this class reads. {@link EarlierRows} reads those before it. */
+    /** The first format whose rows this class reads. {@link EarlierRows} reads those before it. */
     public static final int FIRST_FORMAT = 3;
 
     /** Later than any snapshot. */
@@ -57,7 +54,7 @@ public final class Row {
     private static final long MOST_TTL_MICROS = Limits.TTL_SECONDS * 1_000_000L;
 
     /** A row means what it meant in the release that logged it. Like the limit, this is set by the row's batch. */
-    public int format = FORMAT;
+    public int format = DiskFormat.CURRENT;
 
     /** A {@link GrowthLimit}. */
     public int limit;
@@ -81,6 +78,11 @@ public final class Row {
     public boolean hasPayload;
     public int payloadOffset;
     public int payloadLength;
+
+    /** Whether the release that logged this row had that rule. */
+    public boolean follows(RowRule rule) {
+        return format >= rule.since;
+    }
 
     public static int idLength(byte[] bytes, int row) {
         return bytes[row + 1];

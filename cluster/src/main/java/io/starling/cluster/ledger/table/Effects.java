@@ -7,6 +7,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.ledger.rows.RowRule;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ final class Effects {
         exceptions.beginRow(number);
         try {
             Malformed.unless(row.isInRange(), "a field is out of range");
-            if (row.format >= 4 && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
+            if (row.follows(RowRule.KEYS_SKIP_OUTAGES)
+                    && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
                 table.keys.clock.skipOutages();
             }
             switch (row.op) {

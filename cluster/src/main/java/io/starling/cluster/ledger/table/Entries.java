@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.rows.RowResult;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ public interface Entries {
         return null;
     }
 
-    /** See {@link Row#FORMAT}. */
+    /** A {@link DiskFormat}. */
     int format(int entry);
 
     /** A {@link GrowthLimit}. */

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 
 /**
  * Decides whether a table has room for what a row would add. Only the log decides, so every copy agrees.
@@ -29,7 +30,7 @@ final class Growth {
 
     /** A mark's new key must leave as much room as its object's keys have taken, so that no object fills its shard. */
     static long roomForKey(Table table, Row row, byte[] name) {
-        return weightOfKey(name.length) + (row.format >= 4 ? table.keys.shares.of(name) : 0);
+        return weightOfKey(name.length) + (row.follows(RowRule.SHARED_KEY_ROOM) ? table.keys.shares.of(name) : 0);
     }
 
     /** As if no other set had any of its labels. */
@@ -87,6 +88,6 @@ final class Growth {
     }
 
     private static boolean weighsCopies(Row row) {
-        return row.format >= 3;
+        return row.follows(RowRule.WEIGHED_COPIES);
     }
 }

@@ -1,14 +1,14 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Entries of one format and limit, and the exceptions that they have had. */
 record TestEntries(List<ByteString> entries, int format, int limit, List<ByteString> exceptions) implements Entries {
     TestEntries(List<ByteString> entries, int limit) {
-        this(entries, Row.FORMAT, limit, new ArrayList<>());
+        this(entries, DiskFormat.CURRENT, limit, new ArrayList<>());
     }
 
     @Override

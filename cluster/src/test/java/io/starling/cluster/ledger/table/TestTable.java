@@ -7,8 +7,8 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
-import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.model.Invariant;
@@ -28,7 +28,7 @@ final class TestTable implements ShardWatcher {
     Table table = new Table(0, 1);
     long snapshot = 1_800_000_000 * SECOND;
     int limit = GrowthLimit.ANY;
-    int format = Row.FORMAT;
+    int format = DiskFormat.CURRENT;
 
     private final Applier applier = new Applier(this);
 

@@ -1,0 +1,35 @@
+package io.starling.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.ledger.files.SegmentWriter;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.sim.SimDisk;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.LogRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LaterFormatTest {
+    @Test
+    void aNodeStopsAtABatchOfAFormatThatItDoesNotKnow() {
+        SimDisk disk = new World(1).node("a").disk(Address.LEDGER);
+        var record = LogRecord.newBuilder().setFormat(DiskFormat.CURRENT).setSegment(1);
+        record.addFactsBuilder().setFounded(1);
+        record.addFactsBuilder()
+                .getBatchBuilder()
+                .setGateway("newer")
+                .setWriter(1)
+                .setOpened(1)
+                .setNumber(1)
+                .setFormat(DiskFormat.CURRENT + 1)
+                .setShards(1)
+                .addEntries(ByteString.EMPTY);
+        new SegmentWriter(disk).write(List.of(record.build()), null, new long[1]);
+
+        assertThatThrownBy(new LedgerRecovery(disk, 1, 1 << 20)::run)
+                .hasMessageContaining("from newer has format " + (DiskFormat.CURRENT + 1));
+    }
+}
