@@ -11,7 +11,10 @@ public final class WriteHeaders {
     public static final Metadata.Key<String> PATIENCE_MS =
             Metadata.Key.of("starling-patience-ms", Metadata.ASCII_STRING_MARSHALLER);
 
-    /** {@code true} from a proxy that may have sent the request elsewhere before, so no write is called refused. */
+    /**
+     * {@code true} from a proxy that may send a request to several nodes, so no write is called refused. {@code false} from
+     * a caller who knows that no other copy exists. Only that caller is told that a mark was refused.
+     */
     public static final Metadata.Key<String> MAY_REPEAT =
             Metadata.Key.of("starling-may-repeat", Metadata.ASCII_STRING_MARSHALLER);
 

@@ -26,6 +26,8 @@ public final class Writes {
     private boolean startsWithAdminOp;
     private boolean restricted;
     private boolean balanced;
+    private Stamp stamp = Stamp.NONE;
+    private boolean wantsTime;
 
     /** Throws {@link Cursor.Broken} if the bytes do not divide into entries and known fields. */
     public Writes(byte[] bytes, int length) {
@@ -47,6 +49,13 @@ public final class Writes {
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 behind = field.value() != 0;
                 hasQueue = true;
+            } else if (field.number() == WriteRequest.SENT_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_FIXED64) {
+                stamp = new Stamp(field.value(), stamp.deadlineMs());
+                wantsTime = true;
+            } else if (field.number() == WriteRequest.DEADLINE_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_FIXED64) {
+                stamp = new Stamp(stamp.sentMs(), field.value());
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
@@ -85,6 +94,21 @@ public final class Writes {
 
     public boolean isBalanced() {
         return balanced;
+    }
+
+    /** For a stamp that came beside the request, as in HTTP. */
+    public Writes stamped(Stamp beside) {
+        stamp = beside;
+        return this;
+    }
+
+    public Stamp stamp() {
+        return stamp;
+    }
+
+    /** Whether its reply should give the clock for stamps. */
+    public boolean wantsTime() {
+        return wantsTime;
     }
 
     public int count() {
