@@ -26,6 +26,11 @@ public final class CsvOptions {
             description = "For a file with no header: a name for each column in order, as in --header id,time,lon,lat.")
     List<String> header = new ArrayList<>();
 
+    @Option(
+            names = "--short-rows",
+            description = "For a file that leaves out the empty values at a row's end. Otherwise such a row is bad.")
+    boolean shortRows;
+
     @Option(names = "--date-order", paramLabel = "dmy|mdy", description = "For dates such as 01/02/2024.")
     Times.@Nullable Order dateOrder;
 

@@ -74,7 +74,14 @@ final class CsvTrace {
         return inOrder(fixes);
     }
 
-    private static void checkWidth(Header header, CSVRecord row) {
+    /** Nothing shows which value a short row lacks, and those after it would be read as other columns. */
+    private void checkWidth(Header header, CSVRecord row) {
+        if (row.size() < header.width() && !options.shortRows) {
+            throw BadInput.of(
+                    "it has %d values, but the header has %d. Give every column a value, if only an empty one, or"
+                            + " --short-rows if the file leaves out only the empty values at a row's end",
+                    row.size(), header.width());
+        }
         if (!row.stream().skip(header.names().size()).allMatch(String::isBlank)) {
             throw BadInput.of(
                     "it has %d values, but the header has %d. Put quotes round a value with %s in it",
@@ -85,8 +92,8 @@ final class CsvTrace {
     }
 
     /**
-     * A row may leave out the empty values at its end, unless the file ends there too. Only a coordinate's decimals can
-     * show a cut within the last value, or that one before it is missing.
+     * A short row that ends the file counts as cut off. Only a coordinate's decimals can show a cut within the last
+     * value.
      */
     private void checkNotCut(Header header, CSVRecord row, boolean endsFile) {
         boolean isShort = row.size() < header.width();

@@ -40,8 +40,6 @@ class TracesTest {
                 "\uFEFFSpeed;LONGITUDE;Latitude;Vehicle ID;Timestamp\r\n4,5;-8,61;41,2;007;21.03.2024 16:00:05\r\n"
                         + ";;;;\r\n\r\nN/A;-8,6;41,15;Tram é;21.03.2024 16:00",
                 "Fixes, \"March\"\n\nid\tdate\ttime\tlat\tlng\tspeed\n007\t3/21/2024\t4:00:05 PM\t41.2\t-8.61\t4.5\n"
-                        + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\n",
-                "Fixes, \"March\"\n\nid\tdate\ttime\tlat\tlng\tspeed\n007\t3/21/2024\t4:00:05 PM\t41.2\t-8.61\t4.5\n"
                         + "id\tdate\ttime\tlat\tlng\tspeed\n Tram é \t3/21/2024\t4:00:00 PM\t41.15\t\u22128.6\t\n",
                 "id|ts|note|lat|lon|speed\n007|1711036805|\"two\nlines\"|41.2|-8.61|4.5\nTram é|1711036800||41.15|-8.6|\n"
             })
@@ -248,9 +246,8 @@ class TracesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            id,time,lat,lon,tags~a,1711036805,1,-9                     | Line 2: it has 4 values, but the header has 5
-            id,time,lat,lon,speed~a,1711036805,30.21,-87.74,3~a,1711036806,-87.74,3~ | Line 3: it has 4 values
-            id,time,lat,lon,speed~a,1711036805,1~                      | Line 2: 'lon' is empty
+            id,time,lat,lon,speed~a,1711036805,52.52,13.40,9.75~a,1711036806,13.41,10.25~ | Line 3: it has 4 values
+            id,time,lat,lon,speed,heading~a,1711036805,52.52,13.40,270~ | --short-rows
             id,time,lat,lon~a,1711036805,1,-97.74~a,1711036806,1,-9    | Line 3: the file ends at '-9'
             id,time,lat,lon~z,1711036805,0,0~a,1711036805,1,-97.74~a,1711036806,1,-9 | Line 4: the file ends at '-9'
             id,date,time,lat,lon~a,2024-05-01,1970-01-01 08:30,1,2     | as a time on the date
@@ -272,13 +269,30 @@ class TracesTest {
                 "id,time,lat,lon,\nNan,1711036805,1,2\n\uFEFFID,Time,Lat,Lon\n",
                 "id,time,lat,lon,late,way\nNan,1711036805,1,2,N,West\nb,1711036806,1,2,Y,North\n",
                 "id,time,lat,lon,raw\nNan,1711036805,1,2,\"[1, 2, 3, 4, 5,\n 6, 7, 8, 9, 10]\"\n",
-                "id,time,lat,lon,speed,note\nNan,1711036805,1,2\nb,1711036806,1,2,3\n",
                 "id,date,time,lat,lon\nNan,2024-03-21,1711036805,1,2\n",
                 "id,time,lat,lon,speed_accuracy_mps\nNan,1711036805,1,2,3\n"
             })
     void readsWhatOnlyLooksDoubtful(String csv) throws IOException {
         assertThat(dryRun(csv, StandardCharsets.UTF_8))
                 .startsWith("{\"at\":0,\"op\":\"update\",\"id\":\"Nan\",\"seq\":1711036805000,\"lon\":2,\"lat\":1}");
+    }
+
+    @Test
+    void readsShortRowsOnRequest() throws IOException {
+        options.shortRows = true;
+        String csv = "id,time,lat,lon,speed,note\n007,1711036805,41.2,-8.61,4.5\nTram é,1711036800,41.15,-8.6\n";
+        assertThat(dryRun(csv, StandardCharsets.UTF_8)).isEqualTo(PLAYED);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id,time,lat,lon,tags~a,1711036805,1,-9                     | Line 2: it has 4 values, but the header has 5
+            id,time,lat,lon,speed~a,1711036805,30.21,-87.74,3~a,1711036806,-87.74,3~ | Line 3: it has 4 values
+            id,time,lat,lon,speed~a,1711036805,1~                      | Line 2: 'lon' is empty
+            """)
+    void refusesACutRowThoughShortOnesAreAllowed(String csv, String message) {
+        options.shortRows = true;
+        assertThatThrownBy(() -> read(csv.replace('~', '\n'), false)).hasMessageContaining(message);
     }
 
     @Test
