@@ -53,6 +53,29 @@ async function pan(arrow) {
   await page.locator('.leaflet-pan-anim').waitFor({ state: 'detached' });
 }
 
+async function placeAndFind(object) {
+  await place([object]);
+  await page.fill('#find-id', object.id);
+  await page.keyboard.press('Enter');
+  await shows(page, '#found', new RegExp(`^${object.id} at`));
+}
+
+async function foundAt() {
+  const { x, y, width, height } = await page.locator('.found').boundingBox();
+  return [x + width / 2, y + height / 2];
+}
+
+/** Changes the regions in each status, and returns once the page has shown one. */
+async function changeStatus(change) {
+  await page.route('**/v1/status', async (route) => {
+    const response = await route.fetch();
+    const status = await response.json();
+    await route.fulfill({ response, json: response.ok() ? { ...status, regions: change(status.regions) } : status });
+  });
+  for (let poll = 0; poll < 3; poll++)
+    await page.waitForResponse((reply) => reply.url().endsWith('/status') && reply.ok());
+}
+
 before(async () => {
   writeFileSync(`${folder}/tokens`, `read ${READER}\nwrite ${WRITER}\n`);
   await startNode();
@@ -200,6 +223,40 @@ test('draws a large fleet as density, from a bounded sample', async () => {
   await photograph(page, 'density');
 });
 
+test('counts a nearly empty area exactly, though one of its corners is out of view', async () => {
+  // Stands for a cluster whose regions are large, so that they say little of what a small area holds.
+  await changeStatus((regions) => regions.map((region) => ({ ...region, objects: 200_000 })));
+  await placeAndFind({ id: 'lone', lon: 151.23, lat: -33 });
+  const [x, y] = await foundAt();
+  await page.click('#draw');
+  for (const right of [-20, 20]) await page.mouse.click(x + right, y + 20);
+  for (let step = 0; step < 11; step++) await pan('Up');
+  await page.mouse.click(x, 300);
+  await page.click('#draw');
+  await shows(page, '.area-count', /inside/);
+  assert.match(await page.textContent('.area-count'), /^1 inside/);
+  await page.unrouteAll({ behavior: 'wait' });
+  await page.click('#clear');
+});
+
+test('names the twin that answers a box, wherever it stands in the status', async () => {
+  await changeStatus((regions) =>
+    regions.flatMap((region) => {
+      const idle = { ...region, owner: 'idle', share: 0, queries: 0 };
+      return [
+        { ...idle, id: -region.id },
+        { ...region, share: 1, queries: 7 },
+        { ...idle, id: region.id + 1e6 },
+      ];
+    }),
+  );
+  await page.mouse.move(700, 200);
+  await shows(page, '#pointer', /Region \d+ on 127[^\n]*, 7 queries$/);
+  assert.doesNotMatch(await page.textContent('#pointer'), /idle/);
+  assert.doesNotMatch(await page.textContent('#nodes small'), /^0 regions/);
+  await page.unrouteAll({ behavior: 'wait' });
+});
+
 test('finds an id as text, follows it, and shows it among all however far it is', async () => {
   const id = `far ${MARKUP}`;
   const isInView = async () => {
@@ -221,5 +278,21 @@ test('finds an id as text, follows it, and shows it among all however far it is'
   assert.equal(await page.locator('img[src=x]').count(), 0);
   await page.click('#key summary');
   await photograph(page, 'found');
+  assert.deepEqual(faults, []);
+});
+
+test('draws a very large area in the shape that it counts', async () => {
+  await page.click('#clear');
+  await placeAndFind({ id: 'probe', lon: -30, lat: 45 });
+  const zoomOut = page.locator('.leaflet-control-zoom-out:not(.leaflet-disabled)');
+  while (await zoomOut.count()) await zoomOut.click();
+  const probe = await foundAt();
+  const near = (right, down) => [probe[0] + right, probe[1] + down];
+  // On the screen a straight edge between the first two would pass above the probe. The true one bends below it.
+  await drawArea(page, near(-100, 90), near(100, -110), near(-100, -110));
+  await shows(page, '.area-count', /^1 inside/);
+  const isDrawnInside = (path, point) =>
+    path.isPointInFill(new DOMPoint(...point).matrixTransform(path.getScreenCTM().inverse()));
+  assert.ok(await page.locator('.leaflet-area-pane path').evaluate(isDrawnInside, probe));
   assert.deepEqual(faults, []);
 });

@@ -1,10 +1,24 @@
 // An area that the user draws, and who is in it.
-import { oneInFor, polygonOf } from './fleet.js';
+import { clamp, estimateFrom, nextOneIn, oneInFor, polygonOf } from './fleet.js';
 import { byId, count, element } from './page.js';
 
 const NAME = 'area';
 const CLOSING_PIXELS = 10;
 const MOST_MEMBERS = 20_000;
+/** Keeps the outline within about a metre of the true edge. */
+const OUTLINE_STEP_DEGREES = 0.05;
+
+/** An area's edges are straight in longitude and latitude, so on the map's projection they are curves. */
+const outlineOf = (corners) =>
+  corners.flatMap((from, index) => {
+    const to = corners[(index + 1) % corners.length];
+    const length = Math.ceil(Math.abs(to.lat - from.lat) / OUTLINE_STEP_DEGREES) || 1;
+    const along = (axis, step) => from[axis] + ((to[axis] - from[axis]) * step) / length;
+    return Array.from({ length }, (_, step) => [along('lat', step), along('lng', step)]);
+  });
+
+/** The map has a margin beyond the world's edge. */
+const onEarth = ({ lat, lng }) => L.latLng(clamp(lat, L.Projection.SphericalMercator.MAX_LATITUDE), clamp(lng, 180));
 
 export class Area {
   #map;
@@ -26,7 +40,7 @@ export class Area {
     this.#pane = map.createPane(NAME);
     const style = { className: 'result', color: '#fff', weight: 1.5, fillOpacity: 0.07, interactive: false };
     this.#shape = L.polygon([], { ...style, renderer: L.svg({ pane: NAME }) });
-    map.on('mousemove', ({ latlng }) => this.isDrawing && this.#shape.setLatLngs([...this.#corners, latlng]));
+    map.on('mousemove', ({ latlng }) => this.isDrawing && this.#draw([...this.#corners, onEarth(latlng)]));
     byId('draw').addEventListener('click', () => (this.isDrawing ? this.#finish() : this.#begin()));
     addEventListener('keydown', ({ key }) => key === 'Escape' && this.isDrawing && this.clear());
   }
@@ -36,12 +50,13 @@ export class Area {
   }
 
   /** A click on a corner that is there already ends the drawing, so a double click does too. */
-  addCorner(place) {
+  addCorner(clicked) {
+    const place = onEarth(clicked);
     const point = this.#map.latLngToLayerPoint(place);
     const isNear = (corner) => this.#map.latLngToLayerPoint(corner).distanceTo(point) < CLOSING_PIXELS;
     if (!this.#corners.some(isNear)) {
       this.#corners.push(place);
-      this.#shape.setLatLngs(this.#corners);
+      this.#draw(this.#corners);
     } else if (this.#corners.length >= 3) {
       this.#finish();
     }
@@ -65,6 +80,10 @@ export class Area {
     }
   }
 
+  #draw(corners) {
+    return this.#shape.setLatLngs(outlineOf(corners));
+  }
+
   #setCorners(corners) {
     this.#corners = corners;
     byId('draw').textContent = corners ? 'Finish the area' : 'Draw an area';
@@ -86,17 +105,28 @@ export class Area {
     }
     this.#setCorners(null);
     this.#summary = 'counting';
-    this.#shape.setLatLngs(corners).bindTooltip(this.#label, { permanent: true, direction: 'center' });
-    const oneIn = oneInFor(this.#fleet.estimate(L.latLngBounds(corners)), MOST_MEMBERS);
-    const question = { within: polygonOf(corners), sampleOneIn: oneIn, changes: true };
-    this.#stream.watch(NAME, question, (line) => this.#apply(line, oneIn));
+    this.#draw(corners).bindTooltip(this.#label, { permanent: true, direction: 'center' });
+    this.#watch(polygonOf(corners), oneInFor(this.#fleet.estimate(L.latLngBounds(corners)), MOST_MEMBERS));
   }
 
-  #apply(line, oneIn) {
+  #watch(within, sampleOneIn) {
+    this.#stream.watch(NAME, { within, sampleOneIn, changes: true }, (line) => this.#apply(line, within, sampleOneIn));
+  }
+
+  #apply(line, within, oneIn) {
     const members = this.#fleetLayer.highlighted;
     if (line.objects) members.clear();
     for (const id of line.left ?? []) members.delete(id);
     for (const object of line.objects ?? line.entered ?? []) members.add(object.id);
-    this.#summary = line.error ?? `${oneIn > 1 ? 'about ' : ''}${count(members.size * oneIn)} inside`;
+    // The first rate is a guess, and an area fills and empties. A sample that is too thin says nothing of the count.
+    const fitting = nextOneIn(oneIn, estimateFrom(members.size, oneIn), MOST_MEMBERS);
+    if (line.error) {
+      this.#summary = line.error;
+    } else if (fitting === oneIn) {
+      this.#summary = `${oneIn > 1 ? 'about ' : ''}${count(members.size * oneIn)} inside`;
+    } else {
+      this.#summary = 'counting';
+      this.#watch(within, fitting);
+    }
   }
 }

@@ -16,6 +16,13 @@ export const WORLD = L.latLngBounds([-90, -180], [90, 180]);
 /** A power of two, so that a thinner sample is part of a thicker one and the dots stay the same. */
 export const oneInFor = (objects, most = MOST_DOTS) => 2 ** Math.max(0, Math.ceil(Math.log2(objects / most)));
 
+/** About how many objects a sample stands for, and rather more than fewer. */
+export const estimateFrom = (sampled, oneIn) => oneIn * (3 + sampled);
+
+/** Thickens a sample only with room to spare, so that it does not flip between two rates. */
+export const nextOneIn = (oneIn, objects, most = MOST_DOTS) =>
+  Math.max(oneInFor(objects, most), Math.min(oneIn, oneInFor(1.2 * objects, most)));
+
 export const clamp = (degrees, most) => Math.max(-most, Math.min(most, degrees));
 
 export const polygonOf = (corners) => ({
@@ -87,7 +94,7 @@ export class Fleet {
     const most = this.#regions.objectsTouching(box);
     const { objects, oneIn, box: sampled } = this.sample;
     if (!sampled?.contains(box)) return most;
-    return oneIn * (3 + objects.filter((object) => box.contains([object.lat, object.lon])).length);
+    return estimateFrom(objects.filter((object) => box.contains([object.lat, object.lon])).length, oneIn);
   }
 
   async #refreshIfDue() {
@@ -107,9 +114,7 @@ export class Fleet {
     }
   }
 
-  /** Thickens the sample only with room to spare, so that it does not flip between two rates. */
   #chooseOneIn(box) {
-    const objects = this.estimate(box);
-    return Math.max(oneInFor(objects), Math.min(this.sample.oneIn, oneInFor(1.2 * objects)));
+    return nextOneIn(this.sample.oneIn, this.estimate(box));
   }
 }

@@ -63,11 +63,11 @@ function showSample(sample) {
 }
 
 function describePointer({ latlng, containerPoint }) {
-  const [object, region] = [fleetLayer.objectAt(containerPoint), regions.at(latlng)];
-  const load = region && `${plural(region.objects, 'object')}, ${plural(region.queries, 'query', 'queries')}`;
+  const object = fleetLayer.objectAt(containerPoint);
+  const loadOf = (region) => `${plural(region.objects, 'object')}, ${plural(region.queries, 'query', 'queries')}`;
   const lines = [
     object && `${object.id}  ${labelsOf(object)}`,
-    region && `Region ${region.id} on ${region.owner}: ${load}`,
+    ...regions.at(latlng).map((region) => `Region ${region.id} on ${region.owner}: ${loadOf(region)}`),
   ];
   say(byId('pointer'), lines.filter(Boolean).join('\n'));
 }

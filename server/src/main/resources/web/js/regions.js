@@ -14,14 +14,21 @@ export function colorOf(node) {
 
 const boxOf = (region) => L.latLngBounds([region.south, region.west], [region.north, region.east]);
 
+/** Of each box's twins, the one that answers most of its queries. */
+function busiestTwins(regions) {
+  const busiestLast = regions.toSorted((a, b) => a.share - b.share || b.id - a.id);
+  return [...new Map(busiestLast.map((region) => [boxOf(region).toBBoxString(), region])).values()];
+}
+
 export class Regions {
-  /** Those that serve, without the mirrors of a busy one. */
+  /** One for each box that is served. */
   serving = [];
 
   #map;
   #renderer;
   #shapes = new Map();
   #counted = [];
+  #answering = [];
 
   constructor(map) {
     this.#map = map;
@@ -32,7 +39,8 @@ export class Regions {
 
   show(regions) {
     const serving = regions.filter((region) => region.phase === 'serving');
-    this.serving = [...new Map(serving.map((region) => [boxOf(region).toBBoxString(), region])).values()];
+    this.serving = busiestTwins(serving);
+    this.#answering = serving.filter((region) => region.share > 0 || region.queries > 0);
     const building = regions.filter((region) => region.phase === 'building');
     const shapes = new Map([...this.serving, ...building].map((region) => [region.id, this.#shapeOf(region)]));
     for (const [id, shape] of this.#shapes) if (!shapes.has(id)) shape.remove();
@@ -46,8 +54,9 @@ export class Regions {
     return this.#counted.reduce((sum, region) => sum + (boxOf(region).intersects(box) ? region.objects : 0), 0);
   }
 
+  /** The regions that answer queries there. The twins of a busy box share them. */
   at(place) {
-    return this.serving.find((region) => boxOf(region).contains(place));
+    return this.#answering.filter((region) => boxOf(region).contains(place));
   }
 
   #shapeOf(region) {
