@@ -122,7 +122,7 @@ class HttpWatchTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"?reports=true", "?from=map&reports=true"})
+    @ValueSource(strings = {"?reports=true", "?reports=%74rue&"})
     void soIsEachOfItsReportsToAStreamThatAsksForThose(String asked) throws Exception {
         parameters = asked;
         open(",\"changes\":true,\"moves\":true");

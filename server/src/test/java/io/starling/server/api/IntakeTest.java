@@ -292,7 +292,7 @@ class IntakeTest {
     @Test
     void aMisspeltWishIsAnError() throws Exception {
         try (var served = new Served(cluster.ports())) {
-            assertThat(served.post("/v1/write?live=no", line(1)).body()).contains("takes only ?live=false");
+            assertThat(served.post("/v1/write?live=no", line(1)).body()).contains("live must be true or false");
             assertThatThrownBy(() -> call(served, "no", null)).hasMessageContaining("starling-live must be true or");
             assertThatThrownBy(() -> call(served, null, "5")).hasMessageContaining("a whole number from 20");
             assertThat(arrivals).isEmpty();

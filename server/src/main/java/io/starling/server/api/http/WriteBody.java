@@ -2,20 +2,19 @@ package io.starling.server.api.http;
 
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
-import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Response;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.ByteBuilder;
@@ -25,7 +24,6 @@ import io.starling.server.api.json.OutcomeLines;
 import io.starling.server.api.json.WriteDraft;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteBody implements Body, Lines.Taker {
     static final String PATH = "/v1/write";
 
-    private static final String NOT_LIVE = "live=false";
+    static final String LIVE = "live";
 
     /** From a proxy that, once a reply has begun, goes on with a body only while it never has to wait for this node. */
     private static final String HALF_DUPLEX = "starling-half-duplex";
@@ -114,13 +112,8 @@ final class WriteBody implements Body, Lines.Taker {
         exchange.response.type(Response.JSON_LINES);
     }
 
-    /** Throws {@link BadInput} for any other parameter. */
     static boolean isLive(HttpRequest request) {
-        String parameters = new QueryStringDecoder(request.uri()).rawQuery();
-        if (!parameters.isEmpty() && !List.of("live=true", NOT_LIVE).contains(parameters)) {
-            throw BadInput.of("this path takes only ?%s, not %s", NOT_LIVE, BadInput.quote(parameters));
-        }
-        return !parameters.equals(NOT_LIVE);
+        return UrlParameters.flag(request, LIVE, true);
     }
 
     @Override

@@ -2,7 +2,6 @@ package io.starling.server.api.watch;
 
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
@@ -14,6 +13,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.ResultWriter;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WatchStream implements QueryPort.Subscriber {
     public static final String PATH = "/v1/watch";
+    public static final String REPORTS = "reports";
 
     /** Left alone, the kernel would hold megabytes of old lines for a slow reader. */
     public static final int SOCKET_BYTES = 128 << 10;
@@ -59,10 +60,7 @@ public final class WatchStream implements QueryPort.Subscriber {
     public WatchStream(String id, Exchange exchange, QueryPort queries, Streams streams, BooleanSupplier leaving) {
         this.leaving = leaving;
         this.id = id;
-        reports = List.of(new QueryStringDecoder(exchange.request.uri())
-                        .rawQuery()
-                        .split("&", -1))
-                .contains("reports=true");
+        reports = UrlParameters.flag(exchange.request, REPORTS, false);
         this.exchange = exchange;
         lines = new WatchLines(exchange.memory);
         rounds = new Rounds(exchange, lines, this::write);

@@ -1,0 +1,50 @@
+package io.starling.server.api.exchange;
+
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.starling.model.BadInput;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads what follows the question mark of a URL. A parameter that was ignored would give the caller the answer to
+ * another question, so each method throws {@link BadInput} for what it does not understand.
+ */
+public final class UrlParameters {
+    private UrlParameters() {}
+
+    /** Checks that the URL has no parameter but these, and none twice. */
+    public static void check(HttpRequest request, List<String> allowed) {
+        of(request).forEach((name, values) -> {
+            if (!allowed.contains(name)) {
+                throw BadInput.of(
+                        "the URL parameter %s is unknown; this path takes %s",
+                        BadInput.quote(name), allowed.isEmpty() ? "none" : "only " + String.join(", ", allowed));
+            } else if (values.size() > 1) {
+                throw BadInput.of("the URL parameter %s is given more than once", name);
+            }
+        });
+    }
+
+    public static boolean flag(HttpRequest request, String name, boolean ifAbsent) {
+        List<String> values = of(request).get(name);
+        if (values == null) {
+            return ifAbsent;
+        }
+        return switch (values.get(0)) {
+            case "true" -> true;
+            case "false" -> false;
+            default ->
+                throw BadInput.of(
+                        "the URL parameter %s must be true or false, but is %s", name, BadInput.quote(values.get(0)));
+        };
+    }
+
+    private static Map<String, List<String>> of(HttpRequest request) {
+        try {
+            return new QueryStringDecoder(request.uri()).parameters();
+        } catch (IllegalArgumentException broken) {
+            throw new BadInput("a URL parameter has a broken escape; write a percent sign as %25");
+        }
+    }
+}

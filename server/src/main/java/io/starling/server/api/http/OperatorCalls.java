@@ -1,0 +1,37 @@
+package io.starling.server.api.http;
+
+import io.starling.api.v1.DrainRequest;
+import io.starling.cluster.port.Ports;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.Repeats;
+import io.starling.server.api.json.DrainReader;
+
+/** Serves what an operator asks of the cluster. */
+final class OperatorCalls {
+    private final Ports ports;
+
+    OperatorCalls(Ports ports) {
+        this.ports = ports;
+    }
+
+    void status(Exchange exchange) {
+        ports.admin()
+                .status(exchange.reply(
+                        status -> exchange.answer(output -> output.results().status(status))));
+    }
+
+    void drain(Exchange exchange) {
+        exchange.read(new WholeBody(exchange, json -> {
+            DrainRequest request = DrainReader.parse(json).toBuilder()
+                    .setRequestId(Repeats.idOf(exchange.request))
+                    .build();
+            Drains.check(request);
+            ports.admin().drain(request, exchange.reply(status -> {
+                Drains.checkKnown(request, status);
+                exchange.answer(output -> output.results().status(status));
+            }));
+        }));
+    }
+}

@@ -1,0 +1,97 @@
+package io.starling.server.api.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.api.v1.Query;
+import io.starling.cluster.port.Ports;
+import io.starling.model.BadInput;
+import io.starling.model.QueryRules;
+import io.starling.model.WriteRules;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.json.QueryReader;
+import io.starling.server.api.standby.StampedBytes;
+import io.starling.server.api.watch.StreamOwners;
+import io.starling.server.api.watch.Streams;
+import io.starling.server.api.watch.WatchBody;
+import io.starling.server.api.watch.WatchStream;
+import io.starling.server.api.watch.WebSocket;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.function.BooleanSupplier;
+
+/** Serves queries, streams and single objects. */
+final class ReadCalls {
+    private final Ports ports;
+    private final StreamOwners owners;
+    private final Streams streams = new Streams();
+
+    ReadCalls(Ports ports, StreamOwners owners) {
+        this.ports = ports;
+        this.owners = owners;
+    }
+
+    void query(Exchange exchange) {
+        exchange.read(new WholeBody(exchange, json -> {
+            Query query = QueryReader.parse(json);
+            if (!QueryRules.isSmall(query) && !query.getCount()) {
+                exchange.leaveLoop();
+            }
+            ports.queries().query(query, exchange.reply(parts -> {
+                if (!exchange.memory.addAnswer(parts.heldBytes())) {
+                    throw Refusal.unavailable(exchange.memory.refusal());
+                }
+                exchange.answer(output -> output.results().answer(query, parts));
+            }));
+        }));
+    }
+
+    void watchOnWebSocket(Exchange exchange) {
+        WebSocket.check(exchange.request.headers());
+        watch(exchange, () -> ports.admin().duty().leaving() || StampedBytes.isFromLeavingNode(exchange.channel));
+    }
+
+    void watch(Exchange exchange, BooleanSupplier leaving) {
+        Probes.checkReady(ports, exchange);
+        WatchStream stream = new WatchStream(owners.newId(), exchange, ports.queries(), streams, leaving);
+        exchange.whenOver(stream::close);
+        exchange.read(WatchBody.opening(exchange, stream));
+        streams.add(stream);
+    }
+
+    void steer(Exchange exchange, String id) {
+        WatchStream stream = streams.find(id);
+        if (stream == null) {
+            owners.forward(exchange, id);
+        } else {
+            exchange.read(WatchBody.later(exchange, stream));
+        }
+    }
+
+    void object(Exchange exchange, String encodedId) {
+        String id = decode(encodedId);
+        WriteRules.checkId(id);
+        ports.writes().get(id, exchange.reply(reply -> {
+            if (!reply.hasObject()) {
+                throw new Refusal(HttpResponseStatus.NOT_FOUND, "there is no object " + BadInput.quote(id));
+            }
+            exchange.answer(output -> output.results().object(reply));
+        }));
+    }
+
+    /** Netty gives each byte of a path as one char. A plus is a plus, and bad UTF-8 must not become another id. */
+    private static String decode(String encodedId) {
+        ByteString id;
+        try {
+            String bytes = URLDecoder.decode(encodedId.replace("+", "%2B"), StandardCharsets.ISO_8859_1);
+            id = ByteString.copyFrom(bytes, StandardCharsets.ISO_8859_1);
+        } catch (IllegalArgumentException broken) {
+            throw new BadInput("the id in the path has a broken escape; write a percent sign as %25");
+        }
+        if (!id.isValidUtf8()) {
+            throw new BadInput("the id in the path is not valid UTF-8");
+        }
+        return id.toStringUtf8();
+    }
+}
