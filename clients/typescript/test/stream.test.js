@@ -122,8 +122,9 @@ test('a running watch waits for room, and a new one throws', async (context) => 
 });
 
 test('the patience comes back though some watch always waits', async (context) => {
-  let [speaks, pongs] = [false, 0];
+  let [speaks, pings, pongs] = [false, 0, 0];
   const node = await connect(context, { patienceMs: 400 }, (line, send) => {
+    if (line.op === 'ping') pings++;
     if (speaks && line.op === 'ping') {
       rider.replace(SMALL);
       send(progressOf(line));
@@ -136,9 +137,10 @@ test('the patience comes back though some watch always waits', async (context) =
   rider.replace(SMALL);
   await until(() => pongs >= 5);
   speaks = false;
-  const [streams, start] = [node.streams, performance.now()];
+  const [streams, before] = [node.streams, pings];
   await until(() => node.streams > streams);
-  assert.ok(performance.now() - start < 2500, 'the patience had grown to 3.2 s');
+  // The client pings every 100 ms for as long as it waits. A stall of the machine adds no pings.
+  assert.ok(pings - before < 25, 'the patience had grown to 3.2 s');
 });
 
 test('a result that nobody has read stays in a failover', async (context) => {

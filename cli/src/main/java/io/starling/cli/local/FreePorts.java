@@ -15,16 +15,27 @@ public final class FreePorts {
 
     private static final int TRIES = 100;
 
+    private static int next = new Random().nextInt(LOWEST, BEYOND);
+
     private FreePorts() {}
 
-    /** Returns the first of so many consecutive ports that are free on loopback now. */
+    /**
+     * Returns the first of so many consecutive ports that are free on loopback now. Each call goes on from where the last
+     * ended, since that caller may not listen yet.
+     */
     public static int find(int count) {
-        return new Random()
-                .ints(TRIES, LOWEST, BEYOND - count)
+        return IntStream.generate(() -> advance(count))
+                .limit(TRIES)
                 .filter(first -> IntStream.range(first, first + count).allMatch(FreePorts::isFree))
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException(
                         "Found no " + count + " free ports from " + LOWEST + " to " + BEYOND + ". Give --port."));
+    }
+
+    private static synchronized int advance(int count) {
+        int first = next + count <= BEYOND ? next : LOWEST;
+        next = first + count;
+        return first;
     }
 
     private static boolean isFree(int port) {

@@ -247,15 +247,25 @@ class BalancerTest {
     @ParameterizedTest
     @ValueSource(ints = {Limits.STANDBY_WAIT_MS * 2 / 3, Limits.STANDBY_WAIT_MS / 3})
     void aLinkThatIsTooSlowForAnyWriteOrForAFirstOneMakesTheNodeUnready(int delayMs) throws Exception {
-        near.clock = System::nanoTime;
         near.self = NodeStatus.newBuilder().setCaughtUp(true).build();
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/settledz").contains("200 OK")) {}
-            cable.delayMs = delayMs;
-            while (!get("/readyz").contains("503")) {}
+            while (!get("/readyz").contains("200 OK")) {}
+            var slowForLong = new CountDownLatch(1);
+            var quickAgain = new CountDownLatch(1);
+            cable.onLinkPiece = () -> {
+                if (near.nanos() < TimeUnit.SECONDS.toNanos(2)) {
+                    passMillis(delayMs);
+                } else {
+                    slowForLong.countDown();
+                    Uninterruptibles.awaitUninterruptibly(quickAgain);
+                }
+            };
+            slowForLong.await();
+            assertThat(get("/readyz")).contains("503");
             assertThat(get("/settledz")).contains("503", "no quick link");
-            cable.delayMs = 0;
+            quickAgain.countDown();
             while (!get("/readyz").contains("200 OK")) {}
         }
     }
@@ -263,7 +273,6 @@ class BalancerTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 1400})
     void aNodeWhoseLargePacketsAreLostHangsUpOnTheWriterAndIsUnready(int largestBytes) throws Exception {
-        near.clock = System::nanoTime;
         try (var cable = new Cable(gateway.port)) {
             standBy(near, false, cable.port());
             while (!get("/readyz").contains("200 OK")) {}
@@ -271,11 +280,15 @@ class BalancerTest {
             try (Socket socket = node.connect()) {
                 socket.getOutputStream()
                         .write(Served.rawPost("/v1/write", UPDATE.repeat(50)).getBytes(ISO_8859_1));
-                socket.setSoTimeout(4000);
+                cable.onLinkPiece = () -> passMillis(25); // A question and its answer, every 50 ms.
+                cable.linkLost.await();
+                passMillis(500);
                 assertThat(catchThrowable(socket.getInputStream()::read)).isNull();
+                assertThat(near.nanos()).isLessThan(TimeUnit.SECONDS.toNanos(4));
             }
             assertThat(get("/readyz")).contains("503");
             cable.largestBytes = Integer.MAX_VALUE;
+            passMillis(1001); // The node gives up the link that it has tried meanwhile.
             while (!get("/readyz").contains("200 OK")) {}
         }
     }

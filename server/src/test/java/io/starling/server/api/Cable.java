@@ -2,13 +2,17 @@ package io.starling.server.api;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.starling.server.api.standby.GatewayLink;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 
 /** A way to a port that can hold all bytes back, as a network does that has lost a link. */
 final class Cable implements AutoCloseable {
@@ -19,8 +23,14 @@ final class Cable implements AutoCloseable {
     private volatile boolean lost;
     private volatile CountDownLatch mended = new CountDownLatch(0);
 
-    /** How long each piece takes at least. */
-    volatile int delayMs;
+    /** Runs while a question or an answer of a {@link GatewayLink} is on its way, and may move a clock. */
+    volatile Runnable onLinkPiece = () -> {};
+
+    /** Gets each piece once the other end's socket has it. */
+    volatile Consumer<String> onDelivered = piece -> {};
+
+    /** Opens when a piece of a {@link GatewayLink} was too large. */
+    final CountDownLatch linkLost = new CountDownLatch(1);
 
     /** A larger piece is lost, and so is all that follows it on its connection. */
     volatile int largestBytes = Integer.MAX_VALUE;
@@ -30,8 +40,9 @@ final class Cable implements AutoCloseable {
             while (!listener.isClosed()) {
                 Socket near = listener.accept();
                 Socket far = new Socket(InetAddress.getLoopbackAddress(), toPort);
-                start(() -> carry(near, far));
-                start(() -> carry(far, near));
+                var isLink = new AtomicBoolean();
+                start(() -> carry(near, far, isLink));
+                start(() -> carry(far, near, isLink));
             }
         });
     }
@@ -54,19 +65,29 @@ final class Cable implements AutoCloseable {
         mended.countDown();
     }
 
-    private void carry(Socket from, Socket to) throws IOException, InterruptedException {
+    private void carry(Socket from, Socket to, AtomicBoolean isLink) throws IOException, InterruptedException {
         byte[] bytes = new byte[1 << 16];
         try {
             for (int count; (count = from.getInputStream().read(bytes)) >= 0; ) {
+                String piece = new String(bytes, 0, count, ISO_8859_1);
+                if (ByteBuffer.wrap(bytes).getInt() == GatewayLink.OPENING) {
+                    isLink.set(true);
+                }
                 if (mended.getCount() > 0) {
-                    held.add(new String(bytes, 0, count, ISO_8859_1));
+                    held.add(piece);
                 }
                 if (count > largestBytes) {
+                    if (isLink.get()) {
+                        linkLost.countDown();
+                    }
                     return;
                 }
                 mended.await();
-                Thread.sleep(delayMs);
+                if (isLink.get()) {
+                    onLinkPiece.run();
+                }
                 to.getOutputStream().write(bytes, 0, count);
+                onDelivered.accept(piece);
             }
             if (!lost) {
                 to.shutdownOutput();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Channel;
 import io.grpc.Metadata;
 import io.grpc.stub.BlockingClientCall;
 import io.grpc.stub.MetadataUtils;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -101,16 +102,12 @@ class IntakeTest {
         cluster.acknowledger = acknowledgements::add;
         int lines = 300_000;
         try (var served = new Served(cluster.ports());
-                Socket socket = served.connect()) {
+                var socket = served.connectUnread()) {
             passTo(SECOND);
-            var sent = CompletableFuture.runAsync(
-                    () -> send(socket, Served.rawPost("/v1/write?live=" + live, line(1).repeat(lines))));
-            while (cluster.writes.get() < 20_000) {
-                Thread.sleep(1);
-            }
+            ByteBuffer request = UTF_8.encode(Served.rawPost("/v1/write?live=" + live, line(1).repeat(lines)));
+            // Until lines wait, the sender alone is slow.
+            while (takesMore(served, () -> socket.write(request) > 0) || cluster.writes.get() < 20_000) {}
             if (live) {
-                // Until lines wait, the sender alone is slow.
-                Thread.sleep(200);
                 cluster.nowNanos.set(3 * SECOND);
                 assertThat(timeAfterPolls(served)).isEqualTo(SECOND);
             } else {
@@ -121,18 +118,26 @@ class IntakeTest {
             cluster.acknowledger = Runnable::run;
             acknowledgements.forEach(Runnable::run);
             assertThat(arrivals.take()).isEqualTo(new Arrival(SECOND, live ? Kind.LIVE : Kind.BULK));
+            socket.configureBlocking(true);
+            socket.write(request);
             while (cluster.writes.get() < lines) {
                 Thread.sleep(1);
             }
-            sent.get();
             passTo(4 * SECOND); // Though nobody reads the replies.
         }
     }
 
     @Test
     void whatMayHaveWaitedPastAStreamsPatienceIsOverdue() throws Exception {
-        try (var served = new Served(cluster.ports())) {
-            var patient = call(served, null, "100");
+        try (var served = new Served(cluster.ports());
+                var cable = new Cable(served.port)) {
+            var delivered = new CountDownLatch(2);
+            cable.onDelivered = piece -> {
+                if (piece.contains("car")) {
+                    delivered.countDown();
+                }
+            };
+            var patient = call(served.grpcThrough(cable.port()), null, "100");
             var stopper = call(served, "false", null);
             passTo(SECOND);
             patient.write(request(1));
@@ -140,8 +145,8 @@ class IntakeTest {
 
             CountDownLatch resume = stopLoop(stopper);
             patient.write(request(1));
+            delivered.await();
             cluster.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(101));
-            Thread.sleep(100);
             resume.countDown();
             assertThat(arrivals.take()).isEqualTo(new Arrival(SECOND, Kind.OVERDUE));
 
@@ -157,13 +162,10 @@ class IntakeTest {
             var call = call(served, null, null);
             WriteRequest request = request(20_000);
             int sent = 0;
-            try {
-                while (call.write(request, 1, TimeUnit.SECONDS)) {
-                    sent++;
-                }
-            } catch (TimeoutException heldBack) {
-                assertThat(sent).isPositive();
+            while (takesMore(served, () -> offer(call, request))) {
+                sent++;
             }
+            assertThat(sent).isPositive();
             passTo(SECOND);
             assertThat(arrivals).hasSizeLessThan(sent).allMatch(arrival -> arrival.kind() == Kind.LIVE);
             int beforePause = arrivals.size();
@@ -184,7 +186,7 @@ class IntakeTest {
     void pipelinedWritesWhoseRepliesAreNotReadHoldNothingBackAndAreRefused(String path) throws Exception {
         try (var served = new Served(cluster.ports());
                 var socket = served.connectUnread()) {
-            fill(socket, pipelined(path, "") + pipelined("/v1/write", ""));
+            fill(served, socket, pipelined(path, "") + pipelined("/v1/write", ""));
 
             cluster.nowNanos.set(SECOND);
 
@@ -203,7 +205,7 @@ class IntakeTest {
         var access = Access.fromFile(Files.writeString(folder.resolve("tokens"), "read reader-0123456789"));
         try (var served = new Served(cluster.ports(), access, null, 64 << 20, 100);
                 var socket = served.connectUnread()) {
-            fill(socket, pipelined("/v1/write", header));
+            fill(served, socket, pipelined("/v1/write", header));
 
             cluster.nowNanos.set(SECOND);
 
@@ -215,12 +217,30 @@ class IntakeTest {
         return "POST " + path + " HTTP/1.1\r\n" + header + "Content-Length: " + line(1).length() + "\r\n\r\n" + line(1);
     }
 
-    /** Sends the text over and over, until the node has taken nothing for a while. */
-    private static void fill(SocketChannel socket, String text) throws Exception {
+    /** Sends the text over and over, until the node takes no more. */
+    private static void fill(Served served, SocketChannel socket, String text) throws Exception {
         var bytes = ByteBuffer.wrap(text.repeat(100).getBytes(UTF_8));
-        for (int idle = 0; idle < 100; ) {
-            idle = socket.write(bytes.hasRemaining() ? bytes : bytes.rewind()) > 0 ? 0 : idle + 1;
-            Thread.sleep(idle > 0 ? 10 : 0);
+        while (takesMore(served, () -> socket.write(bytes.hasRemaining() ? bytes : bytes.rewind()) > 0)) {}
+    }
+
+    /** Tries until a send succeeds, or the node has had many turns. A stall of the machine gives it none. */
+    private static boolean takesMore(Served served, Callable<Boolean> send) throws Exception {
+        for (int turns = 0; turns < 100; turns++) {
+            if (send.call()) {
+                return true;
+            }
+            served.get("/readyz");
+            Thread.sleep(10); // TCP has timers of its own.
+        }
+        return false;
+    }
+
+    private static boolean offer(BlockingClientCall<WriteRequest, WriteReply> call, WriteRequest request)
+            throws Exception {
+        try {
+            return call.write(request, 1, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException heldBack) {
+            return false;
         }
     }
 
@@ -380,8 +400,13 @@ class IntakeTest {
         return resume;
     }
 
-    /** Returns once the node has answered an empty request. */
     private static BlockingClientCall<WriteRequest, WriteReply> call(Served served, String live, String patienceMs)
+            throws Exception {
+        return call(served.grpc(), live, patienceMs);
+    }
+
+    /** Returns once the node has answered an empty request. */
+    private static BlockingClientCall<WriteRequest, WriteReply> call(Channel channel, String live, String patienceMs)
             throws Exception {
         var headers = new Metadata();
         if (live != null) {
@@ -390,7 +415,7 @@ class IntakeTest {
         if (patienceMs != null) {
             headers.put(WriteHeaders.PATIENCE_MS, patienceMs);
         }
-        var call = StarlingGrpc.newBlockingV2Stub(served.grpc())
+        var call = StarlingGrpc.newBlockingV2Stub(channel)
                 .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
                 .write();
         call.write(request(0));

@@ -9,6 +9,7 @@ import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.port.Ports;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Tls;
+import io.starling.server.runtime.TestPorts;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.StandardSocketOptions;
 import java.net.URI;
@@ -56,9 +56,7 @@ final class Served implements AutoCloseable {
 
     private Served(Ports ports, Access access, Tls tls, long bufferBytes, int connections, int loops)
             throws IOException {
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
+        port = TestPorts.take();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         var setup = new ApiServer.Setup(
                 address, "127.0.0.1:" + port, access, tls, loops, metrics.metersOf("public"), () -> "up 1\n");
@@ -133,8 +131,12 @@ final class Served implements AutoCloseable {
     }
 
     ManagedChannel grpc() {
+        return grpcThrough(port);
+    }
+
+    ManagedChannel grpcThrough(int way) {
         var channel =
-                NettyChannelBuilder.forAddress("127.0.0.1", port).usePlaintext().build();
+                NettyChannelBuilder.forAddress("127.0.0.1", way).usePlaintext().build();
         channels.add(channel);
         return channel;
     }

@@ -14,8 +14,6 @@ import io.starling.server.net.HostPort;
 import io.starling.server.net.Tls;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -52,9 +50,7 @@ public final class TestNode implements AutoCloseable {
     }
 
     public static String freeName() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return "127.0.0.1:" + socket.getLocalPort();
-        }
+        return "127.0.0.1:" + TestPorts.take();
     }
 
     /** A message with a number, and with a payload in a field that no version knows. */
