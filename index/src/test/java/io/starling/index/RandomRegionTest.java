@@ -58,7 +58,7 @@ class RandomRegionTest {
                     region.put(world.report(key, region.fleet.get(key), seq++, snapshot), random.nextInt(20) > 0);
                 }
             }
-            // For some steps it stands by, with no queries.
+            // For some steps it is a spare, with no queries.
             renewQueries(
                     world,
                     region,

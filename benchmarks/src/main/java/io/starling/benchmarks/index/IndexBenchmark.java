@@ -25,7 +25,7 @@ public final class IndexBenchmark implements Callable<Integer> {
     @Option(names = "--region-objects", description = "The objects of one region. Default: 200,000.")
     private int regionObjects = 200_000;
 
-    @Option(names = "--take-over", description = "Ends with every query moving to the twin that stood by.")
+    @Option(names = "--take-over", description = "Ends with every query moving to the spare twin.")
     private boolean takeOver;
 
     @Mixin
@@ -103,14 +103,14 @@ public final class IndexBenchmark implements Callable<Integer> {
 
     private static void print(List<Region> regions, int seconds) {
         double rows = sum(regions, each -> each.rows);
-        double standby = sum(regions, each -> each.standbyNanos);
+        double spare = sum(regions, each -> each.spareNanos);
         double put = sum(regions, each -> each.putNanos);
         double settle = sum(regions, each -> each.settleNanos);
         System.out.printf(
-                "%.3f cores, %.0f ns an update (standby %.0f, objects %.0f, queries %.0f), longest step %.1f ms, garbage %.1f MB/s%n",
-                (standby + put + settle) / 1e9 / seconds,
-                (standby + put + settle) / rows,
-                standby / rows,
+                "%.3f cores, %.0f ns an update (spare %.0f, objects %.0f, queries %.0f), longest step %.1f ms, garbage %.1f MB/s%n",
+                (spare + put + settle) / 1e9 / seconds,
+                (spare + put + settle) / rows,
+                spare / rows,
                 put / rows,
                 settle / rows,
                 longestMillis(regions),

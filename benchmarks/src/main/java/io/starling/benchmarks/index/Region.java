@@ -19,7 +19,7 @@ final class Region implements PartialSink {
     final List<WatchPart> starting = new ArrayList<>();
     final List<WatchPart> ending = new ArrayList<>();
 
-    long standbyNanos;
+    long spareNanos;
     long putNanos;
     long settleNanos;
     long longestNanos;
@@ -30,7 +30,7 @@ final class Region implements PartialSink {
     long bytes;
 
     private RegionIndex active;
-    private final RegionIndex standby;
+    private final RegionIndex spare;
     private final List<ObjectState> queued = new ArrayList<>();
     private int queuedRows;
     private final IntArrayList removals = new IntArrayList();
@@ -45,7 +45,7 @@ final class Region implements PartialSink {
     Region(Box box) {
         this.box = box;
         active = new RegionIndex(box);
-        standby = new RegionIndex(box);
+        spare = new RegionIndex(box);
     }
 
     /** Returns a row for the caller to fill in. */
@@ -65,7 +65,7 @@ final class Region implements PartialSink {
     }
 
     void lose() {
-        active = standby;
+        active = spare;
     }
 
     void takeOver(long heldSnapshot) {
@@ -77,16 +77,16 @@ final class Region implements PartialSink {
         warmRows();
         long allocated = THREADS.getCurrentThreadAllocatedBytes();
         long began = THREADS.getCurrentThreadCpuTime();
-        if (active != standby) {
-            applyRows(standby);
-            standby.settle(snapshot, BUDGET_NANOS, this);
+        if (active != spare) {
+            applyRows(spare);
+            spare.settle(snapshot, BUDGET_NANOS, this);
         }
-        long stoodBy = THREADS.getCurrentThreadCpuTime();
+        long spareDone = THREADS.getCurrentThreadCpuTime();
         applyRows(active);
         long applied = THREADS.getCurrentThreadCpuTime();
-        settleNanos += settleQueries(snapshot, stoodBy) - applied;
-        standbyNanos += stoodBy - began;
-        putNanos += applied - stoodBy;
+        settleNanos += settleQueries(snapshot, spareDone) - applied;
+        spareNanos += spareDone - began;
+        putNanos += applied - spareDone;
         garbageBytes += THREADS.getCurrentThreadAllocatedBytes() - allocated;
         rows += queuedRows;
         starts += starting.size();
@@ -98,7 +98,7 @@ final class Region implements PartialSink {
     }
 
     void resetCounts() {
-        standbyNanos = putNanos = settleNanos = longestNanos = garbageBytes = rows = starts = changes = bytes = 0;
+        spareNanos = putNanos = settleNanos = longestNanos = garbageBytes = rows = starts = changes = bytes = 0;
     }
 
     @Override

@@ -198,7 +198,7 @@ final class StatusReport {
                 Long.toString(region.getId()),
                 region.getOwner(),
                 count(region.getHost()),
-                isServing(region) && region.getShare() == 0 ? "standby" : region.getPhase(),
+                isServing(region) && region.getShare() == 0 ? "spare" : region.getPhase(),
                 count(region.getObjects()),
                 count(region.getQueries()),
                 percent(region.getBusy()),

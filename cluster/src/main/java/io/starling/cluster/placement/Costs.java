@@ -47,7 +47,7 @@ final class Costs {
     /** A host's speed shows only in times well above this share of a thread. */
     private static final double LEAST_ROWS_BUSY = 0.004;
 
-    /** A host that counts as no slower keeps a standing-by copy, by which its recovery shows. */
+    /** A host that counts as no slower keeps a spare copy, by which its recovery shows. */
     private static final double MOST_SLOWNESS = 4;
 
     private final Draft draft;
@@ -190,7 +190,7 @@ final class Costs {
         return copy.report != null && copy.report.getQueries() > 0;
     }
 
-    /** What the region's rows would take if it stood by. */
+    /** What the region's rows would take as a spare. */
     private double standingBusy(RegionReport report) {
         return report.getRowsBusy() / (report.getQueries() > 0 ? servingFactor : 1);
     }

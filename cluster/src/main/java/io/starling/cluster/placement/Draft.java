@@ -96,7 +96,7 @@ final class Draft {
         return copy;
     }
 
-    /** Starts a copy that will stand by for a moment, and then take the other's share and place. */
+    /** Starts a copy that will be spare for a moment, and then take the other's share and place. */
     Copy move(Copy from, Worker to) {
         Copy next = add(from.tile, to, 0);
         edit(next, record -> record.setSucceeds(from.id()));

@@ -118,7 +118,7 @@ final class Lifecycle {
         return !copy.isReady() && copy.seconds < LATE_SECONDS && !swamped.contains(copy.worker);
     }
 
-    /** A moved copy stands by at first, so that a host which fails at once has cost no query anything. */
+    /** A moved copy is spare at first, so that a host which fails at once has cost no query anything. */
     private void promote(Tile tile) {
         for (Copy copy : List.copyOf(tile.copies)) {
             if (copy.builds() && copy.isReady()) {
@@ -138,7 +138,7 @@ final class Lifecycle {
                 draft.setShare(copy, 0);
             }
         }
-        // A share that is still building will do, since the gateways use standing-by copies while there are no others.
+        // A share that is still building will do, since the gateways use spare copies while there are no others.
         if (!tile.any(copy -> copy.share() > 0 && (copy.serves() || !leaving))) {
             tile.copies.stream()
                     .filter(copy -> !copy.isLost())

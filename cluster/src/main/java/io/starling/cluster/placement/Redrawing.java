@@ -148,7 +148,7 @@ final class Redrawing {
         return (int) Math.min(MOST_SAMPLES, SAMPLES_PER_BOX * (boxes + 1));
     }
 
-    /** A copy that stands by has no queries to show, so its sample will do only if they hardly count. */
+    /** A spare copy has no queries to show, so its sample will do only if they hardly count. */
     private static @Nullable PlaceSample sampleOf(Tile tile) {
         PlaceSample best = null;
         for (Copy copy : tile.copies) {

@@ -52,7 +52,7 @@ final class Redundancy {
             }
             reinforce(tile);
         }
-        // The standing-by copies are the small ones, and even out what the others have left.
+        // The spare copies are the small ones, and even out what the others have left.
         // They go host by host, so that the last still finds others with which it has nothing in common.
         for (Tile tile : holes.stream()
                 .sorted(Comparator.comparingInt(Redundancy::firstHost))

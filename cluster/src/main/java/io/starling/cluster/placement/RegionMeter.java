@@ -38,7 +38,7 @@ public final class RegionMeter {
         rowsNanos += nanos;
     }
 
-    /** Counts time that a standing-by copy would not spend. */
+    /** Counts time that a spare copy would not spend. */
     public void onQueries(long nanos) {
         queriesNanos += nanos;
     }

@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Divides a host's time. At each snapshot the regions with queries come first, and those that stand by follow once the
+ * Divides a host's time. At each snapshot the regions with queries come first, and the spare ones follow once the
  * results have left. Searches get a few milliseconds then. The rest of them, and the loading of new regions, go on in
  * slices between snapshots. If even the upkeep is too much, the dearest parts are ended.
  */

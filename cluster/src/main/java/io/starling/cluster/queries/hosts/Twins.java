@@ -56,7 +56,7 @@ public record Twins(Box box, List<Route> routes) {
         return null;
     }
 
-    /** A copy that stands by scores below any other, so it is chosen only if all stand by. */
+    /** A spare copy scores below any other, so it is chosen only if all are spare. */
     private static double score(Route route, int salt) {
         double draw = ((HashCommon.murmurHash3(route.region << 32 ^ salt) >>> 11) + 0.5) * 0x1p-53;
         return route.share == 0 ? -draw : route.share / -Math.log(draw);
