@@ -124,6 +124,49 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/sources:
+    post:
+      operationId: vouch
+      summary: Says up to when a queue of live writes has been applied. Needs the role write.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [source]
+              additionalProperties: false
+              properties:
+                source: {type: string, description: Up to 256 bytes.}
+                snapshot: {type: integer, format: int64, description: That of an earlier reply. Leave it out to get the first.}
+                afterMs: {type: integer, description: "The watermark is this long after that reply came, or before it if negative."}
+                parts: {type: integer, minimum: 1, maximum: 20000}
+                reads: {type: array, items: {type: integer}, description: "The parts vouched for, from 0. Required with parts."}
+                noMoreParts: {type: boolean, description: Also vouches for any further parts that are registered.}
+                end: {type: boolean, description: Retires the source.}
+      responses:
+        "200":
+          description: The cluster has taken it into account.
+          content:
+            application/json:
+              schema: {type: object, required: [snapshot], properties: {snapshot: {type: integer, format: int64}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/sources/retire:
+    post:
+      operationId: retireSource
+      summary: Stops waiting for a source. Needs the role admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [source], additionalProperties: false, properties: {source: {type: string}}}
+      responses:
+        "200":
+          description: Whether a source of that name was registered.
+          content:
+            application/json:
+              schema: {type: object, required: [retired], properties: {retired: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/drain:
     post:
       operationId: drain

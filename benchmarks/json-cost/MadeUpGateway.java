@@ -4,6 +4,8 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
@@ -107,6 +109,11 @@ final class MadeUpGateway implements WritePort, QueryPort, AdminPort, AutoClosea
     @Override
     public Duty duty() {
         return Duty.SERVING;
+    }
+
+    @Override
+    public void vouch(VouchRequest request, Reply<VouchReply> reply) {
+        reply.done(VouchReply.newBuilder().setSnapshot(1).build());
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.starling.cli.remote.IngestCommand;
 import io.starling.cli.remote.QueryCommand;
 import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
+import io.starling.cli.remote.SourcesCommand;
 import io.starling.cli.remote.StatusCommand;
 import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
@@ -81,6 +82,7 @@ public final class Main {
                 ReplayCommand.class,
                 IngestCommand.class,
                 DrainCommand.class,
+                SourcesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,
                 ForgetCommand.class,

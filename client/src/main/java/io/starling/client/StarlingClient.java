@@ -37,6 +37,7 @@ public final class StarlingClient implements AutoCloseable {
     private final Loop callLoop;
     private final Directory directory;
     private final Calls calls;
+    private final Sources sources;
     private final Writer writer;
     private final List<Watcher> watchers = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -46,6 +47,7 @@ public final class StarlingClient implements AutoCloseable {
         callLoop = newLoop("calls");
         directory = new Directory(callLoop, options);
         calls = new Calls(callLoop, directory, options);
+        sources = new Sources(callLoop, directory, calls);
         writer = new Writer(newLoop("writes"), directory, options);
         var streamIds = new AtomicInteger();
         for (int i = 0; i < options.watchThreads; i++) {
@@ -153,6 +155,11 @@ public final class StarlingClient implements AutoCloseable {
         return drain(node, true);
     }
 
+    /** For a program that takes its writes from a queue. */
+    public Sources sources() {
+        return sources;
+    }
+
     /** Starts to read all that the cluster holds. Writes with the {@code RESTORE} operation put it back. */
     public Export export() {
         return new Export(callLoop, calls, options.timeout);
@@ -165,6 +172,7 @@ public final class StarlingClient implements AutoCloseable {
             watchers.forEach(Watcher::close);
             writer.close();
             callLoop.shutDown(() -> {
+                sources.close();
                 calls.close();
                 directory.close();
             });

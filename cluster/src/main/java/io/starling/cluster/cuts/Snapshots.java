@@ -5,6 +5,9 @@ package io.starling.cluster.cuts;
  * common about every 100 ms, or twice in a longer backlog. The time itself says so, which spares every message a flag.
  */
 public final class Snapshots {
+    /** Under one leader, snapshot time runs faster or slower than true time by this share at most. */
+    public static final double MOST_SLEW = 0.05;
+
     private static final long ANCHOR_GAP_MICROS = 100_000;
     private static final int ANCHOR_MULTIPLE = 8;
 
@@ -18,6 +21,11 @@ public final class Snapshots {
     public static boolean isAnchor(long snapshot, long gapMicros) {
         long stride = Long.highestOneBit(Math.max(1, gapMicros / ANCHOR_GAP_MICROS));
         return isAnchor(snapshot) && snapshot / ANCHOR_GAP_MICROS % stride == 0;
+    }
+
+    /** The least that a span, which may be negative, can come to when it is taken from true time to snapshot time or back. */
+    public static long atLeast(long spanMicros) {
+        return spanMicros - (long) Math.ceil(Math.abs(spanMicros) * MOST_SLEW / (1 - MOST_SLEW));
     }
 
     /** Returns the snapshot to follow {@code previous}, at {@code micros} or a few microseconds later. */

@@ -1,5 +1,7 @@
 package io.starling.cluster.env;
 
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 
 /** For a node whose metrics nobody can read. It then loads none of the Prometheus library. */
@@ -12,6 +14,11 @@ public final class NoMeters implements Meters {
     @Override
     public DoubleConsumer gauge(String name, String help) {
         return value -> {};
+    }
+
+    @Override
+    public Consumer<Map<String, Double>> gauges(String name, String help, String label) {
+        return values -> {};
     }
 
     @Override

@@ -1,12 +1,16 @@
 package io.starling.cluster.manager;
 
+import io.starling.api.v1.SourceStatus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The metrics of the cluster as a whole. Only the leader's are not 0. */
@@ -17,6 +21,7 @@ final class ClusterMeters {
     private final DoubleConsumer thinShards;
     private final DoubleConsumer fullness;
     private final DoubleConsumer paceSeconds;
+    private final Consumer<Map<String, Double>> sourceSeconds;
 
     ClusterMeters(Meters meters) {
         leading = meters.gauge("leader", "1 on the node that leads the sequencer.");
@@ -26,6 +31,8 @@ final class ClusterMeters {
         fullness = meters.gauge(
                 "memory_fullness_ratio", "The fullest node's data, on the leader. New ids are refused at 1.");
         paceSeconds = meters.gauge("pace_seconds", "The recent time between cuts, on the leader.");
+        sourceSeconds =
+                meters.gauges("source_behind_seconds", "The age of each source's watermark, on the leader.", "source");
     }
 
     void update(Configuration configuration, Planner planner, CutNews news) {
@@ -37,9 +44,12 @@ final class ClusterMeters {
                 .filter(shard -> planner.replicas.upToDate(shard).size() < Replicas.COPIES)
                 .count());
         paceSeconds.accept(news.getPaceNanos() / 1e9);
+        sourceSeconds.accept(news.getSourcesList().stream()
+                .collect(Collectors.toMap(SourceStatus::getName, source -> source.getBehindMs() / 1e3)));
     }
 
     void clear() {
         List.of(leading, members, regions, thinShards, fullness, paceSeconds).forEach(gauge -> gauge.accept(0));
+        sourceSeconds.accept(Map.of());
     }
 }

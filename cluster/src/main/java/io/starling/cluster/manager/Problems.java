@@ -8,6 +8,7 @@ import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Spread;
+import io.starling.cluster.sources.SourceProblems;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
@@ -65,9 +66,7 @@ final class Problems {
                 .forEach(node -> found.add("Gateway " + node + " keeps refusing writes, so results are stale."));
         news.getTrailingList()
                 .forEach(node -> found.add("Gateway " + node + " is far behind the others, so it refuses callers."));
-        if (news.getSenderBehind()) {
-            found.add("A live writer such as `ingest` is behind its queue, or cannot reach it, so results are stale.");
-        }
+        found.addAll(SourceProblems.of(news));
         long thin = status.getShardsList().stream()
                 .filter(shard -> shard.getCopies() < Replicas.COPIES)
                 .count();

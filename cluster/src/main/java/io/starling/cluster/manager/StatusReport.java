@@ -50,6 +50,7 @@ final class StatusReport {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setClusterId(Long.toHexString(configuration.cluster()))
                 .setLeader(leader)
+                .addAllSources(news.getSourcesList())
                 .setSnapshot(news.getSnapshot())
                 .setPaceMicros((int) NANOSECONDS.toMicros(news.getPaceNanos()));
         for (int shard = 0; shard < Shards.COUNT; shard++) {

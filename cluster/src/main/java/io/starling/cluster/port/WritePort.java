@@ -3,6 +3,8 @@ package io.starling.cluster.port;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import java.util.Optional;
@@ -29,6 +31,9 @@ public interface WritePort {
     default Optional<String> lastingRefusal() {
         return Optional.empty();
     }
+
+    /** Takes the valid watermarks of sources, and replies once a cut has taken them into account. */
+    void vouch(VouchRequest request, Reply<VouchReply> reply);
 
     /** The clock of arrivals. Any thread may read it. */
     long nanos();

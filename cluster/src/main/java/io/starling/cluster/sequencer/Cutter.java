@@ -8,6 +8,7 @@ import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
+import io.starling.cluster.sources.Watermarks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Advice;
@@ -52,6 +53,7 @@ final class Cutter {
     private final SnapshotClock clock = new SnapshotClock();
     private final LedgerDisks disks;
     private final GatewayLogs logs;
+    private final Watermarks watermarks;
     private final ManagerLink manager;
     private final Timetable timetable;
     private final Timer timer;
@@ -74,7 +76,8 @@ final class Cutter {
         this.meters = meters;
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random());
-        manager = new ManagerLink(env, state, consensus, pulses, clock, logs);
+        watermarks = new Watermarks(state);
+        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks);
         timetable = new Timetable(env.nanos());
         timer = new Timer(env, this::advance);
         publishedNanos = env.nanos();
@@ -94,6 +97,7 @@ final class Cutter {
         }
         if (message.hasBeat()) {
             logs.onBeat(from.node(), message.getBeat(), env.nanos());
+            watermarks.onBeat(from.node(), message.getBeat(), env.nanos());
             if (message.getBeat().getBarrier()) {
                 // It is ready along with its beat's batch, but does not wait long for a ledger that is stuck.
                 timetable.wantBy(env.nanos() + 2 * timetable.roundNanos());
@@ -188,6 +192,7 @@ final class Cutter {
                 .setNonce(env.random().nextLong())
                 .setCommit(commit);
         manager.change().ifPresent(entry::setReconfiguration);
+        watermarks.plan(entry, nowNanos);
         proposal = new Proposal(entry.getNonce(), state.snapshot(), nowNanos - advice.getMajorityNanos(), asked);
         proposedNanos = nowNanos;
         timer.setAt(nowNanos + RETRY_NANOS);
@@ -226,6 +231,7 @@ final class Cutter {
             if (askedNanos != null && logs.hasHeardFrom(node)) {
                 notice.setAskedNanos(askedNanos);
             }
+            watermarks.describe(node, notice);
             WriterRecord log = logs.logOf(node);
             if (log != null) {
                 notice.setWriter(log);

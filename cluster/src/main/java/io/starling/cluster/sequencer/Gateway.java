@@ -135,10 +135,6 @@ final class Gateway {
                 && nowNanos - newest.nanos < REFUSING_NANOS;
     }
 
-    boolean hasSenderBehind(long nowNanos) {
-        return newest != null && newest.beat.getSenderBehind() && nowNanos - newest.nanos < REFUSING_NANOS;
-    }
-
     /** The snapshot that is settled here once so many batches of this log are committed. */
     long settledAt(long log, long length) {
         long snapshot = settled;

@@ -42,13 +42,11 @@ final class GatewayLogs {
     private final LedgerDisks disks;
     private final RandomGenerator random;
     private final Map<String, Gateway> gateways = new HashMap<>();
-    private final AwaitedSenders awaited;
 
     GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random) {
         this.state = state;
         this.disks = disks;
         this.random = random;
-        awaited = new AwaitedSenders(state);
         onReconfigured();
     }
 
@@ -69,7 +67,6 @@ final class GatewayLogs {
         Gateway gateway = gateways.get(node);
         if (gateway != null) {
             gateway.onBeat(beat, nowNanos);
-            awaited.onBeat(beat, nowNanos);
         }
     }
 
@@ -122,18 +119,14 @@ final class GatewayLogs {
         return false;
     }
 
-    /** Whether live writes are kept out, here or in a sender's queue. */
+    /** Whether live writes are kept out. */
     boolean isAnyRefusing(long nowNanos) {
         for (Gateway gateway : gateways.values()) {
-            if (gateway.keepsRefusing(nowNanos) || gateway.hasSenderBehind(nowNanos)) {
+            if (gateway.keepsRefusing(nowNanos)) {
                 return true;
             }
         }
-        return awaited.isAny();
-    }
-
-    boolean isAnySenderBehind(long nowNanos) {
-        return awaited.isAny() || gateways.values().stream().anyMatch(gateway -> gateway.hasSenderBehind(nowNanos));
+        return false;
     }
 
     /** The gateways that keep refusing live writes. One that has just come back gets a moment to stop. */
@@ -183,7 +176,6 @@ final class GatewayLogs {
 
     /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
     void plan(Commit.Builder commit, long snapshot, long roundMicros, long nowNanos) {
-        awaited.plan(commit, snapshot, nowNanos);
         compareAnswers(nowNanos);
         long settled = state.snapshot();
         boolean anyGrows = false;

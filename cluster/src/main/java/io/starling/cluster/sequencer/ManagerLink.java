@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.sources.Watermarks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
@@ -26,6 +27,7 @@ final class ManagerLink {
     private final Pulses pulses;
     private final SnapshotClock clock;
     private final GatewayLogs logs;
+    private final Watermarks watermarks;
     private final long term;
 
     private Advice advice = Advice.getDefaultInstance();
@@ -35,13 +37,20 @@ final class ManagerLink {
     private long firstSnapshot;
 
     ManagerLink(
-            Env env, ClusterState state, Consensus consensus, Pulses pulses, SnapshotClock clock, GatewayLogs logs) {
+            Env env,
+            ClusterState state,
+            Consensus consensus,
+            Pulses pulses,
+            SnapshotClock clock,
+            GatewayLogs logs,
+            Watermarks watermarks) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
         this.pulses = pulses;
         this.clock = clock;
         this.logs = logs;
+        this.watermarks = watermarks;
         term = env.random().nextLong() | 1;
         send(LeaderMessage.newBuilder()
                 .setElected(Elected.newBuilder()
@@ -109,12 +118,12 @@ final class ManagerLink {
                 .addAllLaggingVoters(consensus.laggingVoters())
                 .addAllRefusing(logs.refusing(newsNanos))
                 .addAllTrailing(logs.trailing())
-                .setSenderBehind(logs.isAnySenderBehind(newsNanos))
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())
                 .setUsualDelayNanos(pulses.usualDelayNanos())
                 .setPaceNanos(paceNanos);
         clock.offsetMicros().ifPresent(news::setTimeOffsetMicros);
+        watermarks.describe(news);
         return news;
     }
 

@@ -11,8 +11,6 @@ import java.util.OptionalLong;
  * jump of clocks expires anything while the cluster runs.
  */
 final class SnapshotClock {
-    private static final double MOST_SLEW = 0.05;
-
     private OptionalLong offsetMicros = OptionalLong.empty();
     private OptionalLong wallOffsetMicros = OptionalLong.empty();
     private long steeredNanos;
@@ -33,7 +31,7 @@ final class SnapshotClock {
 
     long next(long previous, long nowNanos) {
         long offset = offsetMicros.orElseThrow();
-        long slew = (long) (NANOSECONDS.toMicros(nowNanos - steeredNanos) * MOST_SLEW);
+        long slew = (long) (NANOSECONDS.toMicros(nowNanos - steeredNanos) * Snapshots.MOST_SLEW);
         offset += Math.max(-slew, Math.min(slew, wallOffsetMicros.orElse(offset) - offset));
         long nowMicros = NANOSECONDS.toMicros(nowNanos);
         offset = Math.max(offset, previous - nowMicros);

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 /** What the Raft log has decided so far: the configuration, each writer's committed length, and the recent steps. */
 public final class ClusterState {
     private final NavigableMap<Long, Step> steps = new TreeMap<>();
+    private final SourceRegistry sources = new SourceRegistry();
 
     private Configuration configuration = new Configuration();
     private Commit commit = Commit.getDefaultInstance();
@@ -27,6 +28,7 @@ public final class ClusterState {
         state.number = entry.getNumber();
         state.snapshot = entry.getSnapshot();
         state.commit = entry.getCommit();
+        entry.getSourcesList().forEach(state.sources::apply);
         image.getStepsList().forEach(step -> state.steps.put(step.getNumber(), step));
         if (!entry.hasCommit()) {
             state.followFormat1(entry);
@@ -42,6 +44,7 @@ public final class ClusterState {
                         .setNumber(number)
                         .setSnapshot(snapshot)
                         .setCommit(commit)
+                        .addAllSources(sources.all())
                         .setReconfiguration(configuration.whole()))
                 .build();
     }
@@ -57,6 +60,7 @@ public final class ClusterState {
         if (entry.hasReconfiguration()) {
             configuration.apply(entry.getReconfiguration());
         }
+        entry.getSourcesList().forEach(sources::apply);
         if (entry.hasCommit()) {
             advance(entry.getCommit());
         } else {
@@ -67,6 +71,10 @@ public final class ClusterState {
 
     public Configuration configuration() {
         return configuration;
+    }
+
+    public SourceRegistry sources() {
+        return sources;
     }
 
     public Commit commit() {

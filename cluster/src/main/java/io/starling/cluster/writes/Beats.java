@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Intake;
+import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
@@ -20,6 +21,7 @@ final class Beats {
     private final RequestQueue requests;
     private final GatewayLog log;
     private final SnapshotTimes times;
+    private final SourceDesk sources;
     private final Rhythm rhythm;
 
     private volatile Intake intake;
@@ -36,11 +38,12 @@ final class Beats {
     private boolean refusing;
     private long refusedNanos;
 
-    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times) {
+    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times, SourceDesk sources) {
         this.env = env;
         this.requests = requests;
         this.log = log;
         this.times = times;
+        this.sources = sources;
         intake = env::nanos;
         rhythm = new Rhythm(env, this::beat);
     }
@@ -119,7 +122,7 @@ final class Beats {
                 .setWatched(watched)
                 .setSenderStays(requests.senderStays(now))
                 .setRefusing(refusing);
-        requests.describeSenders(beat, now);
+        sources.describe(beat);
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
         sent = beat.getSent();

@@ -6,7 +6,6 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Writes;
-import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.CutNotice;
 import java.util.Optional;
 import java.util.Queue;
@@ -26,7 +25,6 @@ final class RequestQueue implements PackedRequest.Listener {
 
     private final Env env;
     private final Lease lease;
-    private final SendersBehind behind;
     private final Runnable onArrivals;
     private final Admission admission;
     private final Refusals refusals = new Refusals();
@@ -49,13 +47,12 @@ final class RequestQueue implements PackedRequest.Listener {
     private final DoubleConsumer openRows;
 
     /** {@code onArrivals} runs on the actor's thread. */
-    RequestQueue(Env env, Lease lease, SendersBehind behind, Runnable onArrivals) {
+    RequestQueue(Env env, Lease lease, Runnable onArrivals) {
         this.env = env;
         this.lease = lease;
         admission = new Admission(env.room(), env.nanos());
         packers = new Spares<>(Packer::new, Packer::capacity, env.room());
         spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
-        this.behind = behind;
         this.onArrivals = onArrivals;
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");
         refused = env.meters().counter("writes_refused_total", "Writes refused at the door.");
@@ -66,22 +63,9 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
-        boolean isBehind = request.isBehind() && arrival.kind() != Arrival.Kind.BULK;
-        if (isBehind) {
-            behind.onWord();
-            announce();
-        }
-        if (request.hasQueue() && arrival.kind() != Arrival.Kind.BULK) {
-            behind.onHeard(); // Last, so that no beat has this without the word.
-        }
         int count = request.count();
         if (count == 0) {
-            ByteString empty = new EncodedReply(request).finish();
-            if (isBehind) {
-                behind.answerOncePassedOn(() -> reply.accept(empty));
-            } else {
-                reply.accept(empty);
-            }
+            reply.accept(new EncodedReply(request).finish());
             return;
         }
         long now = env.nanos();
@@ -154,10 +138,6 @@ final class RequestQueue implements PackedRequest.Listener {
         return refusals.senderStays(nowNanos);
     }
 
-    void describeSenders(Beat.Builder beat, long nowNanos) {
-        behind.describe(beat, nowNanos);
-    }
-
     void drainTo(GatewayLog writer) {
         announced.set(false);
         for (PackedRequest request = arrived.poll(); request != null; request = arrived.poll()) {
@@ -173,7 +153,6 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Comes after the lease has had the cut. */
     void onNotice(CutNotice notice) {
-        behind.onNotice(notice);
         unavailable |= lease.isCutOff();
         if (unavailable && lease.refusal(env.nanos()).isEmpty()) {
             unavailable = false;

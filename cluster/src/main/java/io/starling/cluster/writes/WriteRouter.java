@@ -2,6 +2,8 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
@@ -13,6 +15,7 @@ import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
@@ -34,6 +37,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final OfferedRate rate;
     private final RequestQueue requests;
     private final GatewayLog log;
+    private final SourceDesk sources;
     private final Beats beats;
     private final LedgerReads reads;
 
@@ -43,9 +47,10 @@ public final class WriteRouter implements Actor, WritePort {
     public WriteRouter(Env env) {
         this.env = env;
         rate = new OfferedRate(env, TICK_NANOS);
-        requests = new RequestQueue(env, lease, new SendersBehind(env, this::wantCut), this::onArrivals);
+        requests = new RequestQueue(env, lease, this::onArrivals);
         log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
-        beats = new Beats(env, requests, log, times);
+        sources = new SourceDesk(env, lease, this::wantCut);
+        beats = new Beats(env, requests, log, times, sources);
         reads = new LedgerReads(env, shardMap, lease);
     }
 
@@ -66,7 +71,20 @@ public final class WriteRouter implements Actor, WritePort {
 
     @Override
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
+        if (request.hasQueue() && arrival.kind() != Arrival.Kind.BULK) {
+            if (request.isBehind() && request.count() == 0) {
+                ByteString empty = new EncodedReply(request).finish();
+                sources.sayBehindAndWait(() -> reply.accept(empty));
+                return;
+            }
+            sources.sayBehind(request.isBehind());
+        }
         requests.offer(request, arrival, reply);
+    }
+
+    @Override
+    public void vouch(VouchRequest request, Reply<VouchReply> reply) {
+        sources.vouch(request, reply);
     }
 
     @Override
@@ -104,7 +122,7 @@ public final class WriteRouter implements Actor, WritePort {
             return;
         }
         CutNotice notice = message.getNotice();
-        Cut cut = times.onNotice(notice, env.nanos());
+        Cut cut = sources.onNotice(notice, times.onNotice(notice, env.nanos()));
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
                 Envelope.newBuilder().setCut(cut).build());

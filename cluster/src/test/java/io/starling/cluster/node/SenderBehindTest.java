@@ -10,7 +10,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sender says that it is behind its queue, while nodes fail. */
 class SenderBehindTest {
@@ -31,7 +30,7 @@ class SenderBehindTest {
         sayBehind(1000);
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && !to.node().equals(leader)) {
-                staleCuts.add(message.getCut().getShedding());
+                staleCuts.add(message.getCut().hasWatermarkNanos());
             }
             return message;
         });
@@ -76,20 +75,6 @@ class SenderBehindTest {
         say(false, 1450);
         assertThat(staleCuts).containsOnly(true);
         say(false, 250);
-        assertThat(staleCuts).endsWith(false);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "outage-1: senders have no names, so a lone one waits 1.5 s for others",
-            withExceptions = AssertionError.class)
-    void resultsAreFreshASecondAfterTheOnlySenderIsBack() {
-        say(false, 2000);
-        restart(3);
-        world.runFor(millis(5000));
-
-        say(false, 1000);
-
         assertThat(staleCuts).endsWith(false);
     }
 

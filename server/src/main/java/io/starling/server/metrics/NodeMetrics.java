@@ -2,6 +2,7 @@ package io.starling.server.metrics;
 
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
@@ -24,6 +25,8 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.stream.DoubleStream;
 
@@ -75,6 +78,18 @@ public final class NodeMetrics {
                                         .withoutExemplars()
                                         .register(registry))
                         .labelValues(actor)::set;
+            }
+
+            @Override
+            public Consumer<Map<String, Double>> gauges(String name, String help, String label) {
+                var newest = new AtomicReference<Map<String, Double>>(Map.of());
+                GaugeWithCallback.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .labelNames(label)
+                        .callback(scrape -> newest.get().forEach((key, value) -> scrape.call(value, key)))
+                        .register(registry);
+                return newest::set;
             }
 
             @Override

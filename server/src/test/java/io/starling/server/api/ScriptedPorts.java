@@ -9,6 +9,8 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.AdminPort;
@@ -120,6 +122,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
             acknowledged.addAndGet(applied.getOutcomesCount());
             reply.accept(applied.build().toByteString());
         });
+    }
+
+    @Override
+    public void vouch(VouchRequest request, Reply<VouchReply> reply) {
+        reply.done(VouchReply.newBuilder().setSnapshot(1).build());
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.sources.WatermarkTimes;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.TimeUnit;
@@ -21,10 +22,11 @@ public final class Timeline {
 
     private final Env env;
 
-    // For each recent cut: its snapshot, when it arrived, and up to what time it covers all writes.
+    // For each recent cut: its snapshot, when it arrived, up to what time it covers all writes, and all queues.
     private final LongArrayList snapshots = new LongArrayList();
     private final LongArrayList arrivedNanos = new LongArrayList();
     private final LongArrayList coveredNanos = new LongArrayList();
+    private final LongArrayList watermarkNanos = new LongArrayList();
 
     private long newestReported;
     private boolean shedding;
@@ -41,6 +43,7 @@ public final class Timeline {
             snapshots.removeElements(0, KEPT_CUTS / 2);
             arrivedNanos.removeElements(0, KEPT_CUTS / 2);
             coveredNanos.removeElements(0, KEPT_CUTS / 2);
+            watermarkNanos.removeElements(0, KEPT_CUTS / 2);
         }
         if (!snapshots.isEmpty()) {
             long gapNanos = MICROSECONDS.toNanos(cut.getSnapshot() - snapshots.getLong(snapshots.size() - 1));
@@ -49,6 +52,11 @@ public final class Timeline {
         snapshots.add(cut.getSnapshot());
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
+        watermarkNanos.add(cut.hasWatermarkNanos() ? cut.getWatermarkNanos() : env.nanos());
+        int before = snapshots.size() - 2;
+        if (before >= 0 && snapshots.getLong(before) == cut.getWatermarkFrom()) {
+            watermarkNanos.set(before, cut.getWatermarkNanos());
+        }
     }
 
     void onReported(long snapshot) {
@@ -84,14 +92,14 @@ public final class Timeline {
 
     public boolean isStale(long snapshot, long nowNanos) {
         return shedding
-                || ageNanos(snapshot, nowNanos) > STALE_NANOS
+                || !isFresh(cutsThrough(snapshot) - 1, nowNanos)
                 || lease.refusal(nowNanos).isPresent();
     }
 
     /** Snapshots before this one are too old to be fresh. */
     public long freshFrom(long nowNanos) {
         int cut = snapshots.size();
-        while (cut > 0 && nowNanos - coveredNanos.getLong(cut - 1) <= STALE_NANOS) {
+        while (isFresh(cut - 1, nowNanos)) {
             cut--;
         }
         return cut == snapshots.size() ? Long.MAX_VALUE : snapshots.getLong(cut);
@@ -100,6 +108,14 @@ public final class Timeline {
     /** Whether the cluster refuses writes because it is overloaded. */
     public boolean isShedding() {
         return shedding;
+    }
+
+    /** The newest watermark counts too, since a source that was registered later may have been behind already. */
+    private boolean isFresh(int cut, long nowNanos) {
+        return cut >= 0
+                && nowNanos - coveredNanos.getLong(cut) <= STALE_NANOS
+                && nowNanos - watermarkNanos.getLong(cut) <= WatermarkTimes.STALE_NANOS
+                && nowNanos - watermarkNanos.topLong() <= WatermarkTimes.STALE_NANOS;
     }
 
     private int cutsThrough(long snapshot) {

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.starling.api.CallHeaders;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.cluster.port.Ports;
@@ -37,6 +38,7 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.MeantCluster;
 import io.starling.server.api.guard.Places;
+import io.starling.server.api.guard.Retirements;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.guard.Workers;
@@ -129,6 +131,8 @@ public final class GrpcService {
                 method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())),
                 method(StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())),
                 method(StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())),
+                method(StarlingGrpc.getVouchMethod(), Role.WRITE, start -> new VouchCall(start, ports.writes())),
+                unary(StarlingGrpc.getRetireSourceMethod(), Role.ADMIN, this::retireSource),
                 unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
                 unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
                 unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain));
@@ -144,6 +148,10 @@ public final class GrpcService {
     private void get(GetRequest request, Call<?> call) {
         WriteRules.checkId(request.getId());
         ports.writes().get(request.getId(), call.reply(reply -> answer(call, reply)));
+    }
+
+    private void retireSource(RetireRequest request, Call<?> call) {
+        Retirements.retire(ports.writes(), request.getSource(), call.reply(reply -> answer(call, reply)));
     }
 
     private void status(StatusRequest unused, Call<?> call) {

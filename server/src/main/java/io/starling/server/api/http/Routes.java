@@ -101,7 +101,7 @@ final class Routes {
             if (path.startsWith("/v1/")) {
                 UrlParameters.check(request, route.parameters());
             }
-            if (route.role() == Role.WRITE) {
+            if (route.role() == Role.WRITE && path.equals(WriteBody.PATH)) {
                 exchange.expectWrites(WriteBody.isLive(request));
             } else if (!isQuick(request)) {
                 exchange.leaveLoop();
@@ -122,6 +122,9 @@ final class Routes {
             case "/v1/query" -> new Route(POST, Role.READ, reads::query);
             case WatchStream.PATH ->
                 new Route(POST, Role.READ, exchange -> reads.watch(exchange, () -> false), WatchStream.REPORTS);
+            case SourceRoutes.VOUCH -> new Route(POST, Role.WRITE, asked -> SourceRoutes.vouch(asked, ports.writes()));
+            case SourceRoutes.RETIRE ->
+                new Route(POST, Role.ADMIN, asked -> SourceRoutes.retire(asked, ports.writes()));
             case "/v1/status" -> new Route(GET, Role.STATUS, operator::status);
             case "/v1/drain" -> new Route(POST, Role.ADMIN, operator::drain);
             case METRICS -> new Route(GET, Role.READ, probes::metrics);
@@ -132,7 +135,8 @@ final class Routes {
                 if (file == null) {
                     throw new Refusal(
                             HttpResponseStatus.NOT_FOUND,
-                            "there is nothing at " + BadInput.quote(path) + "; the paths are /v1/write, /v1/query,"
+                            "there is nothing at " + BadInput.quote(path)
+                                    + "; the paths are /v1/write, /v1/sources, /v1/query,"
                                     + " /v1/watch, /v1/objects/ID, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }
                 yield new Route(GET, null, file);

@@ -1,0 +1,52 @@
+package io.starling.cluster.sources;
+
+import static java.util.stream.Collectors.joining;
+
+import io.starling.api.v1.SourceStatus;
+import io.starling.cluster.wire.CutNews;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Says in words which sources make results stale. */
+public final class SourceProblems {
+    private static final int MOST_NAMED = 5;
+
+    private SourceProblems() {}
+
+    public static List<String> of(CutNews news) {
+        List<SourceStatus> behind = news.getSourcesList().stream()
+                .filter(source -> source.getPartsBehind() > 0)
+                .toList();
+        List<String> found = new ArrayList<>();
+        behind.stream().limit(MOST_NAMED).map(SourceProblems::describe).forEach(found::add);
+        if (behind.size() > MOST_NAMED) {
+            found.add((behind.size() - MOST_NAMED) + " more sources are behind. `starling sources` lists them.");
+        }
+        if (news.getSenderBehind()) {
+            found.add(
+                    "A live writer without a name is behind its queue, or is not back after an outage, so results are stale.");
+        }
+        return found;
+    }
+
+    private static String describe(SourceStatus source) {
+        String parts = source.getPartsBehind() == source.getParts()
+                ? ""
+                : " in %d of its %d parts (%s%s)"
+                        .formatted(
+                                source.getPartsBehind(),
+                                source.getParts(),
+                                source.getFirstBehindList().stream()
+                                        .map(String::valueOf)
+                                        .collect(joining(", ")),
+                                source.getPartsBehind() > source.getFirstBehindCount() ? ", ..." : "");
+        return String.format(
+                Locale.ROOT,
+                "The source %s is %.1f s behind its queue%s, so results are stale. See that its reader runs and keeps up."
+                        + " If it has stopped for good, run `starling sources --retire NAME`.",
+                source.getName(),
+                source.getBehindMs() / 1000.0,
+                parts);
+    }
+}

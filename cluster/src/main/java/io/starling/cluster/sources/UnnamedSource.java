@@ -1,0 +1,86 @@
+package io.starling.cluster.sources;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.wire.Commit.Senders;
+import io.starling.cluster.wire.StateEntry;
+
+/**
+ * Stands for all senders that only say whether they are {@code behind}. While one is, this source has no watermark.
+ * Nobody could retire it by name, so each of its phases ends by itself.
+ */
+final class UnnamedSource {
+    /** No balancer gives a node up in less. */
+    private static final long OUTAGE_MICROS = SECONDS.toMicros(1);
+
+    /** Such a sender speaks once a second. */
+    private static final long HEARD_NANOS = SECONDS.toNanos(3);
+
+    /** Counts from when the ledger stores and the regions serve again. The sender may have ended for good. */
+    private static final long AWAITED_NANOS = SECONDS.toNanos(10);
+
+    /** Those that can reach a node are back this long after the first, by their own pauses and a balancer's. */
+    private static final long OTHERS_NANOS = MILLISECONDS.toNanos(1500);
+
+    private final ClusterState state;
+    private Senders phase = Senders.NONE;
+    private long untilNanos;
+    private long resumedStep;
+    private boolean plannedAny;
+
+    UnnamedSource(ClusterState state) {
+        this.state = state;
+    }
+
+    void onWord(boolean behind, long nanos) {
+        inherit(nanos);
+        if (phase == Senders.AWAITED) {
+            long leftNanos = Math.min(untilNanos - nanos, OTHERS_NANOS);
+            untilNanos = nanos + (behind ? Math.max(leftNanos, WatermarkTimes.STALE_NANOS) : leftNanos);
+        } else if (behind || phase != Senders.BEHIND) {
+            enter(behind ? Senders.BEHIND : Senders.HEARD, nanos);
+        }
+    }
+
+    void plan(StateEntry.Builder entry, long nowNanos) {
+        inherit(nowNanos);
+        if (phase == Senders.NONE) {
+            return;
+        }
+        // Cuts may go on while no node is ready, and then no balancer passes a sender on.
+        if (entry.getSnapshot() - state.snapshot() > OUTAGE_MICROS
+                || !state.configuration().outage().isEmpty()) {
+            resumedStep = entry.getNumber();
+        }
+        if (state.commit().getStored() < resumedStep) {
+            enter(Senders.AWAITED, nowNanos);
+        } else if (nowNanos - untilNanos > 0) {
+            enter(phase == Senders.HEARD ? Senders.NONE : Senders.HEARD, nowNanos);
+        }
+        entry.getCommitBuilder().setSenders(phase);
+    }
+
+    /** By the last cut. */
+    boolean makesStale() {
+        return state.commit().getSenders() == Senders.BEHIND || state.commit().getSenders() == Senders.AWAITED;
+    }
+
+    private void inherit(long nowNanos) {
+        if (!plannedAny) {
+            plannedAny = true;
+            enter(state.commit().getSenders(), nowNanos);
+        }
+    }
+
+    private void enter(Senders next, long nowNanos) {
+        phase = next;
+        untilNanos = nowNanos
+                + switch (next) {
+                    case BEHIND -> WatermarkTimes.STALE_NANOS;
+                    case AWAITED -> AWAITED_NANOS;
+                    default -> HEARD_NANOS;
+                };
+    }
+}

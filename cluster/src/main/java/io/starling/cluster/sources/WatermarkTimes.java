@@ -1,0 +1,57 @@
+package io.starling.cluster.sources;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.CutNotice;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Puts the oldest watermark on a gateway's own clock, where it goes on ageing if no further cut comes. */
+public final class WatermarkTimes {
+    /** A result is stale once a watermark is older than this. */
+    public static final long STALE_NANOS = MILLISECONDS.toNanos(500);
+
+    private static final long UNKNOWN_AGE_NANOS = DAYS.toNanos(1);
+
+    /** For recent snapshots, a time that is no later than that at which they were made. */
+    private final NavigableMap<Long, Long> madeNanos = new TreeMap<>();
+
+    /** Returns the cut with its watermark, if there are sources. */
+    Cut addTo(Cut cut, CutNotice notice, long nowNanos) {
+        if (notice.getSources().hasMadeNanos()) {
+            madeNanos.put(notice.getSnapshot(), notice.getSources().getMadeNanos());
+            while (madeNanos.size() > 1 && nowNanos - madeNanos.firstEntry().getValue() > 4 * STALE_NANOS) {
+                madeNanos.pollFirstEntry();
+            }
+        }
+        if (!notice.getSources().hasWatermark()) {
+            return cut;
+        }
+        return cut.toBuilder()
+                .setWatermarkNanos(nowNanos - ageNanos(notice.getSources().getWatermark(), nowNanos))
+                .setWatermarkFrom(notice.getPrevious())
+                .build();
+    }
+
+    /** Snapshot time may have jumped on either side of the watermark, so the side by which it is older counts. */
+    private long ageNanos(long watermark, long nowNanos) {
+        Map.Entry<Long, Long> before = madeNanos.floorEntry(watermark);
+        Map.Entry<Long, Long> after = madeNanos.ceilingEntry(watermark);
+        if (before == null) {
+            return UNKNOWN_AGE_NANOS;
+        }
+        long mostNanos = nowNanos - before.getValue();
+        return after == null
+                ? mostNanos
+                : Math.min(mostNanos, Math.max(ageBy(before, watermark, nowNanos), ageBy(after, watermark, nowNanos)));
+    }
+
+    private static long ageBy(Map.Entry<Long, Long> made, long watermark, long nowNanos) {
+        return nowNanos - made.getValue() - MICROSECONDS.toNanos(Snapshots.atLeast(watermark - made.getKey()));
+    }
+}
