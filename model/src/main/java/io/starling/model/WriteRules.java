@@ -4,6 +4,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVersion;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import java.time.Duration;
@@ -222,6 +223,13 @@ public final class WriteRules {
         checkRange("stored.speedMicros", stored.getSpeedMicros(), 0, Limits.STORED_SPEED * 1_000_000);
         checkRange("stored.derivedSpeedMicros", stored.getDerivedSpeedMicros(), 0, Limits.STORED_SPEED * 1_000_000);
         checkCount("stored.fixTime", stored.getFixTime());
+        checkCount("stored.exported", stored.getExported());
+        checkVersion("stored.tagsVersion", stored.getTagsVersion(), stored);
+        checkVersion("stored.marksVersion", stored.getMarksVersion(), stored);
+        if (stored.getTagsCount() > 0) {
+            require(stored.hasSeq(), "stored.seq");
+            require(!stored.hasTagsVersion() || stored.getTagsVersion().hasSeq(), "stored.tagsVersion.seq");
+        }
         checkLabels("stored.tags", stored.getTagsList());
         checkLabels("stored.marks", stored.getMarksList());
         stored.getMarkExpiresMap().forEach((mark, expires) -> {
@@ -236,6 +244,16 @@ public final class WriteRules {
                 throw BadInput.of("%s is in stored.markHolders, but not in stored.marks", BadInput.quote(mark));
             }
         });
+    }
+
+    private static void checkVersion(String field, StoredVersion version, StoredObject stored) {
+        checkCount(field + ".seq", version.getSeq());
+        checkCount(field + ".epoch", version.getEpoch());
+        if (version.getEpoch() != stored.getEpoch()
+                ? version.getEpoch() > stored.getEpoch()
+                : version.getSeq() > stored.getSeq()) {
+            throw BadInput.of("%s must not be above stored.epoch and stored.seq", field);
+        }
     }
 
     private static void checkKey(StoredObject stored) {

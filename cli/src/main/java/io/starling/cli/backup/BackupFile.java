@@ -26,7 +26,7 @@ import java.util.zip.CheckedOutputStream;
  */
 public final class BackupFile {
     private static final byte[] MAGIC = "starling backup\n".getBytes(StandardCharsets.US_ASCII);
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int MAX_PART_BYTES = 128 << 20;
     private static final int BUFFER_BYTES = 1 << 16;
 

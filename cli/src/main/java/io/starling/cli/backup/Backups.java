@@ -2,14 +2,9 @@ package io.starling.cli.backup;
 
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.Outcome;
-import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.Write;
-import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.StarlingException;
 import io.starling.model.BadInput;
-import io.starling.model.Limits;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -17,14 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
-/** Copies a cluster to a backup file and back. */
+/** Copies a cluster to a backup file. {@link Restore} is the way back. */
 public final class Backups {
     private static final int ATTEMPTS = 6;
 
@@ -76,84 +67,5 @@ public final class Backups {
         } finally {
             Files.deleteIfExists(partial);
         }
-    }
-
-    /**
-     * Writes back a file that has been checked, and returns the outcomes in words. Where the cluster cannot tell
-     * whether it has dropped an object's marks, only the operator can: that is {@code addMarks}.
-     */
-    public static String restore(
-            StarlingClient client, Path file, BackupFile.Summary checked, boolean addMarks, Consumer<String> progress)
-            throws IOException {
-        var tally = new Tally(client);
-        var others = new Tally(client);
-        Queue<StoredObject> leftOut = new ConcurrentLinkedQueue<>();
-        EvenParts.read(file, part -> {
-            write(tally, part.getObjectsList(), leftOut::add);
-            write(others, part.getKeysList(), key -> {});
-            progress.accept("Restored " + tally.settled() + " of " + checked.objects() + " objects");
-        });
-        String outcomes = tally.finish();
-        others.finish();
-        if (leftOut.isEmpty()) {
-            return outcomes;
-        }
-        return outcomes + ". Those in conflict have too many marks, or have had too many dropped to tell"
-                + " which of the file's still hold, such as "
-                + BadInput.quote(leftOut.element().getId())
-                + (addMarks
-                        ? ". " + addMarks(client, leftOut, outcomes)
-                        : ". The file's marks were left out; to add them, run it again with --add-marks.");
-    }
-
-    private static String addMarks(StarlingClient client, Queue<StoredObject> leftOut, String outcomes) {
-        var tally = new Tally(client);
-        Queue<StoredObject> full = new ConcurrentLinkedQueue<>();
-        leftOut.forEach(object -> write(tally, List.of(insisting(object)), full::add));
-        tally.finish();
-        if (!full.isEmpty()) {
-            throw new IllegalStateException("These objects would have over " + Limits.TAGS
-                    + " marks, so they got none of the file's; drop some and run it again: "
-                    + full.stream()
-                            .map(object -> BadInput.quote(object.getId()))
-                            .collect(Collectors.joining(", "))
-                    + ". All else was restored (" + outcomes + ")");
-        }
-        return "The file's marks that do not expire were added, where those objects had none of that name.";
-    }
-
-    private static void write(Tally tally, List<StoredObject> stored, Consumer<StoredObject> leftOut) {
-        if (stored.isEmpty()) {
-            return;
-        }
-        tally.write(stored.stream().map(Backups::restoring).toList(), index -> name(stored.get(index)), results -> {
-            for (int index = 0; index < results.size(); index++) {
-                if (results.outcome(index) == Outcome.CONFLICT) {
-                    leftOut.accept(stored.get(index));
-                }
-            }
-        });
-    }
-
-    private static String name(StoredObject stored) {
-        return "Object " + BadInput.quote(stored.getId());
-    }
-
-    /** A mark that expires is left to the service that renews it. */
-    private static StoredObject insisting(StoredObject stored) {
-        var lasting = stored.toBuilder().setInsist(true).clearMarks().clearMarkExpires();
-        stored.getMarksList().stream()
-                .filter(name -> !stored.containsMarkExpires(name))
-                .forEach(lasting::addMarks);
-        stored.getMarkExpiresMap().keySet().forEach(lasting::removeMarkHolders);
-        return lasting.build();
-    }
-
-    private static Write restoring(StoredObject stored) {
-        return Write.newBuilder()
-                .setOp(Write.Op.RESTORE)
-                .setId(stored.getId())
-                .setStored(stored)
-                .build();
     }
 }

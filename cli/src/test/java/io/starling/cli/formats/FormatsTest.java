@@ -1,7 +1,6 @@
 package io.starling.cli.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.ExportPart;
@@ -10,6 +9,9 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.StoredObject;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Backups;
+import io.starling.cli.backup.Restore;
+import io.starling.cli.backup.Restore.Cause;
+import io.starling.cli.backup.Restore.LeftOut;
 import io.starling.client.Queries;
 import io.starling.client.Writes;
 import io.starling.model.Limits;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every version opens whole what each release wrote. When this fails, mend the code: a fixture never changes. */
 @Timeout(180)
@@ -73,12 +77,12 @@ class FormatsTest {
     void aBackupIsReadWholeAndRestores(Path release) throws Exception {
         ExportPart expected = contents(release);
         var read = ExportPart.newBuilder();
-        BackupFile.Summary summary = BackupFile.read(release.resolve(BACKUP), read::mergeFrom);
+        BackupFile.read(release.resolve(BACKUP), read::mergeFrom);
         assertThat(read.getObjectsList()).containsExactlyInAnyOrderElementsOf(expected.getObjectsList());
         assertThat(read.getKeysList()).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected.getKeysList());
 
         try (var node = new FixtureNode(data)) {
-            Backups.restore(node.client, release.resolve(BACKUP), summary, false, progress -> {});
+            assertThat(restore(node, release.resolve(BACKUP))).isEmpty();
             assertThat(timeless(node.export())).containsExactlyInAnyOrderElementsOf(timeless(expected));
         }
     }
@@ -87,7 +91,6 @@ class FormatsTest {
     @MethodSource("releases")
     void marksThatMayHaveBeenDroppedAreNamedAndCanBeAdded(Path release) throws Exception {
         Path file = release.resolve(BACKUP);
-        BackupFile.Summary summary = BackupFile.read(file, part -> {});
         StoredObject marked = contents(release).getObjectsList().stream()
                 .filter(object -> isPresent(object) && object.getMarksCount() > 0)
                 .findFirst()
@@ -98,10 +101,9 @@ class FormatsTest {
                         .write(Writes.release(marked.getId(), "ride-" + key, "key-" + key))
                         .join();
             }
-            assertThat(Backups.restore(node.client, file, summary, false, progress -> {}))
-                    .contains("1 conflict", "--add-marks");
+            assertThat(restore(node, file)).containsExactly(new LeftOut(Cause.MARKS_IN_DOUBT, marked.getId()));
             assertThat(marksOf(marked, node)).isEmpty();
-            Backups.restore(node.client, file, summary, true, progress -> {});
+            assertThat(restore(node, file, Cause.MARKS_IN_DOUBT)).isEmpty();
             assertThat(marksOf(marked, node)).isEqualTo(marked.getMarksList());
         }
     }
@@ -135,14 +137,45 @@ class FormatsTest {
                     .join();
             node.client.write(Writes.release("busy", "more", "2")).join();
 
-            assertThatThrownBy(() ->
-                            Backups.restore(node.client, file, BackupFile.read(file, part -> {}), true, progress -> {}))
-                    .hasMessageContainingAll("over 64 marks", "full")
-                    .hasMessageNotContaining("busy");
+            assertThat(restore(node, file, Cause.MARKS_IN_DOUBT))
+                    .containsExactly(new LeftOut(Cause.TOO_MANY_MARKS, "full"));
             assertThat(node.export().getObjectsList())
                     .extracting(StoredObject::getMarkHoldersMap)
                     .containsExactlyInAnyOrder(Map.of("claimed", "a"), Map.of());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"src/test/formats/0.3.0", "src/test/formats/0.5.0"})
+    void aBackupGivesItsTagsToObjectsThatHaveReportedSince(Path release) throws Exception {
+        List<StoredObject> tagged = contents(release).getObjectsList().stream()
+                .filter(object -> object.getTagsCount() > 0)
+                .toList();
+        assertThat(tagged).isNotEmpty();
+        try (var node = new FixtureNode(data)) {
+            for (StoredObject object : tagged) {
+                node.client
+                        .write(Writes.update(object.getId(), 1, 0, 0)
+                                .setEpoch(object.getEpoch() + 1)
+                                .build())
+                        .join();
+            }
+
+            assertThat(restore(node, release.resolve(BACKUP))).isEmpty();
+
+            assertThat(node.export().getObjectsList())
+                    .extracting(FormatsTest::idAndTags)
+                    .containsAll(tagged.stream().map(FormatsTest::idAndTags).toList());
+        }
+    }
+
+    private static String idAndTags(StoredObject object) {
+        return object.getId() + " " + object.getTagsList();
+    }
+
+    private static List<LeftOut> restore(FixtureNode node, Path file, Cause... overruled) throws IOException {
+        return Restore.run(node.client, file, BackupFile.read(file, part -> {}), Set.of(overruled), progress -> {})
+                .leftOut();
     }
 
     private static List<String> marksOf(StoredObject object, FixtureNode node) throws InterruptedException {

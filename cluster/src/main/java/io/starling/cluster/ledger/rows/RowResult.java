@@ -22,7 +22,10 @@ public final class RowResult {
         UNREADABLE("the write was damaged on its way to the ledger"),
         KEY_REUSED("key was used for a different mark on this object in the last ten minutes;"
                 + " give each operation a key of its own"),
-        TOO_MANY_MARKS("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first");
+        TOO_MANY_MARKS("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first"),
+        FORGOTTEN(
+                "the cluster has forgotten this id since the report's fixTime, so it cannot tell whether the report is"
+                        + " outdated; leave the report out, or send it with a higher epoch to bring the object back");
 
         private final String error;
 
@@ -47,6 +50,9 @@ public final class RowResult {
     /** When a holder's marks expire, or 0. */
     public long expires;
 
+    /** The report had expired when it applied. */
+    public boolean expired;
+
     private int cause;
 
     /** Starts the result of the same row anew. */
@@ -56,6 +62,7 @@ public final class RowResult {
         epoch = 0;
         seq = 0;
         expires = 0;
+        expired = false;
         cause = 0;
         return this;
     }
@@ -71,21 +78,28 @@ public final class RowResult {
 
     /** Whether a reply needs a {@link WriteDetail} for it. */
     public boolean hasDetail() {
-        return outcome == Outcome.SUPERSEDED || outcome == Outcome.INVALID || cause != 0 || expires != 0;
+        return outcome == Outcome.SUPERSEDED || outcome == Outcome.INVALID || cause != 0 || expires != 0 || expired;
     }
 
     public WriteDetail.Builder detail() {
-        var detail = WriteDetail.newBuilder().setEpoch(epoch).setSeq(seq).setExpires(expires);
-        return outcome == Outcome.INVALID
-                ? detail.setError(FAULTS[cause < FAULTS.length ? cause : 0].error)
-                : detail.setReasonValue(cause);
+        var detail = WriteDetail.newBuilder()
+                .setEpoch(epoch)
+                .setSeq(seq)
+                .setExpires(expires)
+                .setExpired(expired);
+        if (outcome != Outcome.INVALID) {
+            return detail.setReasonValue(cause);
+        }
+        Fault fault = FAULTS[cause < FAULTS.length ? cause : 0];
+        return detail.setError(fault.error)
+                .setReason(fault == Fault.FORGOTTEN ? WriteDetail.Reason.FORGOTTEN : WriteDetail.Reason.NO_REASON);
     }
 
     /** Returns where it ends. */
     public int write(byte[] bytes, int from) {
         int at = Varints.put(bytes, from, row);
         bytes[at] = (byte) outcome.getNumber();
-        bytes[at + 1] = (byte) cause;
+        bytes[at + 1] = (byte) (cause << 1 | (expired ? 1 : 0));
         Row.LONG.set(bytes, at + 2, snapshot);
         at = Varints.put(bytes, at + 2 + Long.BYTES, epoch);
         return Varints.put(bytes, Varints.put(bytes, at, seq), expires);
@@ -99,7 +113,9 @@ public final class RowResult {
         try {
             row = (int) in.varint();
             outcome = Objects.requireNonNullElse(Outcome.forNumber(in.oneByte()), Outcome.UNKNOWN);
-            cause = Byte.toUnsignedInt(in.oneByte());
+            int causeAndExpired = Byte.toUnsignedInt(in.oneByte());
+            cause = causeAndExpired >> 1;
+            expired = (causeAndExpired & 1) != 0;
             snapshot = in.fixed64();
             epoch = in.varint();
             seq = in.varint();

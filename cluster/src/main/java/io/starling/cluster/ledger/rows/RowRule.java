@@ -12,7 +12,13 @@ public enum RowRule {
     SHARED_KEY_ROOM(4),
 
     /** The keys of marks do not age during an outage. */
-    KEYS_SKIP_OUTAGES(4);
+    KEYS_SKIP_OUTAGES(4),
+
+    /** Tags and marks have versions of their own, by which a superseded report, removal or restore may change them. */
+    VERSIONED_LABELS(5),
+
+    /** Forgetting leaves a horizon, from behind which no report or restore brings an id back. */
+    HORIZON(5);
 
     final int since;
 

@@ -7,6 +7,7 @@ import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.ledger.rows.RowRule;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,9 @@ public final class Applier {
         for (int run = 0; run < runCount; run++) {
             row.format = entries.format(runEntries[run]);
             row.limit = entries.limit(runEntries[run]);
+            if (row.follows(RowRule.HORIZON)) {
+                table.horizon.begin(table.applied > 0, table.snapshot);
+            }
             applyRows(table, bytes, run == 0 ? 0 : runEnds[run - 1], runEnds[run]);
             if (runEndings[run] != GOES_ON) {
                 endEntry(table, entries, runEntries[run], runEndings[run] == ENDS);

@@ -58,16 +58,22 @@ final class Exceptions {
         append();
     }
 
-    /** For a report that is no newer than the stored one, by {@link ObjectRecord#compareTo}. */
-    void passOver(int order, ObjectRecord stored, long snapshot) {
-        if (order == 0) {
-            give(Outcome.DUPLICATE, stored.applied());
+    /** For a report that applied, but had expired by then. */
+    void expired(long snapshot) {
+        result.set(Outcome.APPLIED, snapshot).expired = true;
+        append();
+    }
+
+    /** For a report that is no newer than the stored one, and may repeat it. */
+    void passOver(boolean repeats, ObjectRecord stored, long snapshot) {
+        if (repeats) {
+            result.set(Outcome.DUPLICATE, stored.applied()).expired = stored.hadExpiredWhenApplied();
         } else {
             result.set(Outcome.SUPERSEDED, snapshot);
             result.epoch = stored.epoch();
             result.seq = stored.seq();
-            append();
         }
+        append();
     }
 
     private void append() {

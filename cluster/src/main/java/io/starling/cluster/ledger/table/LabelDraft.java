@@ -128,6 +128,11 @@ final class LabelDraft {
         noteDrops(own);
     }
 
+    /** Takes out all marks. The removal's version, and not their names, keeps a restore from adding them again. */
+    void eraseAll() {
+        marks.clear();
+    }
+
     /** Takes out these marks, whoever holds them, and leaves no trace. */
     void erase(List<String> names) {
         names.forEach(marks::remove);
@@ -141,9 +146,13 @@ final class LabelDraft {
         }
     }
 
-    /** Adds a backup's marks, but for those that were dropped. Returns false, and adds none, if it cannot. */
-    boolean addMarksOf(StoredObject stored, long snapshot) {
-        boolean doubtful = drops == Drops.UNKNOWN && !stored.getInsist();
+    /**
+     * Adds a backup's marks, but for those that were dropped. Returns false, and adds none, if it cannot.
+     *
+     * @param dropsForgotten whether marks may have been dropped since the backup that this set knows nothing of
+     */
+    boolean addMarksOf(StoredObject stored, long snapshot, boolean dropsForgotten) {
+        boolean doubtful = (dropsForgotten || drops == Drops.UNKNOWN) && !stored.getInsist();
         Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
             long expires = stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER);

@@ -55,6 +55,10 @@ final class LabelSet {
         return set;
     }
 
+    LabelSet withoutTags() {
+        return withTags(bytes, 0, 0);
+    }
+
     /** The set without the marks that this snapshot lacks. It is what a {@link LabelDraft} would build, but quickly. */
     LabelSet at(long snapshot) {
         long gone = 0;

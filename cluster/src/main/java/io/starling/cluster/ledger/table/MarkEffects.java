@@ -134,7 +134,11 @@ final class MarkEffects {
         if (!allowed) {
             return Verdict.of(Outcome.REFUSED);
         }
-        table.relabel(table.slotFor(found, row, bytes), after, table.snapshot, watcher);
+        int slot = table.slotFor(found, row, bytes);
+        table.relabel(slot, after, table.snapshot, watcher);
+        if (mark.getRenew() || mark.getAddCount() > 0) {
+            table.versions.onMarked(slot);
+        }
         return new Verdict(Outcome.APPLIED, Reason.NO_REASON, expires);
     }
 

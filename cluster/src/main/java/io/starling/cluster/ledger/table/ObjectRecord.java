@@ -20,6 +20,12 @@ final class ObjectRecord {
     static final int REMOVED = 2;
     static final int PLACED = 3;
 
+    private static final int STATE_BITS = 3;
+
+    // Further bits of the state's byte: that part is older than the report, and has its version in Versions.
+    static final int TAGS_BEHIND = 4;
+    static final int MARKS_BEHIND = 8;
+
     // Offsets of the fields of eight bytes.
     private static final int SEQ = 0;
     private static final int EPOCH = 8;
@@ -51,7 +57,28 @@ final class ObjectRecord {
     }
 
     int state() {
-        return page[at + STATE];
+        return page[at + STATE] & STATE_BITS;
+    }
+
+    boolean hasUnknownBits() {
+        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND)) != 0;
+    }
+
+    boolean isBehind(int part) {
+        return areBehind(page, at, part);
+    }
+
+    static boolean areBehind(byte[] page, int at, int parts) {
+        return (page[at + STATE] & parts) == parts;
+    }
+
+    void setBehind(int part, boolean behind) {
+        page[at + STATE] = (byte) (behind ? page[at + STATE] | part : page[at + STATE] & ~part);
+    }
+
+    /** That of the last report or removal. */
+    Version version() {
+        return state() == UNREPORTED ? Version.NONE : new Version(epoch(), seq());
     }
 
     int idLength() {
@@ -132,7 +159,15 @@ final class ObjectRecord {
     }
 
     static boolean isPresent(byte[] page, int at, long snapshot) {
-        return page[at + STATE] == PLACED && getLong(page, at + EXPIRES) > snapshot;
+        return (page[at + STATE] & STATE_BITS) == PLACED && getLong(page, at + EXPIRES) > snapshot;
+    }
+
+    boolean isPlacedAt(int otherLonE7, int otherLatE7) {
+        return state() == PLACED && lonE7() == otherLonE7 && latE7() == otherLatE7;
+    }
+
+    boolean hadExpiredWhenApplied() {
+        return state() == PLACED && !isPresent(applied());
     }
 
     /** Since when it has been absent. A report with an old fix time may have expired before it came. */
@@ -167,8 +202,9 @@ final class ObjectRecord {
         INT.set(page, at + LABELS, number);
     }
 
-    static void place(byte[] page, int at, Row row, long applied, long expires) {
-        setOrder(page, at, row, applied, PLACED, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
+    /** Takes the parts that the report leaves behind. */
+    static void place(byte[] page, int at, Row row, long applied, long expires, int behind) {
+        setOrder(page, at, row, applied, PLACED | behind, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
         LONG.set(page, at + EXPIRES, expires);
         LONG.set(page, at + LON, pair(row.lonE7, row.latE7));
         LONG.set(page, at + SPEED, pair(row.speedMicros, row.headingE7));

@@ -2,18 +2,27 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What updates and removals mean. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
 final class ReportEffects {
-    private static final LabelSet REMOVED = LabelSet.of(
+    /** What a removal left of the labels before they had versions. */
+    private static final LabelSet UNVERSIONED_REMOVAL = LabelSet.of(
             LabelRecord.newBuilder().setDrops(LabelRecord.Drops.ALL).build().toByteString());
+
     private static final double TURN_E7 = 3.6e9;
+
+    /** A device's clock may be this far ahead. It is half of the least time for which a forgotten id has been gone. */
+    private static final long CLOCK_LEAD_MICROS = TimeUnit.SECONDS.toMicros(Limits.LEAST_GONE_SECONDS) / 2;
 
     private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
@@ -40,8 +49,7 @@ final class ReportEffects {
         deriveSpeed(page, at, row, snapshot);
         int oldLonE7 = ObjectRecord.lonE7(page, at);
         int oldLatE7 = ObjectRecord.latE7(page, at);
-        table.beforeChange(slot);
-        ObjectRecord.place(page, at, row, snapshot, expires);
+        store(table, slot, page, at, row, snapshot, expires);
         if (watcher != null) {
             watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
         }
@@ -50,6 +58,12 @@ final class ReportEffects {
 
     void update(Table table, int found, Row row, byte[] bytes) {
         if (!isNewer(table, found, row)) {
+            updateLate(table, found, row, bytes);
+            return;
+        }
+        boolean returns = found == IdIndex.ABSENT || table.pages.record(found).state() != ObjectRecord.PLACED;
+        if (returns && isBehindHorizon(table, row, bytes)) {
+            exceptions.invalid(RowResult.Fault.FORGOTTEN);
             return;
         }
         boolean retags = found == IdIndex.ABSENT || changesTags(table, table.labelsNumber(found), row, bytes);
@@ -58,23 +72,89 @@ final class ReportEffects {
                 : retags ? retag(table, found, row, bytes) : found;
         if (slot == IdIndex.ABSENT) {
             exceptions.refuse();
-        } else {
-            deriveSpeed(table.pages.chunk(slot), table.pages.at(slot), row, table.snapshot);
-            place(table, slot, row, table.snapshot, expiry(row, table.snapshot), retags && row.hasPayload);
+            return;
         }
+        long expires = expiry(row, table.snapshot);
+        deriveSpeed(table.pages.chunk(slot), table.pages.at(slot), row, table.snapshot);
+        place(table, slot, row, table.snapshot, expires, retags && row.hasPayload);
+        if (expires <= table.snapshot) {
+            exceptions.expired(table.snapshot);
+        }
+    }
+
+    /** A report that is no newer than the stored one moves nothing, but its tags may be the newest. */
+    private void updateLate(Table table, int slot, Row row, byte[] bytes) {
+        Version ofTags = table.versions.of(Part.TAGS, slot);
+        boolean retags = row.hasPayload
+                && row.follows(RowRule.VERSIONED_LABELS)
+                && Version.of(row).isAfter(ofTags);
+        boolean otherTags = changesTags(table, table.labelsNumber(slot), row, bytes);
+        if (retags && ofTags.equals(Version.NONE) && isBehindHorizon(table, row, bytes)) {
+            exceptions.invalid(RowResult.Fault.FORGOTTEN);
+            return;
+        } else if (retags) {
+            if (otherTags && retag(table, slot, row, bytes) == IdIndex.ABSENT) {
+                exceptions.refuse();
+                return;
+            }
+            table.beforeChange(slot);
+            table.versions.set(Part.TAGS, slot, Version.of(row));
+            if (otherTags) {
+                table.tellLabels(slot, table.snapshot, watcher);
+            }
+        }
+        ObjectRecord record = table.pages.record(slot);
+        boolean repeats =
+                record.compareTo(row.epoch, row.seq) == 0 && record.isPlacedAt(row.lonE7, row.latE7) && !otherTags;
+        exceptions.passOver(repeats, record, table.snapshot);
     }
 
     void remove(Table table, int found, Row row, byte[] bytes) {
         if (!isNewer(table, found, row)) {
+            removeLate(table, found, row);
             return;
         }
-        if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, REMOVED, 0)) {
+        LabelSet left = row.follows(RowRule.VERSIONED_LABELS)
+                ? withoutMarks(table.labels(found).withoutTags(), 0)
+                : UNVERSIONED_REMOVAL;
+        if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, left, 0)) {
             exceptions.refuse();
             return;
         }
         int slot = table.slotFor(found, row, bytes);
-        table.setLabels(slot, REMOVED);
+        table.setLabels(slot, left);
         unplace(table, slot, row, table.snapshot);
+    }
+
+    /** A removal that a newer report has overtaken still ends the tags and marks that are older than it. */
+    private void removeLate(Table table, int slot, Row row) {
+        ObjectRecord record = table.pages.record(slot);
+        Version removal = Version.of(row);
+        boolean overtaken = record.version().isAfter(removal);
+        if (overtaken && row.follows(RowRule.VERSIONED_LABELS) && removal.isAfter(table.versions.ofLastRemoval(slot))) {
+            table.beforeChange(slot);
+            table.versions.keepRemoval(slot, removal);
+            LabelSet left = table.labels(slot);
+            if (removal.isAfter(table.versions.of(Part.TAGS, slot))) {
+                table.versions.set(Part.TAGS, slot, removal);
+                left = left.withoutTags();
+            }
+            if (removal.isAfter(table.versions.of(Part.MARKS, slot))) {
+                left = withoutMarks(left, table.isPresent(slot) ? 0 : table.snapshot);
+            }
+            table.relabel(slot, left, table.snapshot, watcher);
+        }
+        exceptions.passOver(!overtaken && record.state() == ObjectRecord.REMOVED, record, table.snapshot);
+    }
+
+    private static LabelSet withoutMarks(LabelSet labels, long keptFrom) {
+        if (!labels.hasMarks()) {
+            return labels;
+        }
+        var draft = new LabelDraft(labels);
+        draft.eraseAll();
+        draft.keepFrom(keptFrom);
+        return draft.build();
     }
 
     void place(Table table, int slot, Row row, long applied, long expires, boolean labelsChanged) {
@@ -82,8 +162,10 @@ final class ReportEffects {
         boolean wasPresent = record.isPresent(table.snapshot);
         int oldLonE7 = record.lonE7();
         int oldLatE7 = record.latE7();
-        table.beforeChange(slot);
-        ObjectRecord.place(record.page, record.at, row, applied, expires);
+        if (record.state() == ObjectRecord.REMOVED && row.follows(RowRule.VERSIONED_LABELS)) {
+            table.versions.keepRemoval(slot, record.version());
+        }
+        store(table, slot, record.page, record.at, row, applied, expires);
         if (watcher == null) {
             return;
         }
@@ -102,6 +184,18 @@ final class ReportEffects {
         if (wasPlaced && watcher != null) {
             watcher.removed(table.key(slot), record.lonE7(), record.latE7());
         }
+    }
+
+    private static void store(Table table, int slot, byte[] page, int at, Row row, long applied, long expires) {
+        table.beforeChange(slot);
+        int behind = row.follows(RowRule.VERSIONED_LABELS)
+                ? ObjectRecord.MARKS_BEHIND | (row.hasPayload ? 0 : ObjectRecord.TAGS_BEHIND)
+                : 0;
+        if (!ObjectRecord.areBehind(page, at, behind)) {
+            table.versions.beforeReport(
+                    slot, !row.hasPayload, table.labels(slot).hasMarks());
+        }
+        ObjectRecord.place(page, at, row, applied, expires, behind);
     }
 
     private static long taken(Row row, long snapshot) {
@@ -125,13 +219,15 @@ final class ReportEffects {
                 && !LabelSet.hasTags(table.labelSets.idBytes(labels), bytes, row.payloadOffset, row.payloadLength);
     }
 
-    /** Whether the report is newer than the stored one. If not, this gives it its outcome. */
-    private boolean isNewer(Table table, int found, Row row) {
-        int order = found == IdIndex.ABSENT ? 1 : table.pages.record(found).compareTo(row.epoch, row.seq);
-        if (order <= 0) {
-            exceptions.passOver(order, table.pages.record(found), table.snapshot);
-        }
-        return order > 0;
+    private static boolean isNewer(Table table, int found, Row row) {
+        return found == IdIndex.ABSENT || table.pages.record(found).compareTo(row.epoch, row.seq) > 0;
+    }
+
+    /** A report without a fix time never is, since it looks just like the first of a new object. */
+    private static boolean isBehindHorizon(Table table, Row row, byte[] bytes) {
+        return row.follows(RowRule.HORIZON)
+                && row.fixTime != Row.NO_FIX_TIME
+                && table.horizon.hides(row, bytes, row.fixTime * 1000 - CLOCK_LEAD_MICROS, Version.of(row));
     }
 
     /** Stores a new id or new tags, and returns the slot, or {@link IdIndex#ABSENT} if there is no room for them. */

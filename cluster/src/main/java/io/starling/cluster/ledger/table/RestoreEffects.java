@@ -8,6 +8,8 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.model.ObjectState;
 import org.jspecify.annotations.Nullable;
 
@@ -28,24 +30,38 @@ final class RestoreEffects {
         StoredObject stored = EarlierRows.stored(row, bytes);
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());
-            return;
+        } else if (isForgotten(table, found, row, bytes, stored)) {
+            exceptions.conflict(WriteDetail.Reason.FORGOTTEN, table.snapshot);
+        } else {
+            merge(table, found, row, bytes, stored);
         }
+    }
+
+    /** Of the report and of the tags the newer stays, and the file's marks join the object's own. */
+    private void merge(Table table, int found, Row row, byte[] bytes, StoredObject stored) {
         // An object that has never reported is older than any report.
         int order = found == IdIndex.ABSENT
                 ? 1
                 : table.pages.record(found).compareTo(stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq());
         // A later removal takes the marks with it.
         if (order < 0 && table.pages.record(found).state() == ObjectRecord.REMOVED) {
-            exceptions.passOver(order, table.pages.record(found), table.snapshot);
+            exceptions.passOver(false, table.pages.record(found), table.snapshot);
             return;
         }
+        boolean versioned = row.follows(RowRule.VERSIONED_LABELS);
+        Version ofTags = table.versions.of(Part.TAGS, found);
+        Version ofMarks = table.labels(found).hasMarks() ? table.versions.of(Part.MARKS, found) : Version.NONE;
+        boolean hasMarks = stored.getMarksCount() > 0
+                && !(versioned && table.versions.ofLastRemoval(found).isAfter(Version.ofMarks(stored)));
+
         var labels = new LabelDraft(table.labels(found));
-        boolean allMarks = labels.addMarksOf(stored, table.snapshot);
-        if (order > 0) {
+        boolean allMarks = !hasMarks
+                || labels.addMarksOf(stored, table.snapshot, isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        if (versioned ? Version.ofTags(stored).isAfter(ofTags) : order > 0) {
             labels.setTags(stored.getTagsList());
-            if (table.isPresent(found) && (!stored.getPlaced() || expires(stored) <= table.snapshot)) {
-                labels.keepFrom(table.snapshot);
-            }
+        }
+        if (order > 0 && table.isPresent(found) && (!stored.getPlaced() || expires(stored) <= table.snapshot)) {
+            labels.keepFrom(table.snapshot);
         }
         LabelSet after = labels.build();
         if (!Growth.allows(table, found, row, after, 0)
@@ -53,17 +69,53 @@ final class RestoreEffects {
             exceptions.refuse();
             return;
         }
+
         int slot = table.slotFor(found, row, bytes);
         if (order > 0) {
             restoreReport(table, slot, row, stored, table.setLabels(slot, after));
         } else {
             table.relabel(slot, after, table.snapshot, watcher);
         }
+        if (versioned) {
+            table.versions.set(Part.TAGS, slot, ofTags.max(Version.ofTags(stored)));
+            table.versions.set(Part.MARKS, slot, hasMarks ? ofMarks.max(Version.ofMarks(stored)) : ofMarks);
+        }
         if (!allMarks) {
             exceptions.give(Outcome.CONFLICT, table.snapshot);
         } else if (order <= 0) {
-            exceptions.passOver(order, table.pages.record(slot), table.snapshot);
+            ObjectRecord record = table.pages.record(slot);
+            exceptions.passOver(order == 0 && isAtTheSamePlace(record, stored), record, table.snapshot);
         }
+    }
+
+    private static boolean isAtTheSamePlace(ObjectRecord record, StoredObject stored) {
+        return stored.getPlaced()
+                ? record.isPlacedAt(stored.getLonE7(), stored.getLatE7())
+                : record.state() == ObjectRecord.REMOVED;
+    }
+
+    /** Whether it would bring back a place or tags that the table may have ended and forgotten since the export. */
+    private static boolean isForgotten(Table table, int found, Row row, byte[] bytes, StoredObject stored) {
+        if (!stored.getPlaced() || stored.getRevive()) {
+            return false;
+        }
+        Version version = Version.ofReport(stored);
+        boolean bringsBack;
+        if (found == IdIndex.ABSENT) {
+            bringsBack = true;
+        } else if (table.pages.record(found).state() == ObjectRecord.PLACED) {
+            bringsBack = stored.getTagsCount() > 0
+                    && table.versions.of(Part.TAGS, found).equals(Version.NONE);
+        } else {
+            bringsBack = version.isAfter(table.pages.record(found).version());
+        }
+        return bringsBack && isBehindHorizon(table, row, bytes, stored, version);
+    }
+
+    private static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
+        long exported = Math.max(stored.getExported(), stored.getReported());
+        return row.follows(RowRule.HORIZON)
+                && (exported < table.horizon.untracedUntil() || table.horizon.hides(row, bytes, exported, version));
     }
 
     void restoreReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {

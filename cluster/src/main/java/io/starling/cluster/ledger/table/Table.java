@@ -32,6 +32,8 @@ public final class Table implements ShardWatcher.Contents {
 
     final int shard;
     final Pages pages = new Pages();
+    final Versions versions = new Versions(pages::record);
+    final Horizon horizon = new Horizon();
     final IdIndex index;
     final LabelSetPool labelSets;
     final MarkKeys keys;
@@ -69,7 +71,7 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Roughly what an image holds. */
     public long bytes() {
-        return usedPageBytes() + labelSets.heldBytes() + keys.bytes();
+        return usedPageBytes() + labelSets.heldBytes() + keys.bytes() + versions.bytes() + horizon.bytes();
     }
 
     public TableSize size() {
@@ -266,6 +268,8 @@ public final class Table implements ShardWatcher.Contents {
                 || labels(slot).keptFrom() >= goneBefore) {
             return;
         }
+        horizon.add(record, Math.max(record.goneSince(), labels(slot).keptFrom()), slots);
+        versions.free(slot);
         labelSets.release(record.labels());
         index.remove(slot);
         pages.free(slot);

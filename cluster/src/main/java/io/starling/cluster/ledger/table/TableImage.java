@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.wire.ImageForgotten;
 import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
@@ -27,6 +28,8 @@ public final class TableImage implements AutoCloseable {
     private final KeptRecords records;
     private final byte[][] labels;
     private final List<ByteString> keys;
+    private final Versions versions;
+    private final List<ImageForgotten> forgotten;
     private final int labelParts;
     private final int pageParts;
 
@@ -35,6 +38,8 @@ public final class TableImage implements AutoCloseable {
         records = pages.keep(table.slots);
         labels = table.labelSets.all();
         keys = table.keys.runs();
+        versions = table.versions.frozen(records::record);
+        forgotten = table.horizon.save();
         labelParts = (labels.length + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = ImageHead.newBuilder()
@@ -43,7 +48,8 @@ public final class TableImage implements AutoCloseable {
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
                 .setKeyTime(table.keys.clock.save())
-                .setParts(labelParts + pageParts + keys.size())
+                .setParts(labelParts + pageParts + keys.size() + forgotten.size())
+                .setUntracedUntil(table.horizon.untracedUntil())
                 .build();
     }
 
@@ -64,10 +70,11 @@ public final class TableImage implements AutoCloseable {
     /** All that is held of the slot's id at this snapshot, up to which no entry applied, unless the slot is free. */
     public Optional<StoredObject> stored(int slot, long snapshot) {
         ObjectRecord record = records.record(slot);
-        return record.state() == ObjectRecord.FREE
-                ? Optional.empty()
-                : Optional.of(
-                        new LabelDraft(new LabelSet(labels[record.labels()]).at(snapshot)).addTo(record.stored()));
+        if (record.state() == ObjectRecord.FREE) {
+            return Optional.empty();
+        }
+        LabelSet set = new LabelSet(labels[record.labels()]).at(snapshot);
+        return Optional.of(new LabelDraft(set).addTo(versions.addTo(record.stored(), slot, set.hasMarks())));
     }
 
     public int keyRuns() {
@@ -97,9 +104,11 @@ public final class TableImage implements AutoCloseable {
                 part.getLabelsBuilder().addSets(new LabelSet(labels[set]).encoded());
             }
         } else if (page < pageParts) {
-            part.getPageBuilder().setRecords(records.page(page, scratch));
-        } else {
+            part.getPageBuilder().setRecords(records.page(page, scratch)).addAllVersions(versions.save(page));
+        } else if (page < pageParts + keys.size()) {
             part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
+        } else {
+            part.setForgotten(forgotten.get(page - pageParts - keys.size()));
         }
         return part.build();
     }
@@ -128,16 +137,21 @@ public final class TableImage implements AutoCloseable {
         Table table = new Table(shard, hashSeed);
         List<LabelSet> labels = new ArrayList<>();
         List<ImagePage> pages = new ArrayList<>();
+        List<ImageForgotten> forgotten = new ArrayList<>();
         for (ImagePart part : parts) {
             part.getLabels().getSetsList().forEach(set -> labels.add(LabelSet.of(set)));
             if (part.hasPage()) {
                 pages.add(part.getPage());
+            } else if (part.hasForgotten()) {
+                forgotten.add(part.getForgotten());
             }
             part.getClaims().getClaimsList().forEach(table.keys::load);
         }
         for (int page = pages.size() - 1; page >= 0; page--) {
             table.pages.load(page, pages.get(page).getRecords());
+            table.versions.load(page, pages.get(page).getVersionsList());
         }
+        table.horizon.load(forgotten, head.getUntracedUntil());
         table.keys.clock.load(head.getKeyTime());
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
@@ -165,12 +179,7 @@ public final class TableImage implements AutoCloseable {
             table.freeSlots.set(slot);
             return;
         }
-        Malformed.unless(
-                record.state() > ObjectRecord.FREE
-                        && record.state() <= ObjectRecord.PLACED
-                        && number >= 0
-                        && number < labels.size(),
-                "a record is out of range");
+        Malformed.unless(!record.hasUnknownBits() && number >= 0 && number < labels.size(), "a record is out of range");
         ObjectRecord.setLabels(record.page, record.at, LabelSetPool.EMPTY);
         table.setLabels(slot, labels.get(number));
         table.index.add(slot);

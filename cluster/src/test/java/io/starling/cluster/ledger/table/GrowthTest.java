@@ -232,7 +232,9 @@ class GrowthTest {
         forget(60);
         table.reload();
         assertThat(table.objects()).extracting(StoredObject::getId).containsExactly("car", "7");
-        assertThat(table.table.size().getHeld()).isLessThan(held / 10);
+        long trace = table.table.horizon.bytes();
+        assertThat(trace).isLessThan(8 * 5000);
+        assertThat(table.table.size().getHeld() - trace).isLessThan(held / 10);
         assertThat(table.write(trips(8, 5000))).containsOnly(APPLIED);
         assertThat(table.table.slots()).isEqualTo(5001);
     }

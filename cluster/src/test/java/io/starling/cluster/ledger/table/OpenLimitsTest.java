@@ -48,7 +48,7 @@ class OpenLimitsTest {
 
     @Test
     @ExpectedToFail(
-            value = "limit-5: an old report brings back an id that has been forgotten",
+            value = "limit-5: an old report without a fix time brings back an id that has been forgotten",
             withExceptions = AssertionError.class)
     void aForgottenIdStillOutranksItsOldReports() {
         table.write(REPORT + 1, "id:'car' op:REMOVE seq:2");
@@ -70,9 +70,6 @@ class OpenLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-5: a restore revives a mark that 0.3.0 dropped",
-            withExceptions = AssertionError.class)
     void aRestoreLeavesOutAMarkThatFormatOneDropped() {
         markInFormatOne("add:'banned' key:'1'");
         markInFormatOne("drop:'banned' key:'2'");
@@ -83,9 +80,6 @@ class OpenLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-5: a restore revives a dropped mark of an id that has been forgotten",
-            withExceptions = AssertionError.class)
     void aRestoreLeavesOutADroppedMarkOfAForgottenId() {
         table.write(MARK + "mark{add:'banned' key:'1'}", MARK + "mark{drop:'banned' key:'2'}");
         table.snapshot += 100 * SECOND;

@@ -6,17 +6,28 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The rules as the API states them, on plain maps. It derives no speed. */
+/** The rules as the API states them, on plain maps. It derives no speed, and keeps no versions of labels. */
 final class PlainTable {
+    private static final Comparator<Write> ORDER =
+            Comparator.comparingLong(Write::getEpoch).thenComparingLong(Write::getSeq);
+
     final Map<String, StoredObject> objects = new HashMap<>();
 
     private final Map<List<Object>, Claim> claims = new HashMap<>();
+
+    /** For each id, the reports and removals that have set or cleared its tags. */
+    private final Map<String, List<Write>> taggers = new HashMap<>();
+
+    /** For each id, the object as it was when a mark was last added or renewed. */
+    private final Map<String, StoredObject> lastMarked = new HashMap<>();
 
     private record Claim(Write write, Result result) {}
 
@@ -53,19 +64,16 @@ final class PlainTable {
                     name -> new Claim(write, mark(before, write, snapshot)));
             return first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
         }
-        int order = write.getEpoch() != before.getEpoch()
-                ? Long.compare(write.getEpoch(), before.getEpoch())
-                : Long.compare(write.getSeq(), before.getSeq());
-        if (before.hasSeq() && order <= 0) {
-            return order == 0
-                    ? Result.of(Outcome.DUPLICATE, before.getReported())
-                    : new Result(
-                            Outcome.SUPERSEDED,
-                            snapshot,
-                            WriteDetail.newBuilder()
-                                    .setEpoch(before.getEpoch())
-                                    .setSeq(before.getSeq())
-                                    .build());
+        int order = compare(write, before);
+        boolean removes = write.getOp() == Write.Op.REMOVE;
+        List<Write> earlier = taggers.computeIfAbsent(write.getId(), id -> new ArrayList<>());
+        boolean hasNewestTags = (write.hasTags() || (removes && order != 0))
+                && earlier.stream().allMatch(other -> ORDER.compare(write, other) > 0);
+        if (hasNewestTags) {
+            earlier.add(write);
+        }
+        if (order <= 0) {
+            return late(before, write, hasNewestTags, snapshot);
         }
         var after = StoredObject.newBuilder()
                 .setId(write.getId())
@@ -76,7 +84,56 @@ final class PlainTable {
             place(after, before, write, snapshot);
         }
         objects.put(write.getId(), after.build());
-        return Result.of(Outcome.APPLIED, snapshot);
+        return stored(Outcome.APPLIED, after.build());
+    }
+
+    private Result late(StoredObject before, Write write, boolean hasNewestTags, long snapshot) {
+        boolean removes = write.getOp() == Write.Op.REMOVE;
+        List<String> tags = List.copyOf(new TreeSet<>(write.getTags().getValuesList()));
+        var after = before.toBuilder();
+        if (hasNewestTags) {
+            after.clearTags().addAllTags(tags);
+        }
+        if (removes
+                && compare(write, before) < 0
+                && compare(write, lastMarked.getOrDefault(write.getId(), before)) > 0) {
+            after.clearMarks().clearMarkExpires().clearMarkHolders();
+        }
+        objects.put(write.getId(), after.build());
+        boolean saysTheSame = removes
+                ? !before.getPlaced()
+                : before.getPlaced()
+                        && before.getLonE7() == (int) (write.getLon() * 1e7)
+                        && before.getLatE7() == (int) (write.getLat() * 1e7)
+                        && (!write.hasTags() || tags.equals(before.getTagsList()));
+        return compare(write, before) == 0 && saysTheSame
+                ? stored(Outcome.DUPLICATE, before)
+                : new Result(
+                        Outcome.SUPERSEDED,
+                        snapshot,
+                        WriteDetail.newBuilder()
+                                .setEpoch(before.getEpoch())
+                                .setSeq(before.getSeq())
+                                .build());
+    }
+
+    private static Result stored(Outcome outcome, StoredObject object) {
+        boolean expired = object.getPlaced() && !isPresent(object, object.getReported());
+        return new Result(
+                outcome,
+                object.getReported(),
+                WriteDetail.newBuilder().setExpired(expired).build());
+    }
+
+    private static int compare(Write write, StoredObject object) {
+        return object.hasSeq()
+                ? ORDER.compare(
+                        write,
+                        Write.newBuilder()
+                                .setEpoch(object.getEpoch())
+                                .setSeq(object.getSeq())
+                                .build())
+                : 1;
     }
 
     private static void place(StoredObject.Builder after, StoredObject before, Write write, long snapshot) {
@@ -149,6 +206,9 @@ final class PlainTable {
             }
         }
         objects.put(before.getId(), after.addAllMarks(marks).build());
+        if (!added.isEmpty()) {
+            lastMarked.put(before.getId(), before);
+        }
         long told = holder.isEmpty() || first == Long.MAX_VALUE ? 0 : first;
         return new Result(
                 Outcome.APPLIED,

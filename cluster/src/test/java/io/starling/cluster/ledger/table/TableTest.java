@@ -274,6 +274,10 @@ class TableTest {
     }
 
     private static StoredObject underived(StoredObject object) {
-        return object.toBuilder().clearDerivedSpeedMicros().build();
+        return object.toBuilder()
+                .clearDerivedSpeedMicros()
+                .clearTagsVersion()
+                .clearMarksVersion()
+                .build();
     }
 }

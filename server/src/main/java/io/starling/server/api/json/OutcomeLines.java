@@ -16,6 +16,7 @@ public final class OutcomeLines {
     private static final byte[] SEQ = ascii(",\"seq\":");
     private static final byte[] SNAPSHOT = ascii(",\"snapshot\":");
     private static final byte[] EXPIRES = ascii(",\"expires\":");
+    private static final byte[] EXPIRED = ascii(",\"expired\":true");
     private static final byte[] REASON = ascii(",\"reason\":");
     private static final byte[] RETRY = ascii(",\"retryAfterMs\":");
     private static final byte[] ERROR = ascii(",\"error\":");
@@ -104,6 +105,9 @@ public final class OutcomeLines {
         }
         if (detail.getExpires() != 0) {
             out.add(EXPIRES).whole(detail.getExpires());
+        }
+        if (detail.getExpired()) {
+            out.add(EXPIRED);
         }
         if (detail.getReasonValue() != 0) {
             out.add(REASON).quoted(word(detail.getReason()));

@@ -1,0 +1,83 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.wire.ImageForgotten;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The trace that forgetting leaves, so that no old report or backup brings a forgotten id back.
+ *
+ * <p>One time for the whole table would do that, but would also turn away every new id with an older fix time, as in a
+ * backlog or a replay. So about as many forgotten ids as the table has slots are told apart, at four bytes each. Only
+ * those before them are merged into one time.
+ */
+final class Horizon {
+    /** Unlike the one that picks the shard, since a table's ids all agree in some bits of that hash. */
+    private static final long SEED = 1 << 16;
+
+    private static final int LEAST_NAMED_RUNS = 2;
+
+    /** Oldest first, and only the first is nameless. There is none until the trace has begun. */
+    private final List<ForgottenIds> runs = new ArrayList<>();
+
+    private long untracedUntil;
+
+    /**
+     * Comes before each entry whose format keeps the trace. Nothing is noted before the first, since a copy that loads
+     * a checkpoint of an earlier format must come out like one that replays that format's log.
+     *
+     * @param usedEarlier whether the table has applied any entry
+     */
+    void begin(boolean usedEarlier, long snapshot) {
+        if (runs.isEmpty()) {
+            runs.add(ForgottenIds.nameless());
+            untracedUntil = usedEarlier ? snapshot : 0;
+        }
+    }
+
+    /** Notes an id that is about to be freed, and since when it has been gone. */
+    void add(ObjectRecord record, long gone, int tableSlots) {
+        if (runs.isEmpty()) {
+            return;
+        }
+        if (runs.size() == 1 || runs.get(runs.size() - 1).isFull()) {
+            runs.add(ForgottenIds.named());
+        }
+        if (runs.size() - 1 > LEAST_NAMED_RUNS + tableSlots / ForgottenIds.CAPACITY) {
+            runs.get(0).absorb(runs.remove(1));
+        }
+        long hash = IdBytes.longHash(record.page, record.at + ObjectRecord.ID, record.idLength(), SEED);
+        runs.get(runs.size() - 1).add(hash, gone, record.version());
+    }
+
+    /** Whether the table may have forgotten something about the row's id that is no older than this time and version. */
+    boolean hides(Row row, byte[] bytes, long micros, Version version) {
+        long hash = IdBytes.longHash(bytes, row.idOffset, row.idLength, SEED);
+        for (int run = 0; run < runs.size(); run++) {
+            if (runs.get(run).mayOutlast(hash, micros, version)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Before this snapshot an earlier release had the table, and may have forgotten anything. 0 if none had. */
+    long untracedUntil() {
+        return untracedUntil;
+    }
+
+    long bytes() {
+        return runs.stream().mapToLong(ForgottenIds::bytes).sum();
+    }
+
+    List<ImageForgotten> save() {
+        return runs.stream().map(ForgottenIds::save).toList();
+    }
+
+    void load(List<ImageForgotten> saved, long savedUntracedUntil) {
+        saved.forEach(run -> runs.add(ForgottenIds.load(run, !runs.isEmpty())));
+        untracedUntil = savedUntracedUntil;
+    }
+}

@@ -1,0 +1,143 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.rows.Malformed;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * How new each object's tags and marks are, and when it was last removed. With those, a report or removal that comes
+ * late does what it would have done in time.
+ *
+ * <p>A part is as new as the stored report, unless a bit in the record says that it is <i>behind</i>. Only then is its
+ * version kept here. So a fleet that always or never sends tags needs no memory for them, and of a run of reports
+ * without tags only the first looks beyond the record. Records of earlier formats have no such bits.
+ */
+final class Versions {
+    /** What an object has besides its place, and a later report may leave as it is. */
+    enum Part {
+        /** Its version is that of the last report with tags, or of the last removal. */
+        TAGS(ObjectRecord.TAGS_BEHIND, 0),
+
+        /** Its version is that of the report which was stored when a mark was last added or renewed. */
+        MARKS(ObjectRecord.MARKS_BEHIND, 2);
+
+        private final int bit;
+        private final int column;
+
+        Part(int bit, int column) {
+            this.bit = bit;
+            this.column = column;
+        }
+    }
+
+    private static final int REMOVAL_COLUMN = 4;
+
+    /** A version takes two, for its epoch and for its seq plus one. Their order is part of the disk format. */
+    private final SlotColumn[] columns = new SlotColumn[6];
+
+    private final IntFunction<ObjectRecord> records;
+
+    Versions(IntFunction<ObjectRecord> records) {
+        this.records = records;
+        Arrays.setAll(columns, column -> new SlotColumn());
+    }
+
+    Version of(Part part, int found) {
+        if (found == IdIndex.ABSENT) {
+            return Version.NONE;
+        }
+        ObjectRecord record = records.apply(found);
+        return record.isBehind(part.bit) ? read(part.column, found) : record.version();
+    }
+
+    /** For a slot whose change has been announced. The version is no newer than the stored report. */
+    void set(Part part, int slot, Version version) {
+        ObjectRecord record = records.apply(slot);
+        boolean behind = record.version().isAfter(version);
+        record.setBehind(part.bit, behind);
+        if (behind) {
+            write(part.column, slot, version);
+        }
+    }
+
+    /** A mark was added or renewed, so no removal that is older than the stored report may drop the marks. */
+    void onMarked(int slot) {
+        records.apply(slot).setBehind(Part.MARKS.bit, false);
+    }
+
+    Version ofLastRemoval(int found) {
+        if (found == IdIndex.ABSENT) {
+            return Version.NONE;
+        }
+        ObjectRecord record = records.apply(found);
+        return record.state() == ObjectRecord.REMOVED ? record.version() : read(REMOVAL_COLUMN, found);
+    }
+
+    /** For the newest removal of an object that is back, or about to be. */
+    void keepRemoval(int slot, Version version) {
+        write(REMOVAL_COLUMN, slot, version);
+    }
+
+    /** Takes over from the stored report the versions that its successor will not stand for. */
+    void beforeReport(int slot, boolean keepsTags, boolean hasMarks) {
+        ObjectRecord record = records.apply(slot);
+        if (keepsTags && !record.isBehind(Part.TAGS.bit)) {
+            write(Part.TAGS.column, slot, record.version());
+        }
+        if (hasMarks && !record.isBehind(Part.MARKS.bit)) {
+            write(Part.MARKS.column, slot, record.version());
+        }
+    }
+
+    void free(int slot) {
+        for (SlotColumn column : columns) {
+            column.set(slot, 0);
+        }
+    }
+
+    /** Adds to an exported object the versions that are not its report's. */
+    StoredObject.Builder addTo(StoredObject.Builder stored, int slot, boolean hasMarks) {
+        ObjectRecord record = records.apply(slot);
+        if (record.isBehind(Part.TAGS.bit)) {
+            stored.setTagsVersion(of(Part.TAGS, slot).stored());
+        }
+        if (hasMarks && record.isBehind(Part.MARKS.bit)) {
+            stored.setMarksVersion(of(Part.MARKS, slot).stored());
+        }
+        return stored;
+    }
+
+    long bytes() {
+        return Arrays.stream(columns).mapToLong(SlotColumn::bytes).sum();
+    }
+
+    /** The versions as they are now, for these records of the same moment. */
+    Versions frozen(IntFunction<ObjectRecord> kept) {
+        var copy = new Versions(kept);
+        Arrays.setAll(copy.columns, column -> columns[column].frozen());
+        return copy;
+    }
+
+    List<ByteString> save(int page) {
+        return Arrays.stream(columns).map(column -> column.save(page)).toList();
+    }
+
+    void load(int page, List<ByteString> saved) {
+        Malformed.unless(saved.size() <= columns.length, "a page has unknown versions");
+        for (int column = 0; column < saved.size(); column++) {
+            columns[column].load(page, saved.get(column));
+        }
+    }
+
+    private Version read(int column, int slot) {
+        return new Version(columns[column].get(slot), columns[column + 1].get(slot) - 1);
+    }
+
+    private void write(int column, int slot, Version version) {
+        columns[column].set(slot, version.epoch());
+        columns[column + 1].set(slot, version.seq() + 1);
+    }
+}

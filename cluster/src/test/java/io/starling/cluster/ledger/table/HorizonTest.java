@@ -1,0 +1,158 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.CONFLICT;
+import static io.starling.api.v1.Outcome.INVALID;
+import static io.starling.api.v1.Outcome.SUPERSEDED;
+import static io.starling.cluster.ledger.table.TestTable.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.WriteDetail;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HorizonTest {
+    private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
+    private static final String REMOVE = "id:'car' op:REMOVE seq:";
+    private static final String BAN = "id:'car' op:MARK mark{add:'banned' key:'1'}";
+    private static final String PARDON = "id:'car' op:MARK mark{drop:'banned' key:'2'}";
+
+    private final TestTable table = new TestTable();
+    private final String early = " fix_time:" + table.snapshot / 1000;
+    private final String restore = "id:'car' op:RESTORE stored{seq:1 placed:true exported:" + table.snapshot + " %s}";
+
+    @ParameterizedTest(name = "by the command: {0}")
+    @ValueSource(booleans = {true, false})
+    void anOldReportDoesNotBringBackAForgottenId(boolean byCommand) {
+        table.write(REPORT + 1 + early, REMOVE + 5);
+        if (byCommand) {
+            forget();
+        } else {
+            table.snapshot += Table.TOMBSTONE_MICROS;
+            table.write("id:'other' seq:1 lon:1 lat:2");
+        }
+
+        Result result = table.results(REPORT + 1 + early).get(0);
+
+        assertThat(result.outcome()).isEqualTo(INVALID);
+        assertThat(result.detail().getReason()).isEqualTo(WriteDetail.Reason.FORGOTTEN);
+        assertThat(table.object("car").hasSeq()).isFalse();
+    }
+
+    @Test
+    void neitherAMarkNorAnOldRemovalOpensTheWayForOldReports() {
+        table.write(REMOVE + 5);
+        forget();
+
+        assertThat(table.write(BAN, REPORT + 1 + early, REMOVE + 2, REPORT + 3 + early))
+                .containsExactly(APPLIED, INVALID, APPLIED, INVALID);
+        assertThat(table.write(REPORT + 6 + early)).containsExactly(APPLIED);
+    }
+
+    @Test
+    void anIdThatIsBackGetsNoTagsFromBeforeItWasForgotten() {
+        table.write(REMOVE + 5);
+        forget();
+
+        assertThat(table.write(
+                        REPORT + 6, REPORT + 1 + early + " tags{values:'free'}", restore.formatted("tags:'free'")))
+                .containsExactly(APPLIED, INVALID, CONFLICT);
+        assertThat(table.object("car").getTagsList()).isEmpty();
+    }
+
+    @Test
+    void aForgottenIdMayStartAgainWithAnySeq() {
+        table.write(REMOVE + 5);
+        forget();
+
+        assertThat(table.write(REPORT + 1 + " fix_time:" + (table.snapshot / 1000 - 20_000)))
+                .containsExactly(APPLIED);
+    }
+
+    @Test
+    void newIdsAndAHigherEpochPassHoweverOldTheirReportsAre() {
+        table.write(many("id:'trip-%d' op:REMOVE seq:5", 10_000));
+        forget();
+
+        assertThat(table.write(many("id:'trip-%d' lon:1 lat:2 seq:1" + early, 10_000)))
+                .containsOnly(INVALID);
+        assertThat(table.write(many("id:'ride-%d' lon:1 lat:2 seq:1" + early, 10_000)))
+                .containsOnly(APPLIED);
+        assertThat(table.write(many("id:'trip-%d' lon:1 lat:2 epoch:1 seq:1" + early, 10_000)))
+                .containsOnly(APPLIED);
+    }
+
+    @Test
+    void theTraceStaysSmallAndStillCoversTheFirstIdThatWasForgotten() {
+        table.write(REMOVE + 5);
+        for (int day = 0; day < 40; day++) {
+            table.write(many("id:'" + day + "-%d' op:REMOVE seq:1", 1000));
+            forget();
+        }
+
+        assertThat(table.table.horizon.bytes()).isEqualTo(2 * 4 * ForgottenIds.CAPACITY);
+        assertThat(table.write(REPORT + 4 + early)).containsExactly(INVALID);
+        assertThat(table.write("id:'new' lon:1 lat:2 seq:1 fix_time:" + (table.snapshot / 1000 - 300_000)))
+                .containsExactly(APPLIED);
+    }
+
+    @ParameterizedTest(name = "in format {0}")
+    @ValueSource(ints = {4, 5})
+    void aRestoreBringsBackAForgottenIdOnlyIfItIsToldTo(int format) {
+        table.format = format;
+        table.write(REPORT + 1, REMOVE + 2);
+        forget();
+        table.format = 5;
+
+        Result result = table.results(restore.formatted("")).get(0);
+
+        assertThat(result.outcome()).isEqualTo(CONFLICT);
+        assertThat(result.detail().getReason()).isEqualTo(WriteDetail.Reason.FORGOTTEN);
+        table.reload();
+        assertThat(table.write(restore.formatted("insist:true"))).containsExactly(CONFLICT);
+        assertThat(table.objects()).isEmpty();
+        assertThat(table.write(restore.formatted("revive:true"))).containsExactly(APPLIED);
+    }
+
+    @Test
+    void aRestoreLeavesOutADroppedMarkOfAnIdThatWasForgottenAndIsBack() {
+        table.write(BAN, PARDON);
+        forget();
+
+        assertThat(table.write(REPORT + 7, restore.formatted("marks:'banned'"))).containsExactly(APPLIED, CONFLICT);
+        assertThat(table.object("car").getMarksList()).isEmpty();
+        assertThat(table.write(restore.formatted("marks:'banned' insist:true"))).containsExactly(SUPERSEDED);
+        assertThat(table.object("car").getMarksList()).containsExactly("banned");
+    }
+
+    @Test
+    void anOldBackupOfOtherIdsIsRestoredWhole() {
+        table.write("id:'other' op:REMOVE seq:5");
+        forget();
+
+        assertThat(table.write(restore.formatted("marks:'banned'"))).containsExactly(APPLIED);
+    }
+
+    @Test
+    void whatFormatFourForgetsLeavesNoTraceThatItsCheckpointsWouldLack() {
+        table.format = 4;
+        table.write(REMOVE + 5);
+        forget();
+
+        assertThat(table.table.horizon.save()).isEmpty();
+        assertThat(table.write(REPORT + 1 + early)).containsExactly(APPLIED);
+    }
+
+    private void forget() {
+        table.snapshot += 100 * SECOND;
+        table.write(many("op:FORGET forget{gone_seconds:60 part:%d}", 10));
+        assertThat(table.table.ids()).isZero();
+        table.reload();
+    }
+
+    private static String[] many(String pattern, int count) {
+        return IntStream.range(0, count).mapToObj(pattern::formatted).toArray(String[]::new);
+    }
+}

@@ -1,0 +1,217 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.REFUSED;
+import static io.starling.api.v1.Outcome.SUPERSEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What reports, removals and restores do that are no newer than the stored report. */
+class LateWritesTest {
+    private static final String PLAIN = "id:'car' lon:1 lat:2 speed:0 seq:";
+    private static final String FREE = "tags{values:'free'} " + PLAIN;
+    private static final String BUSY = "tags{values:'busy'} " + PLAIN;
+    private static final String REMOVE = "id:'car' op:REMOVE seq:";
+    private static final String BAN = "id:'car' op:MARK mark{add:'banned' key:'ban'}";
+
+    private final TestTable table = new TestTable();
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void anyOrderOfReportsAndRemovalsEndsAsTheirOwnOrderDoes(long seed) {
+        var random = new Random(seed);
+        for (int trial = 0; trial < 300; trial++) {
+            List<Write> life = life(random);
+            var inOrder = new TestTable();
+            inOrder.write(BAN);
+            inOrder.apply(life);
+            var shuffled = new TestTable();
+            shuffled.write(BAN);
+
+            List<Write> arrivals = deliver(life, shuffled, random);
+
+            assertThat(timeless(shuffled)).as("%s", arrivals).isEqualTo(timeless(inOrder));
+        }
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3})
+    void aBackupStandsForTheWritesBeforeItWheneverItIsRestored(long seed) {
+        var random = new Random(seed);
+        for (int trial = 0; trial < 300; trial++) {
+            List<Write> life = life(random);
+            int saved = random.nextInt(1, life.size());
+            int banned = random.nextInt(saved + 1);
+            var lost = new TestTable();
+            List<Write> before = new ArrayList<>(life.subList(0, saved));
+            before.add(banned, TestTable.parse(BAN));
+            lost.apply(before);
+            // The new cluster may read its queue again from before the backup.
+            List<Write> writes = new ArrayList<>(life.subList(random.nextInt(saved + 1), life.size()));
+            Write restore = TestTable.restoring(lost.object("car"));
+            writes.add(restore);
+            lost.apply(life.subList(saved, life.size()));
+            var rebuilt = new TestTable();
+
+            List<Write> arrivals = deliver(writes, rebuilt, random);
+
+            assertThat(timeless(rebuilt)).as("%s", arrivals).isEqualTo(timeless(lost));
+        }
+    }
+
+    @Test
+    void lateTagsReachTheFeedAndTheFollowersButNoEarlierImage() {
+        table.write(FREE + 1, PLAIN + 3);
+        List<String> followed = new ArrayList<>();
+        table.table.followed.follow(
+                ByteString.copyFromUtf8("car"),
+                table.snapshot,
+                (snapshot, member, labels) -> followed.add(labels.substring(2).toStringUtf8()));
+        StoredObject before = table.object("car");
+        table.heard.clear();
+
+        try (TableImage image = table.table.image()) {
+            assertThat(table.write(BUSY + 2, FREE + 1)).containsOnly(SUPERSEDED);
+            assertThat(image.stored(0, table.snapshot)).contains(before);
+        }
+
+        table.table.followed.onStepTaken(table.snapshot);
+        assertThat(table.heard).containsExactly("labels 0");
+        assertThat(followed).containsExactly("free", "busy");
+    }
+
+    @Test
+    void lateTagsWithoutRoomAreRefusedAndApplyAtTheirRetry() {
+        table.write(PLAIN + 3);
+        table.limit = GrowthLimit.of(1, true);
+        String large = "tags{values:['%s','%s','c','d','e','f']} ".formatted("a".repeat(128), "b".repeat(128));
+
+        assertThat(table.write(large + PLAIN + 2)).containsExactly(REFUSED);
+        table.limit = GrowthLimit.ANY;
+        assertThat(table.write(large + PLAIN + 2)).containsExactly(SUPERSEDED);
+        assertThat(table.object("car").getTagsList()).hasSize(6);
+    }
+
+    @Test
+    void aLateRemovalLeavesAClaimThatWasMadeOrRenewedAfterANewerReport() {
+        String claim = "id:'car' op:MARK ttl_seconds:60 mark{add:'claimed' holder:'a' key:'1'}";
+        table.write(FREE + 1, PLAIN + 3, claim, REMOVE + 2);
+        assertThat(table.object("car").getMarksList()).containsExactly("claimed");
+        assertThat(table.object("car").getTagsList()).isEmpty();
+
+        table.write(PLAIN + 5, "id:'car' op:MARK ttl_seconds:60 mark{renew:true holder:'a'}", PLAIN + 7, REMOVE + 4);
+        assertThat(table.object("car").getMarksList()).containsExactly("claimed");
+
+        table.heard.clear();
+        assertThat(table.write(REMOVE + 6)).containsExactly(SUPERSEDED);
+        assertThat(table.object("car").getMarksList()).isEmpty();
+        assertThat(table.heard).containsExactly("labels 0");
+    }
+
+    @Test
+    void onlyARepeatOfTheStoredReportIsADuplicate() {
+        long now = table.snapshot / 1000;
+        table.write("fix_time:" + (now - 9) + " " + FREE + 1);
+        StoredObject stored = table.object("car");
+
+        assertThat(table.write("fix_time:" + (now - 5) + " " + FREE + 1, PLAIN + 1))
+                .containsOnly(DUPLICATE);
+        assertThat(table.write("id:'car' lon:1 lat:3 seq:1", BUSY + 1, REMOVE + 1))
+                .containsOnly(SUPERSEDED);
+        assertThat(table.object("car")).isEqualTo(stored);
+        assertThat(table.write(REMOVE + 2, REMOVE + 2, FREE + 2)).containsExactly(APPLIED, DUPLICATE, SUPERSEDED);
+        assertThat(table.object("car").getTagsList()).isEmpty();
+    }
+
+    @Test
+    void aReportThatHadExpiredWhenItAppliedSaysSoAtEachAttempt() {
+        String old = "ttl_seconds:5 fix_time:" + (table.snapshot / 1000 - 6000) + " " + PLAIN;
+
+        assertThat(table.results(old + 1, old + 1, PLAIN + 2, old + 3, old + 1))
+                .extracting(result -> result.outcome() + " " + result.detail().getExpired())
+                .containsExactly("APPLIED true", "DUPLICATE true", "APPLIED false", "APPLIED true", "SUPERSEDED false");
+    }
+
+    @Test
+    void whatFormatFourStoredCountsAsBeingAsNewAsItsReport() {
+        table.format = 4;
+        table.write(FREE + 1, BAN, PLAIN + 5, BUSY + 2);
+        table.reload();
+        table.format = 5;
+
+        table.write(PLAIN + 7, BUSY + 3, REMOVE + 4);
+        assertThat(table.object("car").getTagsList()).containsExactly("free");
+        assertThat(table.object("car").getMarksList()).containsExactly("banned");
+        table.write(BUSY + 6);
+        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+    }
+
+    @Test
+    void aBackupWithoutVersionsGivesItsTagsToACarThatHasReportedNone() {
+        String restore = "id:'car' op:RESTORE stored{seq:5 placed:true tags:'free'}";
+
+        table.write(PLAIN + 9, restore, BUSY + 4);
+        assertThat(table.object("car").getTagsList()).containsExactly("free");
+        table.write("tags{} " + PLAIN + 6, restore);
+        assertThat(table.object("car").getTagsList()).isEmpty();
+    }
+
+    @Test
+    void versionsTakeMemoryOnlyWhileTagsAreOlderThanTheirReport() {
+        table.write(FREE + 1, BUSY + 2, "id:'van' lon:1 lat:2 seq:1", "id:'van' lon:1 lat:2 seq:2");
+        assertThat(table.table.versions.bytes()).isZero();
+
+        table.write(PLAIN + 3, REMOVE + 4);
+        assertThat(table.table.versions.bytes()).isPositive();
+        table.snapshot += 100 * TestTable.SECOND;
+        table.write("op:FORGET forget{gone_seconds:60}");
+        assertThat(table.table.versions.bytes()).isZero();
+    }
+
+    /** One car's reports and removals in their own order. Some are in a later epoch, or have the highest seq there is. */
+    private static List<Write> life(Random random) {
+        List<String> kinds = List.of(PLAIN, PLAIN, PLAIN, PLAIN, FREE, BUSY, "tags{} " + PLAIN, REMOVE);
+        List<Write> life = new ArrayList<>();
+        long epoch = 0;
+        long seq = -1;
+        for (int count = random.nextInt(2, 9); count > 0; count--) {
+            if (seq == Long.MAX_VALUE || random.nextInt(6) == 0) {
+                epoch++;
+                seq = -1;
+            }
+            seq = random.nextInt(12) == 0 ? Long.MAX_VALUE : seq + 1;
+            life.add(TestTable.parse(kinds.get(random.nextInt(kinds.size())) + seq + " epoch:" + epoch));
+        }
+        return life;
+    }
+
+    /** Applies the writes in any order, some twice, and with checkpoints between them. Returns that order. */
+    private static List<Write> deliver(List<Write> writes, TestTable target, Random random) {
+        List<Write> arrivals = new ArrayList<>(writes);
+        writes.stream().filter(write -> random.nextInt(3) == 0).forEach(arrivals::add);
+        Collections.shuffle(arrivals, random);
+        for (Write write : arrivals) {
+            target.apply(List.of(write));
+            if (random.nextInt(8) == 0) {
+                target.reload();
+            }
+        }
+        return arrivals;
+    }
+
+    private static StoredObject timeless(TestTable target) {
+        return target.object("car").toBuilder().clearReported().build();
+    }
+}
