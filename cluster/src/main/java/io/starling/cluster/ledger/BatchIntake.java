@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.WriteBatch;
@@ -12,6 +13,7 @@ import io.starling.cluster.wire.WriteBatches;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.objects.Object2LongArrayMap;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import org.slf4j.LoggerFactory;
 
 /** Puts arriving batches into the backlog and the log, and decides when to sync. */
 final class BatchIntake {
@@ -33,6 +35,7 @@ final class BatchIntake {
 
     private final Timer gathering;
     private long chargedBytes;
+    private boolean hasTurnedAway;
 
     BatchIntake(Env env, StepBacklog backlog, SharedLog log, long mostBytes) {
         this.env = env;
@@ -72,6 +75,10 @@ final class BatchIntake {
             gather();
         }
         for (WriteBatch part : message.getBatchesList()) {
+            if (!DiskFormat.isKnown(part.getFormat())) {
+                turnAway(part);
+                continue;
+            }
             boolean decided =
                     StepBacklog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
             boolean hasRoom = decided
@@ -91,6 +98,14 @@ final class BatchIntake {
             } else if (log.waitingBytes() > mostBytes / 4) {
                 log.want();
             }
+        }
+    }
+
+    /** The node neither stores it nor vouches for it. If others commit it, this node's copies stop before its step. */
+    private void turnAway(WriteBatch unknown) {
+        if (!hasTurnedAway) {
+            hasTurnedAway = true;
+            LoggerFactory.getLogger(BatchIntake.class).error("{}", DiskFormat.mismatch(unknown));
         }
     }
 

@@ -4,6 +4,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.files.Format1Files;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.StoredFiles;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
@@ -109,6 +110,9 @@ final class LedgerRecovery {
     private void replay(LogFact fact) {
         if (fact.hasStep()) {
             backlog.add(fact.getStep());
+        }
+        if (!DiskFormat.isKnown(fact.getBatch().getFormat())) {
+            throw new IllegalStateException(DiskFormat.mismatch(fact.getBatch()));
         }
         StoredBatch batch = fact.hasBatch() ? backlog.add(fact.getBatch()) : null;
         if (batch != null) {

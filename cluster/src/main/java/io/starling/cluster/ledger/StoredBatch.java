@@ -1,7 +1,6 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -47,7 +46,6 @@ final class StoredBatch {
     private long bytes = OVERHEAD_BYTES;
 
     StoredBatch(WriteBatch part) {
-        DiskFormat.checkBatch(part.getFormat(), part.getGateway());
         writer = part.getWriter();
         number = part.getNumber();
         opened = part.getOpened();

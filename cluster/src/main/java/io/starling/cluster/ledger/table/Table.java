@@ -89,10 +89,11 @@ public final class Table implements ShardWatcher.Contents {
     /** The object, if it is present at this snapshot, which is no earlier than {@link #snapshot}. */
     public Optional<StoredObject> present(byte[] id, long atSnapshot) {
         int slot = index.find(id, 0, id.length);
-        return slot != IdIndex.ABSENT && pages.record(slot).isPresent(atSnapshot)
-                ? Optional.of(new LabelDraft(labels(slot).at(atSnapshot))
-                        .addTo(pages.record(slot).stored()))
-                : Optional.empty();
+        if (slot == IdIndex.ABSENT || !pages.record(slot).isPresent(atSnapshot)) {
+            return Optional.empty();
+        }
+        LabelSet set = labels(slot).at(atSnapshot);
+        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks())));
     }
 
     /**

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageForgotten;
 import io.starling.cluster.wire.ImageHead;
@@ -49,6 +50,7 @@ public final class TableImage implements AutoCloseable {
                 .setSweepSlot(table.sweepSlot)
                 .setKeyTime(table.keys.clock.save())
                 .setParts(labelParts + pageParts + keys.size() + forgotten.size())
+                .setFormat(DiskFormat.CURRENT)
                 .setUntracedUntil(table.horizon.untracedUntil())
                 .build();
     }
@@ -74,7 +76,7 @@ public final class TableImage implements AutoCloseable {
             return Optional.empty();
         }
         LabelSet set = new LabelSet(labels[record.labels()]).at(snapshot);
-        return Optional.of(new LabelDraft(set).addTo(versions.addTo(record.stored(), slot, set.hasMarks())));
+        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks())));
     }
 
     public int keyRuns() {
@@ -133,6 +135,7 @@ public final class TableImage implements AutoCloseable {
     public static Table load(int shard, long hashSeed, List<ImagePart> parts) {
         Malformed.unless(!parts.isEmpty() && parts.get(0).hasHead(), "the image has no head");
         ImageHead head = parts.get(0).getHead();
+        Malformed.unless(DiskFormat.isKnown(head.getFormat()), "the image is of a later format");
         Malformed.unless(head.getParts() == parts.size() - 1, "the image is not whole");
         Table table = new Table(shard, hashSeed);
         List<LabelSet> labels = new ArrayList<>();

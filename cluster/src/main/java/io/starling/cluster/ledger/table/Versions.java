@@ -98,9 +98,10 @@ final class Versions {
         }
     }
 
-    /** Adds to an exported object the versions that are not its report's. */
-    StoredObject.Builder addTo(StoredObject.Builder stored, int slot, boolean hasMarks) {
+    /** The slot's record, with those versions that are not its report's. */
+    StoredObject.Builder stored(int slot, boolean hasMarks) {
         ObjectRecord record = records.apply(slot);
+        StoredObject.Builder stored = record.stored();
         if (record.isBehind(Part.TAGS.bit)) {
             stored.setTagsVersion(of(Part.TAGS, slot).stored());
         }
