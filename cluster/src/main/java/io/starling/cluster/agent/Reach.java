@@ -44,6 +44,10 @@ final class Reach {
         int unanswered;
         long firstUnansweredNanos;
 
+        Peer(long nowNanos) {
+            aliveNanos = nowNanos;
+        }
+
         boolean isAlive(long nowNanos) {
             return nowNanos - aliveNanos < Lease.TERM_NANOS;
         }
@@ -76,8 +80,13 @@ final class Reach {
         Map<String, Long> ages = new HashMap<>(poll.getKeeperAgesMap());
         ages.putAll(poll.getWitnessAgesMap());
         peers.keySet().retainAll(ages.keySet());
-        ages.forEach((node, ageNanos) ->
-                peers.computeIfAbsent(node, unused -> new Peer()).aliveNanos = polledNanos - ageNanos);
+        ages.forEach((node, ageNanos) -> {
+            Peer peer = peers.computeIfAbsent(node, unused -> new Peer(polledNanos));
+            // That a new leader has yet to hear a peer is no sign of its death, and so no excuse for its silence here.
+            if (ageNanos >= 0) {
+                peer.aliveNanos = polledNanos - ageNanos;
+            }
+        });
         witnesses = poll.getWitnessAgesMap().keySet().stream().map(this::peer).toList();
     }
 

@@ -41,6 +41,7 @@ final class Term {
     private static final long STATUS_NANOS = MILLISECONDS.toNanos(100);
     private static final long LOST_POLL_NANOS = MILLISECONDS.toNanos(5_000);
     private static final long NEVER_NANOS = MILLISECONDS.toNanos(3_600_000);
+    private static final long UNKNOWN_AGE = -1;
     /** The status takes a tenth of the thread's time at most. */
     private static final int REST_PER_STATUS = 10;
 
@@ -285,12 +286,17 @@ final class Term {
     }
 
     private void addAges(Poll.Builder poll) {
-        configuration.keepers().forEach(node -> ageOf(node).ifPresent(age -> poll.putKeeperAges(node, age)));
-        witnesses.forEach(node -> poll.putWitnessAges(node, ageOf(node).orElse(NEVER_NANOS)));
+        configuration.keepers().forEach(node -> poll.putKeeperAges(node, ageOf(node)));
+        witnesses.forEach(node -> poll.putWitnessAges(node, ageOf(node)));
     }
 
-    private Optional<Long> ageOf(String node) {
-        return roll.of(node).filter(Contact::hasAnswered).map(contact -> env.nanos() - contact.answeredNanos());
+    /** A new leader knows nothing of a member until that has answered, or has been found silent. */
+    private long ageOf(String node) {
+        NodeRecord member = configuration.member(node);
+        return roll.of(node)
+                .filter(Contact::hasAnswered)
+                .map(contact -> env.nanos() - contact.answeredNanos())
+                .orElse(member == null || member.getHealth() == NodeRecord.Health.SILENT ? NEVER_NANOS : UNKNOWN_AGE);
     }
 
     private void tell(Advice.Builder advice) {

@@ -49,6 +49,29 @@ class CutOffGatewayTest {
     }
 
     @Test
+    void itStaysUnreadyWhenTheLeadMovesToTheOneNodeThatItReaches() {
+        var cluster = new TestCluster(5, TestCluster::name, node -> "", 5);
+        cluster.world.runFor(millis(5_000));
+        String leader = cluster.await(s -> s.getProblemsCount() == 0).getLeader();
+        List<Integer> others = IntStream.range(0, 5)
+                .filter(node -> !name(node).equals(leader))
+                .boxed()
+                .toList();
+        String gateway = name(others.get(0));
+        for (String node : List.of(leader, name(others.get(2)), name(others.get(3)))) {
+            cluster.world.network().cut(gateway, node);
+            cluster.world.network().cut(node, gateway);
+        }
+        cluster.world.runFor(millis(1_000));
+
+        for (int ms = 0; ms < 7_000; ms += 10) {
+            assertThat(cluster.refusal(gateway)).as("after %d ms", ms).isPresent();
+            cluster.world.runFor(millis(10));
+        }
+        assertThat(cluster.status(others.get(1)).orElseThrow().getLeader()).isEqualTo(name(others.get(1)));
+    }
+
+    @Test
     @ExpectedToFail(
             value = "ledger-1: a gateway that reaches most nodes, but no region of some box, stays ready",
             withExceptions = AssertionError.class)
