@@ -3,6 +3,7 @@ package io.starling.cli.remote;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.model.BadInput;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -11,14 +12,21 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "drain", description = "Moves all work off a node, and returns when it can be stopped.")
+@Command(
+        name = "drain",
+        description = {
+            "Moves all work off a node, and returns when it can be stopped.",
+            "Also retires a node, machine or zone that is gone for good."
+        })
 public final class DrainCommand implements Callable<Integer> {
     private static final long POLL_MILLIS = 250;
 
     @Mixin
     ServerOptions server = new ServerOptions();
 
-    @Parameters(paramLabel = "NODE", description = "The node's name or gateway address, as status shows them.")
+    @Parameters(
+            paramLabel = "NODE",
+            description = "The node's name or gateway address, or an absent machine or zone, as status shows them.")
     String node = "";
 
     @Option(names = "--undo", description = "Let the node take work again.")
@@ -31,7 +39,12 @@ public final class DrainCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         try (var client = server.connect()) {
             ClusterStatus cluster = ServerOptions.await(undo ? client.undoDrain(node) : client.drain(node));
-            NodeStatus state = find(cluster);
+            if (cluster.getLostList().stream().anyMatch(NodeStatus::getDrained)) {
+                return retired();
+            }
+            NodeStatus state = find(cluster)
+                    .orElseThrow(() -> BadInput.of(
+                            "%s is not a member of the cluster. Status lists the nodes", BadInput.quote(node)));
             if (undo) {
                 System.out.println(state.getName() + " takes work again.");
                 return 0;
@@ -54,19 +67,28 @@ public final class DrainCommand implements Callable<Integer> {
                 progress.accept(holds);
                 Thread.sleep(POLL_MILLIS);
                 cluster = ServerOptions.await(client.status());
-                state = find(cluster);
+                Optional<NodeStatus> member = find(cluster);
+                if (member.isEmpty()) {
+                    // The cluster removes a silent node, and does not wait for one that was draining.
+                    return retired();
+                }
+                state = member.get();
             }
             System.out.println(state.getName() + " is drained, and can be stopped.");
         }
         return 0;
     }
 
-    private NodeStatus find(ClusterStatus cluster) {
+    private int retired() {
+        System.out.println(
+                node + " is absent and retired: the cluster no longer waits for it. See status for what is left.");
+        return 0;
+    }
+
+    private Optional<NodeStatus> find(ClusterStatus cluster) {
         return cluster.getNodesList().stream()
                 .filter(other -> other.getName().equals(node)
                         || (!node.isEmpty() && other.getApi().equals(node)))
-                .findFirst()
-                .orElseThrow(() ->
-                        BadInput.of("%s is not a member of the cluster. Status lists the nodes", BadInput.quote(node)));
+                .findFirst();
     }
 }

@@ -56,5 +56,10 @@ public interface Consensus {
 
         /** This node has begun to lead and has applied every earlier entry, or it has stopped leading. */
         void onLeading(boolean leading);
+
+        /** Whether a leader may take this step on its way to the wanted voters. It looks for another order if not. */
+        default boolean allowsVoters(List<String> voters, List<String> next) {
+            return true;
+        }
     }
 }

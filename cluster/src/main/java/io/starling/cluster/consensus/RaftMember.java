@@ -179,7 +179,7 @@ final class RaftMember {
                 env.execute(announce);
                 env.execute(this::steer);
             } else if (ofThisTerm && replication != null) {
-                steering = new Steering(self, file, replication);
+                steering = new Steering(self, file, replication, machine);
                 machine.onLeading(true);
             }
         }

@@ -28,16 +28,18 @@ final class Steering {
     private final Seat self;
     private final RaftFile file;
     private final Replication replication;
+    private final Consensus.Machine machine;
     private final Map<String, Seat> offers = new TreeMap<>();
     private List<String> wanted;
     /** The last entry of the log when they became the wanted ones. */
     private long wantedIndex;
 
-    Steering(Seat self, RaftFile file, Replication replication) {
+    Steering(Seat self, RaftFile file, Replication replication, Consensus.Machine machine) {
         this.wanted = Rosters.voterNames(file.roster());
         this.self = self;
         this.file = file;
         this.replication = replication;
+        this.machine = machine;
     }
 
     /** Returns whether that is news. */
@@ -108,7 +110,7 @@ final class Steering {
         }
         Seat ready = null;
         for (Seat learner : roster.getLearnersList()) {
-            if (!isWanted(learner) || replication.health(learner) == Health.SILENT) {
+            if (!isWanted(learner) || replication.health(learner) == Health.SILENT || !mayPromote(roster, learner)) {
                 return Optional.of(without(roster, learner));
             } else if (replication.health(learner) == Health.CURRENT) {
                 ready = learner;
@@ -116,7 +118,10 @@ final class Steering {
         }
         Seat leaving = null;
         for (Seat voter : roster.getVotersList()) {
-            if (shouldGo(voter, roster) && majorityRemains(roster, voter) && isWorse(voter, leaving)) {
+            if (shouldGo(voter, roster)
+                    && majorityRemains(roster, voter)
+                    && isWorse(voter, leaving)
+                    && isAllowed(roster, without(roster, voter))) {
                 leaving = voter;
             }
         }
@@ -127,6 +132,7 @@ final class Steering {
         }
         for (Seat offer : offers.values()) {
             if (roster.getLearnersCount() < MAX_LEARNERS
+                    && mayPromote(roster, offer)
                     && Rosters.everyone(roster).stream()
                             .noneMatch(seat -> seat.getNode().equals(offer.getNode()))) {
                 offers.remove(offer.getNode());
@@ -134,6 +140,15 @@ final class Steering {
             }
         }
         return Optional.empty();
+    }
+
+    /** A learner that could not be promoted now would only keep out one that can. */
+    private boolean mayPromote(Roster roster, Seat seat) {
+        return isAllowed(roster, roster.toBuilder().addVoters(seat));
+    }
+
+    private boolean isAllowed(Roster roster, Roster.Builder next) {
+        return machine.allowsVoters(Rosters.voterNames(roster), Rosters.voterNames(next.build()));
     }
 
     private static Roster.Builder without(Roster roster, Seat seat) {

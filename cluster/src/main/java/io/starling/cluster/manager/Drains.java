@@ -10,12 +10,15 @@ import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
+import io.starling.cluster.state.Span;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Judges whether the cluster can serve, and restart, without a node and all others that are drained for good. */
 final class Drains {
@@ -121,7 +124,25 @@ final class Drains {
                 .or(() -> lack(rest, node -> node.getHosts() > 0, hosts, "another node that may own regions"))
                 .or(() -> lack(rest, node -> !node.getApi().isEmpty(), ports, "another node with a public port"))
                 .or(() -> lackOfMajority(member, news, rest))
-                .or(() -> lackOfRoom(member, rest));
+                .or(() -> lackOfRoom(member, rest))
+                .or(() -> lackOfPlaces(member, news, rest));
+    }
+
+    /** An awaited place keeps its vote and counts for commits, so the rest may be too few without it. */
+    private Optional<String> lackOfPlaces(NodeRecord member, CutNews news, List<NodeRecord> rest) {
+
+        Predicate<Span> binds = span -> span.bindsFor(
+                Stream.concat(rest.stream(), configuration.places().awaited(span.place)));
+        boolean cannotCommit = Stream.of(Span.KEEPING_MACHINES, Span.KEEPING_ZONES)
+                .anyMatch(span -> binds.test(span) && span.of(rest.stream()) < Spread.LEAST_HOLDERS);
+        boolean cannotRestart = configuration.membersAmong(news.getVotersList()).size()
+                        < Consensus.neededForRestart(news.getVotersCount())
+                && Stream.of(Span.VOTING_MACHINES, Span.VOTING_ZONES)
+                        .anyMatch(span -> binds.test(span) && span.of(rest.stream()) < Place.ENOUGH);
+        return (member.getMayKeepCopies() && cannotCommit) || (member.getMayVote() && cannotRestart)
+                ? Optional.of(
+                        "the rest would depend on the absent machine or zone that status names. Bring it back, replace it or drain it first")
+                : Optional.empty();
     }
 
     private static Optional<String> lack(List<NodeRecord> rest, Predicate<NodeRecord> role, int least, String needed) {

@@ -5,7 +5,6 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
-import io.starling.cluster.manager.members.Lives;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ public final class Manager implements Actor {
     private final Env env;
     private final NodeSettings settings;
     private final ClusterMeters meters;
-    private final Lives lives = new Lives();
+
     private @Nullable Term term;
 
     public Manager(Env env, NodeSettings settings) {
@@ -51,8 +50,6 @@ public final class Manager implements Actor {
             term.stop();
             meters.clear();
         }
-        term = message.hasElected()
-                ? new Term(env, settings, message.getTerm(), message.getElected(), lives, meters)
-                : null;
+        term = message.hasElected() ? new Term(env, settings, message.getTerm(), message.getElected(), meters) : null;
     }
 }

@@ -4,11 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.manager.members.Contact;
-import io.starling.cluster.manager.members.CrashLoops;
-import io.starling.cluster.manager.members.Lives;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
-import io.starling.cluster.manager.roles.CopyRoom;
 import io.starling.cluster.manager.roles.Gateways;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Situation;
@@ -39,7 +36,7 @@ final class Planner {
 
     private final Configuration configuration;
     private final Roll roll;
-    private final CrashLoops crashLoops;
+
     private final Views views;
     private final Gateways gateways;
     private final Outage outage;
@@ -55,7 +52,6 @@ final class Planner {
     Planner(
             Configuration configuration,
             Roll roll,
-            Lives lives,
             Views views,
             String self,
             long incarnation,
@@ -70,8 +66,7 @@ final class Planner {
         membersChangedNanos = nowNanos;
         roundNanos = nowNanos - ROUND_NANOS;
         restarted = !configuration.isMember(self, incarnation);
-        crashLoops = new CrashLoops(configuration, roll, lives, () -> CopyRoom.atMost(configuration, roll));
-        membership = new Membership(configuration, roll, crashLoops, self, nowNanos);
+        membership = new Membership(configuration, roll, self, nowNanos);
         replicas = new Replicas(configuration, roll, nowNanos);
         voters = new Voters(configuration, self);
         regions = new Regions(configuration, roll, nowNanos);
@@ -133,7 +128,7 @@ final class Planner {
                 configuration.members().stream().map(this::memoryOf).toList());
         Situation situation = situation(news, nowNanos);
         gateways.plan(change, situation);
-        replicas.plan(change, news, membership.links(), node -> isGivenUp(node, nowNanos), situation);
+        replicas.plan(change, news, membership.links(), situation);
         views.relays().plan(change, situation);
         regions.plan(change, views.relays(), nowNanos);
         outage.review(change, regions.round);
@@ -147,12 +142,6 @@ final class Planner {
                                 .toList(),
                         news.getLaggingVotersList()))
                 .ifPresent(advice::setSuccessor);
-    }
-
-    /** Whether the member's copies are waited for no longer, though it still answers. */
-    private boolean isGivenUp(NodeRecord member, long nowNanos) {
-        return crashLoops.isGivenUp(member, nowNanos)
-                || roll.of(member).filter(Contact::hasLostDisk).isPresent();
     }
 
     Situation situation(CutNews news, long nowNanos) {

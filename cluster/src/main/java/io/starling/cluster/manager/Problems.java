@@ -3,21 +3,15 @@ package io.starling.cluster.manager;
 import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
-import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Replicas;
-import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.sources.SourceProblems;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
-import io.starling.cluster.wire.Shard;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
 
 /** Puts what is wrong with the cluster into words, the gravest first. */
 final class Problems {
@@ -77,10 +71,8 @@ final class Problems {
         if (thin > 0 && !alone) {
             found.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");
         }
-        addSharedMachine();
+        found.addAll(SpreadProblems.of(configuration, roll, news.getVotersList()));
         addVoters(wantedVoters);
-        addSpread("machine", NodeRecord::getMachine);
-        addSpread("zone", NodeRecord::getZone);
         found.addAll(ofData);
         addLinks();
         configuration.members().forEach(this::addHealth);
@@ -91,36 +83,6 @@ final class Problems {
             found.add("There are " + more + " more problems.");
         }
         return found;
-    }
-
-    /** A shard commits on one machine only while no other has a whole copy. Else it waits for that one. */
-    private void addSharedMachine() {
-        int sharing = 0;
-        int waiting = 0;
-        Set<String> awaited = new TreeSet<>();
-        for (Shard shard : configuration.shards()) {
-            List<NodeRecord> committers = configuration.committers(shard);
-            List<NodeRecord> answering = committers.stream()
-                    .filter(node -> isAnswering(Configuration.name(node)))
-                    .toList();
-            List<NodeRecord> storing =
-                    answering.stream().filter(node -> !waitsForDisk(node)).toList();
-            if (answering.size() > 1 && !configuration.needsTwoMachines(shard)) {
-                sharing++;
-            } else if (answering.size() > 1 && !Configuration.spansMachines(storing)) {
-                waiting++;
-                committers.stream()
-                        .filter(node -> !storing.contains(node))
-                        .forEach(node -> awaited.add(Configuration.name(node)));
-            }
-        }
-        if (waiting > 0) {
-            found.add("Writes wait, since " + waiting + " shards have no copy that answers on a second machine."
-                    + " Silent, or busy with a disk: " + some(List.copyOf(awaited)) + ".");
-        }
-        if (sharing > 0 && Spread.count(configuration.recentMembers(), NodeRecord::getMachine) > 1) {
-            found.add(sharing + " shards commit on two copies that share a machine. Losing it would lose writes.");
-        }
     }
 
     private void addVoters(List<String> wanted) {
@@ -143,23 +105,6 @@ final class Problems {
         int size = configuration.members().size();
         if (voters.size() < 5 && size < 5 && configuration.losses().stream().anyMatch(loss -> loss.getMembers() >= 5)) {
             found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");
-        }
-    }
-
-    /** A cluster on one machine, or in one zone, is not meant to outlive it. */
-    private void addSpread(String kind, Function<NodeRecord, String> domain) {
-        if (Spread.count(configuration.recentMembers(), domain) == 1) {
-            return;
-        }
-        String remedy = " If that lasts, add a node " + (kind.equals("zone") ? "in" : "on") + " another " + kind + ".";
-        long lopsided = configuration.shards().stream()
-                .filter(shard -> Spread.isLopsided(configuration.membersAmong(shard.getReplicasList()), domain))
-                .count();
-        if (lopsided > 0) {
-            found.add(lopsided + " shards have half of their copies or more in one " + kind + "." + remedy);
-        }
-        if (Spread.isLopsided(configuration.membersAmong(news.getVotersList()), domain)) {
-            found.add("One " + kind + " has half of the votes or more." + remedy);
         }
     }
 
@@ -195,13 +140,7 @@ final class Problems {
         return member != null && member.getHealth() != NodeRecord.Health.SILENT;
     }
 
-    /** An outage has a line of its own. */
-    private boolean waitsForDisk(NodeRecord node) {
-        return configuration.outage().isEmpty()
-                && roll.of(node).filter(Contact::waitsForDisk).isPresent();
-    }
-
-    private static String some(List<String> names) {
+    static String some(List<String> names) {
         String first = String.join(", ", names.subList(0, Math.min(MOST_NAMES, names.size())));
         return names.size() > MOST_NAMES ? first + " and " + (names.size() - MOST_NAMES) + " more" : first;
     }

@@ -172,8 +172,9 @@ final class StatusReport {
                 return false;
             }
         }
-        return news.getVotersList().contains(name)
-                ? !news.getLaggingVotersList().contains(name)
-                : !wantedVoters.contains(name);
+        return planner.replicas.hasSettled(member)
+                && (news.getVotersList().contains(name)
+                        ? !news.getLaggingVotersList().contains(name)
+                        : !wantedVoters.contains(name));
     }
 }

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
-import io.starling.cluster.manager.members.Lives;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Witnesses;
 import io.starling.cluster.state.Configuration;
@@ -72,7 +72,7 @@ final class Term {
     private boolean stopped;
 
     /** All copies of one request have the same {@code requestId}, through whichever nodes they come. */
-    private record Caller(String node, long id, long requestId) {
+    private record Caller(String node, long id, long requestId, DrainRequest request) {
         static Caller of(String node, AdminCall call) {
             byte[] given = call.getDrain().getRequestIdBytes().toByteArray();
             return new Caller(
@@ -80,11 +80,12 @@ final class Term {
                     call.getId(),
                     given.length == 0
                             ? call.getId()
-                            : UUID.nameUUIDFromBytes(given).getLeastSignificantBits());
+                            : UUID.nameUUIDFromBytes(given).getLeastSignificantBits(),
+                    call.getDrain());
         }
     }
 
-    Term(Env env, NodeSettings settings, long id, Elected elected, Lives lives, ClusterMeters meters) {
+    Term(Env env, NodeSettings settings, long id, Elected elected, ClusterMeters meters) {
         this.env = env;
         this.settings = settings;
         this.id = id;
@@ -101,7 +102,7 @@ final class Term {
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
         // The cuts wait for the first answers, and for nothing else.
         poll();
-        planner = new Planner(configuration, roll, lives, views, settings.name(), env.incarnation(), env.random(), now);
+        planner = new Planner(configuration, roll, views, settings.name(), env.incarnation(), env.random(), now);
         env.schedule(TICK_NANOS, this::tick);
     }
 
@@ -168,6 +169,10 @@ final class Term {
             return;
         } else if (named.isPresent() && !configuration.hasTaken(caller.requestId)) {
             onDrain(caller, named.get(), call.getDrain());
+        } else if (planner.membership.retires(call.getDrain()) && !configuration.hasTaken(caller.requestId)) {
+            planner.membership.retire(call.getDrain(), caller.requestId);
+            drainsAsked.add(caller);
+            hurried = true;
         } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
             answerWithStatus(caller);
         }
@@ -204,7 +209,23 @@ final class Term {
             status = describe(now).toByteString();
             statusDueNanos = now + Math.max(STATUS_NANOS, REST_PER_STATUS * (env.nanos() - now));
         }
-        answer(caller, AdminAnswer.newBuilder().setStatus(status));
+        answer(caller, AdminAnswer.newBuilder().setStatus(status.concat(receipt(caller))));
+    }
+
+    /** The status has no trace of what was retired, so its caller gets one more entry, which says that it is drained. */
+    private ByteString receipt(Caller caller) {
+        return configuration.hasTaken(caller.requestId)
+                        && planner.membership.named(caller.request).isEmpty()
+                        && !caller.request.getUndo()
+                        && !caller.request.getBrief()
+                ? ClusterStatus.newBuilder()
+                        .addLost(NodeStatus.newBuilder()
+                                .setName(caller.request.getNode())
+                                .setDraining(true)
+                                .setDrained(true))
+                        .build()
+                        .toByteString()
+                : ByteString.EMPTY;
     }
 
     private void answer(Caller caller, AdminAnswer.Builder answer) {

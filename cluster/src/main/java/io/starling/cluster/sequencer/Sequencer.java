@@ -15,6 +15,7 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,6 +98,11 @@ public final class Sequencer implements Actor {
         public void restore(ByteString image) {
             onLeading(false);
             state = image.isEmpty() ? new ClusterState() : ClusterState.of(parse(StateImage.parser(), image));
+        }
+
+        @Override
+        public boolean allowsVoters(List<String> voters, List<String> next) {
+            return state.configuration().places().keepsVotesSpread(voters, next);
         }
 
         @Override

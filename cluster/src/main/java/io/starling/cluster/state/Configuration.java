@@ -1,6 +1,8 @@
 package io.starling.cluster.state;
 
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.Absence;
+import io.starling.cluster.wire.AbsenceList;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.Losses;
@@ -40,6 +42,8 @@ public final class Configuration {
     private Set<String> keepers = Set.of();
     private List<NodeRecord> gateways = List.of();
     private Losses losses = Losses.getDefaultInstance();
+    private List<Absence> absences = List.of();
+    private Places places = new Places(members, absences);
     private Format1End format1 = Format1End.getDefaultInstance();
     private RelayChoices relays = RelayChoices.getDefaultInstance();
     private long cluster;
@@ -80,22 +84,6 @@ public final class Configuration {
                 .toList();
     }
 
-    /**
-     * Whether the shard's commits take two machines, however long they must wait for one. A machine that has only new
-     * copies could not yet outlive the other. But one of those stands in for a whole copy that is lost, and may return.
-     */
-    public boolean needsTwoMachines(Shard shard) {
-        List<NodeRecord> committers = committers(shard);
-        List<String> whole = wholeCopies(shard);
-        List<NodeRecord> present =
-                committers.stream().filter(node -> whole.contains(name(node))).toList();
-        return spansMachines(present.size() >= 2 && members.keySet().containsAll(whole) ? present : committers);
-    }
-
-    public static boolean spansMachines(List<NodeRecord> nodes) {
-        return nodes.stream().map(NodeRecord::getMachine).distinct().count() > 1;
-    }
-
     /** The change that makes this configuration from nothing. */
     public Reconfiguration whole() {
         Reconfiguration.Builder all = Reconfiguration.newBuilder()
@@ -105,6 +93,7 @@ public final class Configuration {
                 .setLastRegion(lastRegion)
                 .setLedgerNodes(ledgerNodes)
                 .setLosses(losses)
+                .setAbsences(AbsenceList.newBuilder().addAllAbsences(absences))
                 .setFormat1(format1)
                 .setRelays(relays)
                 .addAllDrainRequests(drainRequests)
@@ -138,6 +127,10 @@ public final class Configuration {
             gateways =
                     members.values().stream().filter(Configuration::isGateway).toList();
         }
+        if (change.hasAbsences() || change.hasLosses() || change.getRemovedCount() + change.getJoinedCount() > 0) {
+            absences = absencesAfter(change);
+            places = new Places(members, absences);
+        }
         if (change.getShardsCount() > 0) {
             List<Shard> next = new ArrayList<>(shards);
             change.getShardsList().forEach(shard -> next.set(shard.getNumber(), shard.getShard()));
@@ -145,6 +138,23 @@ public final class Configuration {
             keepers = new TreeSet<>();
             shards.forEach(shard -> keepers.addAll(shard.getReplicasList()));
         }
+    }
+
+    /** Before format 5, the recent losses were all that the state knew of absent nodes. */
+    private List<Absence> absencesAfter(Reconfiguration change) {
+        if (change.hasAbsences()) {
+            return change.getAbsences().getAbsencesList();
+        }
+        return change.hasLosses()
+                ? losses().stream()
+                        .filter(loss -> !members.containsKey(name(loss.getNode())))
+                        .map(loss -> Absence.newBuilder()
+                                .setNode(loss.getNode())
+                                .setMachineAwaited(true)
+                                .setZoneAwaited(true)
+                                .build())
+                        .toList()
+                : absences;
     }
 
     /** Whether this request to drain a node, or to undo that, is one of the latest that were carried out. */
@@ -209,6 +219,14 @@ public final class Configuration {
 
     public List<Loss> losses() {
         return losses.getLossesList();
+    }
+
+    public List<Absence> absences() {
+        return absences;
+    }
+
+    public Places places() {
+        return places;
     }
 
     /** Its step is 0 unless the shards have yet to leave format 1. */

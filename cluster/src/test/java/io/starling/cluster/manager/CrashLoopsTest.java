@@ -24,18 +24,17 @@ class CrashLoopsTest {
 
     @ParameterizedTest
     @CsvSource({"aaabb, ...LL", "aaabb, ...DL", "aaabb, ...SL", "aaabc, ...DL", "aaaabbb, ....DLL", "aaaab, ...LL"})
-    void writesGoOnWithoutThemIfNobodyCanStandInAndTheyReturnOnceTheyLast(String machines, String states) {
+    void writesWaitForThemIfNobodyCanStandInAndGoOnOnceTheyLast(String machines, String states) {
         TestCluster cluster = on(machines, states);
 
         for (int life = 0; life < 6; life++) {
             restart(cluster, states);
-            if (life >= 2) {
-                assertThat(cluster.place(500, 10)).as("life %d", life).containsOnly(Outcome.APPLIED);
-            }
+            assertThat(cluster.place(500, 10)).as("life %d", life).doesNotContain(Outcome.APPLIED);
         }
 
         nodesThat('L', states).forEach(node -> restart(cluster, node, 1));
         cluster.await(s -> s.getNodesCount() == machines.length() && isOnTwoMachines(s));
+        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
         assertThat(cluster.seqsNear(10)).hasSize(OBJECTS);
     }
 

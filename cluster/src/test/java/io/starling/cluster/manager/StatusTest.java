@@ -37,13 +37,12 @@ class StatusTest {
 
     @Test
     void itSaysWhenBothCommittingCopiesAreOnOneMachine() {
-        var cluster = new TestCluster(3);
-        cluster.await(s -> s.getProblemsCount() == 0);
-        cluster.moveToMachine(1, name(0));
-        cluster.await(s -> s.getNodes(1).getMachine().equals(name(0)));
+        var cluster = new TestCluster(1, node -> node < 2 ? "a" : "b", node -> "");
+        IntStream.of(1, 2).forEach(cluster::start);
+        cluster.world.runFor(World.millis(8_000));
         assertThat(problems(cluster)).noneMatch(problem -> problem.contains("share a machine"));
 
-        cluster.world.node(name(2)).pause();
+        cluster.drain(2);
 
         cluster.await(s -> s.getProblemsList().stream()
                 .anyMatch(problem -> problem.startsWith("64 shards commit on two copies that share a machine")));

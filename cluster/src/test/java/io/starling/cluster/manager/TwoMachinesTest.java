@@ -46,11 +46,11 @@ class TwoMachinesTest {
     /** Three nodes, of which the last is alone on the second machine, so that every commit needs it. */
     @Nested
     class WithNoSpareNode {
-        private final TestCluster cluster = new TestCluster(3);
+        private final TestCluster cluster = new TestCluster(1, node -> node < 2 ? "first" : name(node), node -> "");
         private final SimNode lone = cluster.world.node(name(2));
 
         WithNoSpareNode() {
-            cluster.moveToMachine(1, name(0));
+            IntStream.of(1, 2).forEach(cluster::start);
             cluster.world.runFor(millis(8_000));
             cluster.place(500, 10);
         }
@@ -119,12 +119,10 @@ class TwoMachinesTest {
         }
 
         @Test
-        void writesGoOnWhileItsOnlyNodeKeepsRestartingAndItReturnsOnceItLasts() {
+        void writesWaitWhileItsOnlyNodeKeepsRestartingAndGoOnOnceItLasts() {
             for (int life = 0; life < 6; life++) {
                 Fault.LONG_REPLAY.strike(cluster, 2);
-                if (life >= 2) {
-                    assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
-                }
+                assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
             }
 
             lone.laneDelay(millis(1), millis(1));
@@ -132,19 +130,28 @@ class TwoMachinesTest {
             cluster.start(2);
 
             cluster.await(s -> s.getNodesCount() == 3 && isWell(s));
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
         }
 
         @Test
-        void writesGoOnOnceTheSecondMachineIsRemoved() {
+        void writesGoOnOnlyOnceTheSecondMachineIsRetired() {
             Fault.CUT_OFF.strike(cluster, 2);
             assertThat(cluster.await(s -> true).getProblemsList())
                     .anyMatch(problem -> problem.startsWith("Writes wait"));
 
             cluster.world.runFor(millis(7_000));
+            assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
+            // By then the loss is forgotten, and the cutter keeps no more steps.
+            cluster.world.runFor(millis(610_000));
+            assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
+            assertThat(cluster.await(s -> true).getProblemsList())
+                    .anyMatch(problem -> problem.startsWith("Writes wait"))
+                    .anyMatch(problem -> problem.contains("starling drain n2"));
+
+            cluster.drain(2);
+            cluster.world.runFor(millis(1_000));
 
             assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
-            assertThat(cluster.await(s -> true).getProblemsList())
-                    .anyMatch(problem -> problem.contains("share a machine"));
         }
 
         @Test
@@ -159,7 +166,9 @@ class TwoMachinesTest {
             cluster.world.network().isolate(List.of(name(2)));
             // The gateway gives up its log 3 s and 6 s after the first write, so the second time is before the removal.
             cluster.world.runFor(millis(1_000));
-            Preconditions.checkState(IntStream.range(0, 200).anyMatch(attempt -> isAppliedAtOnce()));
+            Preconditions.checkState(IntStream.range(0, 145).noneMatch(attempt -> isAppliedAtOnce()));
+            cluster.drain(2);
+            Preconditions.checkState(IntStream.range(0, 55).anyMatch(attempt -> isAppliedAtOnce()));
 
             for (int ms = 0; ms < 1_000; ms += 50) {
                 Preconditions.checkState(isAppliedAtOnce());
@@ -175,18 +184,18 @@ class TwoMachinesTest {
         }
 
         @Test
-        void aNodeMayTakeLongOverItsImages() {
+        void theImagesOfAnEmptiedNodeAreWaitedForOnceNoMoreStepsAreKept() {
             lone.wipe();
 
-            keepsCommittingWhileTheNewcomerHasNoImages(2);
+            commitsForAWhileAndThenWaitsForTheNewcomersImages(2);
         }
 
         @Test
-        void soMayOneThatReplacesALostNode() {
+        void soAreThoseOfOneThatReplacesALostNode() {
             lone.crash();
             cluster.world.runFor(millis(10_000));
 
-            keepsCommittingWhileTheNewcomerHasNoImages(3);
+            commitsForAWhileAndThenWaitsForTheNewcomersImages(3);
         }
 
         @Test
@@ -208,15 +217,21 @@ class TwoMachinesTest {
             assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
         }
 
-        private void keepsCommittingWhileTheNewcomerHasNoImages(int node) {
+        private void commitsForAWhileAndThenWaitsForTheNewcomersImages(int node) {
             withholdImages(cluster);
             cluster.start(node);
             cluster.world.runFor(millis(2_000));
 
             // More steps than the cutter keeps for a shard that stores none.
-            for (int step = 0; step < 3_500; step++) {
-                assertThat(cluster.place(1, 10)).containsOnly(Outcome.APPLIED);
-            }
+            long applied = IntStream.range(0, 3_500)
+                    .takeWhile(step -> cluster.place(1, 10).contains(Outcome.APPLIED))
+                    .count();
+            assertThat(applied).isBetween(2_500L, 3_000L);
+
+            cluster.world.network().tap((from, to, message) -> message);
+            cluster.await(TwoMachinesTest::isWell);
+            cluster.world.runFor(millis(1_000));
+            assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
         }
     }
 

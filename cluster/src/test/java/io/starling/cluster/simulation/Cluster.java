@@ -18,6 +18,7 @@ import io.starling.cluster.simulation.Violation.Promise;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,7 @@ final class Cluster {
     final World world;
     final Prices prices;
 
-    /** Whether machines are in zones, and nodes after the third may share one. */
+    /** Whether nodes after the third may share a machine or a zone. */
     final boolean sharesMachines;
 
     /** Since when each node has been cut off from the majority. */
@@ -98,6 +99,13 @@ final class Cluster {
 
     /** Whether it has so many public ports and region hosts that some gateways stand by, and hosts get relays. */
     final boolean large;
+
+    /** The nodes that the operator has asked to drain for good, whatever came of it. */
+    private final Set<String> everDrained = new HashSet<>();
+
+    final List<SpreadCheck> spreadChecks = List.of(
+            new SpreadCheck(this::machineOf, 2, everDrained::contains),
+            new SpreadCheck(this::zoneOf, 3, everDrained::contains));
 
     private final SplittableRandom random;
     private final List<String> seeds = new ArrayList<>();
@@ -108,6 +116,11 @@ final class Cluster {
     /** Later nodes may not vote, so that a larger cluster too can have three voters and one to spare. */
     private int mostVoters = Integer.MAX_VALUE;
 
+    /** Where nodes share machines, those after the third are put on the first so many. */
+    private int sharedMachines;
+
+    private boolean hasZones;
+
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
 
     Cluster(World world, int size) {
@@ -116,6 +129,10 @@ final class Cluster {
         prices = new Prices(world, 1);
         large = size > MOST_WHEN_SMALL;
         sharesMachines = random.nextInt(4) == 0;
+        if (sharesMachines) {
+            sharedMachines = List.of(1, 3, 5, 5, 30).get(random.nextInt(5));
+            hasZones = sharedMachines > 3 || random.nextBoolean();
+        }
         mostVoters = sharesMachines || random.nextBoolean() ? mostVoters : 4;
         for (int i = 0; i < Math.min(size, 3); i++) {
             seeds.add("n" + i);
@@ -160,8 +177,8 @@ final class Cluster {
 
     String join() {
         boolean gateway = settings.isEmpty() || random.nextInt(5) < (large ? 4 : 2);
-        int machine = sharesMachines && settings.size() >= 3 ? random.nextInt(5) : settings.size();
-        String zone = sharesMachines ? "z" + machine % 3 : "";
+        int machine = sharesMachines && settings.size() >= 3 ? random.nextInt(sharedMachines) : settings.size();
+        String zone = hasZones ? "z" + machine % 3 : "";
         var roles =
                 settings.size() < mostVoters ? ALL_ROLES : EnumSet.complementOf(EnumSet.of(NodeSettings.Role.VOTER));
         return join(gateway, machine, zone, large ? random.nextInt(2, 5) : random.nextInt(1, 3), roles);
@@ -197,6 +214,10 @@ final class Cluster {
 
     String machineOf(String name) {
         return settings.get(name).machine();
+    }
+
+    String zoneOf(String name) {
+        return settings.get(name).zone();
     }
 
     List<String> inZoneOf(String name) {
@@ -283,12 +304,20 @@ final class Cluster {
 
     void drain(DrainRequest.Builder change) {
         DrainRequest request = change.build();
+        noteDrain(request);
         onAnyNode(node -> node.admin().drain(request, keepStatus()));
     }
 
     /** Asks through this node, if it is up. */
     void drainAt(String name, DrainRequest request) {
+        noteDrain(request);
         onNode(name, node -> node.admin().drain(request, keepStatus()));
+    }
+
+    private void noteDrain(DrainRequest request) {
+        if (!request.getBrief() && !request.getUndo()) {
+            everDrained.add(request.getNode());
+        }
     }
 
     /** Whether the status shows every node, and every shard with all its copies. */

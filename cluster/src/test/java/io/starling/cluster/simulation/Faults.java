@@ -263,6 +263,12 @@ final class Faults {
                 random.nextBoolean() ? world.node(victim)::powerLoss : () -> pause(world.node(victim)));
     }
 
+    /** The same for all nodes of its machine, or of its zone. */
+    void takeAwayPlaceOf(String victim) {
+        boolean zone = !cluster.zoneOf(victim).isEmpty() && random.nextBoolean();
+        (zone ? cluster.inZoneOf(victim) : cluster.onMachineOf(victim)).forEach(this::takeAway);
+    }
+
     private void failDuringSync(SimNode node) {
         boolean everywhere = random.nextInt(3) == 0;
         node.disk(random.nextInt(3) == 0 ? Address.SEQUENCER : Address.LEDGER)

@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import static io.starling.cluster.sim.World.millis;
 
+import io.starling.api.v1.DrainRequest;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.sim.Network;
@@ -51,6 +52,7 @@ final class Simulation {
     private final List<Rider> riders = new ArrayList<>();
     private final List<String> log = new ArrayList<>();
     private final Moments moments;
+    private final List<SpreadCheck> spreadChecks = new ArrayList<>();
     private final @Nullable LibraryRider libraryRider;
     private boolean loaded = true;
 
@@ -78,10 +80,13 @@ final class Simulation {
             world.network().delay(millis(1) / 4, millis(random.nextInt(1, 5))); // As between zones.
         }
         moments = new Moments(world);
-        world.network()
-                .tap((from, to, message) -> tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message))));
+        world.network().tap((from, to, message) -> {
+            spreadChecks.forEach(check -> check.observe(from.node(), message));
+            return tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
+        });
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2));
+        spreadChecks.addAll(cluster.spreadChecks);
         inputs = new Inputs(world.random().split());
         history = new History(world, inputs.ids);
         StarlingClient library = random.nextBoolean()
@@ -127,6 +132,9 @@ final class Simulation {
         cluster.onFounded();
         for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
             bout();
+        }
+        if (cluster.sharesMachines && !cluster.large && cluster.names().size() > 3 && random.nextBoolean()) {
+            losePlaces();
         }
         int extra = random.nextInt(8);
         if (extra < 2 && cluster.names().size() >= 3) {
@@ -226,6 +234,22 @@ final class Simulation {
         awaitWhole();
     }
 
+    /** One or two machines or zones stay away until the cluster has repaired what it can. More faults then follow. */
+    private void losePlaces() {
+        faults.onWhole();
+        for (int places = random.nextInt(1, 3); places > 0; places--) {
+            faults.takeAwayPlaceOf(faults.anyNode());
+            world.runFor(random.nextLong(millis(8_300), millis(11_000)));
+        }
+        for (int count = random.nextInt(3); count > 0; count--) {
+            faults.strike(victim());
+            world.runFor(random.nextLong(millis(900)));
+        }
+        note("mend");
+        outliveOldProcesses();
+        awaitWhole();
+    }
+
     private void loseOneNode() {
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
         awaitWhole(); // The last status may have shown the process before a restart, whose successor now stands by.
@@ -235,7 +259,7 @@ final class Simulation {
         boolean writesWait = cluster.isAloneOnOneOfTwoMachines(victim);
         faults.lose(victim);
         if (writesWait) {
-            awaitRemoval(victim);
+            retireOnceRemoved(victim);
             drill.excuseSoFar();
         }
         drill.watch(millis(1_500), millis(cluster.names().size() == 3 ? 3_000 : 1_000));
@@ -243,15 +267,22 @@ final class Simulation {
         awaitWhole();
     }
 
-    /** No write may be acknowledged on one machine until the other's last node is removed. */
-    private void awaitRemoval(String victim) {
+    /** No write may be acknowledged on one machine until the other's last node is retired. */
+    private void retireOnceRemoved(String victim) {
         long lostNanos = world.nanos();
         boolean removed = moments.awaitRemoval(victim, REMOVAL_NANOS);
+        world.runFor(millis(1_000));
         if (writers.hasAcknowledgedSince(lostNanos)) {
-            throw new Violation(Promise.DURABLE, "one machine acknowledged a write before the removal of " + victim);
+            throw new Violation(Promise.DURABLE, "one machine acknowledged a write before the retirement of " + victim);
         } else if (!removed) {
             throw new Violation(Promise.PROGRESS, victim + " was not removed in time");
         }
+        String other = cluster.names().stream()
+                .filter(name -> !name.equals(victim))
+                .findFirst()
+                .orElseThrow();
+        note("retire " + victim);
+        cluster.drainAt(other, DrainRequest.newBuilder().setNode(victim).build());
     }
 
     private void overload() {

@@ -8,6 +8,7 @@ import io.starling.cluster.queries.Installs;
 import io.starling.cluster.relay.Parcels;
 import io.starling.cluster.simulation.Moment.Kind;
 import io.starling.cluster.wire.Bundle;
+import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedRows;
@@ -83,6 +84,10 @@ final class Wire {
                 .flatMap(entry ->
                         open(StateEntry.parser(), entry.getCommand()).getReconfiguration().getRemovedList().stream())
                 .toList();
+    }
+
+    static Commit commitOf(RaftEntry entry) {
+        return open(StateEntry.parser(), entry.getCommand()).getCommit();
     }
 
     static void weigh(Envelope message, Scales scales) {

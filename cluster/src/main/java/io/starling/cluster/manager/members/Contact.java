@@ -26,6 +26,9 @@ public final class Contact {
 
     private Heartbeat beat = Heartbeat.getDefaultInstance();
     private long heardNanos;
+    /** When any process of this name last stored what it was sent, as far as this leader knows. */
+    private long storedNanos;
+
     private boolean answered;
     private long answeredNanos;
     private long roundTripNanos;
@@ -35,11 +38,13 @@ public final class Contact {
     Contact(long pollNanos) {
         this.pollNanos = pollNanos;
         heardNanos = pollNanos;
+        storedNanos = pollNanos;
     }
 
     void onHeartbeat(Heartbeat next, boolean ofThisTerm, long nowNanos) {
         beat = next;
         heardNanos = nowNanos;
+        storedNanos = waitsForDisk() ? storedNanos : nowNanos;
         if (ofThisTerm && (!answered || next.getPolledNanos() - answeredNanos > 0)) {
             answered = true;
             answeredNanos = next.getPolledNanos();
@@ -109,9 +114,9 @@ public final class Contact {
         return beat.getLedger().getSyncNanos() > STALLED_NANOS;
     }
 
-    /** Whether its disk has stalled for as long as a node may be silent before it is removed. */
+    /** Whether it has stored nothing for as long as a node may be silent, be it for its disk or for restarts. */
     public boolean hasLostDisk() {
-        return beat.getLedger().getSyncNanos() > Health.LOST_NANOS;
+        return Math.max(beat.getLedger().getSyncNanos(), heardNanos - storedNanos) > Health.LOST_NANOS;
     }
 
     /** Whether it stores no batch for now, since its disk has stalled or is still being read. */

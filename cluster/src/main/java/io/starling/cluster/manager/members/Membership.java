@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Absence;
+import io.starling.cluster.wire.AbsenceList;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.Losses;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,19 +33,20 @@ public final class Membership {
     private final Configuration configuration;
     private final Roll roll;
     private final Health health;
-    private final CrashLoops crashLoops;
+
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     /** Those of the last change, which may not be committed yet. */
     private Map<String, NodeRecord.Drain> proposedDrains = Map.of();
 
     private final Set<String> leavers = new HashSet<>();
     private final Map<String, List<Long>> requestIds = new TreeMap<>();
+    /** The absent nodes, machines and zones to give up, by the request's id. */
+    private final Map<Long, String> retirements = new TreeMap<>();
 
-    public Membership(Configuration configuration, Roll roll, CrashLoops crashLoops, String leader, long nowNanos) {
+    public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
         health = new Health(configuration, roll, leader, nowNanos);
-        this.crashLoops = crashLoops;
     }
 
     public Links links() {
@@ -52,8 +56,7 @@ public final class Membership {
     /** The member that the request names, by its name or its public address. */
     public Optional<NodeRecord> named(DrainRequest request) {
         return configuration.members().stream()
-                .filter(member -> request.getNode().equals(Configuration.name(member))
-                        || (!member.getApi().isEmpty() && request.getNode().equals(member.getApi())))
+                .filter(member -> isCalled(member, request.getNode()))
                 .findFirst();
     }
 
@@ -74,6 +77,42 @@ public final class Membership {
         }
     }
 
+    /** Whether the request is to give up an absent node, or the absent nodes of a machine or zone. */
+    public boolean retires(DrainRequest request) {
+        return !request.getUndo()
+                && !request.getBrief()
+                && named(request).isEmpty()
+                && Stream.concat(
+                                configuration.absences().stream().map(Absence::getNode),
+                                configuration.losses().stream()
+                                        .map(Loss::getNode)
+                                        .filter(this::isAbsent))
+                        .anyMatch(node -> isMeant(node, request.getNode()));
+    }
+
+    /** Has the next change carry out such a request. */
+    public void retire(DrainRequest request, long requestId) {
+        LOG.info("Retiring {}, which is absent", request.getNode());
+        retirements.put(requestId, request.getNode());
+    }
+
+    private boolean isRetired(NodeRecord node) {
+        return retirements.values().stream().anyMatch(name -> isMeant(node, name));
+    }
+
+    private boolean isAbsent(NodeRecord node) {
+        return configuration.member(Configuration.name(node)) == null;
+    }
+
+    private static boolean isCalled(NodeRecord node, String name) {
+        return !name.isEmpty() && (name.equals(Configuration.name(node)) || name.equals(node.getApi()));
+    }
+
+    private static boolean isMeant(NodeRecord node, String name) {
+        return isCalled(node, name)
+                || (!name.isEmpty() && (name.equals(node.getMachine()) || name.equals(node.getZone())));
+    }
+
     /** As it will be once all that has been asked is committed. */
     public NodeRecord.Drain drainOf(NodeRecord member) {
         String name = Configuration.name(member);
@@ -82,7 +121,7 @@ public final class Membership {
 
     /** Whether some drain has yet to go into a change. */
     public boolean hasDrains() {
-        return !drains.isEmpty();
+        return !drains.isEmpty() || !retirements.isEmpty();
     }
 
     /** The most members that the cluster has had lately, less those that were drained. */
@@ -112,25 +151,21 @@ public final class Membership {
             long timeMicros,
             long nowNanos) {
         health.survey(news, nowNanos);
-        crashLoops.survey(nowNanos);
+
         proposedDrains = Map.of();
-        List<Loss> losses = new ArrayList<>(recentLosses(timeMicros));
+        List<Loss> losses = withoutRetired(recentLosses(timeMicros));
         int size = configuration.members().size();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
-            boolean loops = crashLoops.keepsOut(member, nowNanos);
-            if (loops || health.isLost(member, nowNanos)) {
+            if (health.isLost(member, nowNanos)) {
                 LOG.warn(
-                        "Removing {}, which {}",
+                        "Removing {}, which has been silent for {} ms",
                         name,
-                        loops
-                                ? "keeps restarting"
-                                : "has been silent for " + roll.silentNanos(name, nowNanos) / 1_000_000 + " ms");
+                        roll.silentNanos(name, nowNanos) / 1_000_000);
                 change.addRemoved(name);
                 if (member.getDrain() == NodeRecord.Drain.FULL) {
                     size--;
-                    losses.replaceAll(loss ->
-                            loss.toBuilder().setMembers(loss.getMembers() - 1).build());
+                    countOneLess(losses);
                 } else {
                     losses.add(loss(member, timeMicros, size, losses));
                 }
@@ -143,17 +178,41 @@ public final class Membership {
             change.setLosses(Losses.newBuilder().addAllLosses(losses));
         }
         for (Contact contact : roll.answering(nowNanos)) {
-            if (!configuration.isMember(contact.node().getPeer()) && !crashLoops.keepsOut(contact.node(), nowNanos)) {
+            if (!configuration.isMember(contact.node().getPeer())) {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
                         .setAdmission(configuration.version() + 1)
                         .setDrain(inheritedDrain(Configuration.name(contact.node()))));
             }
         }
+        List<Absence> absences = Absences.after(configuration, change, news.getVotersList(), this::isRetired);
+        if (change.hasLosses() || !absences.equals(configuration.absences())) {
+            change.setAbsences(AbsenceList.newBuilder().addAllAbsences(absences));
+        }
+        change.addAllDrainRequests(retirements.keySet());
+        retirements.clear();
         proposedDrains = Map.copyOf(drains);
         drains.clear();
         leavers.clear();
         requestIds.clear();
+    }
+
+    /** A retired node no longer counts in the size before its own loss, or before an earlier one. */
+    private List<Loss> withoutRetired(List<Loss> losses) {
+        List<Loss> rest = new ArrayList<>();
+        for (Loss loss : losses) {
+            if (isRetired(loss.getNode()) && isAbsent(loss.getNode())) {
+                countOneLess(rest);
+            } else {
+                rest.add(loss);
+            }
+        }
+        return rest;
+    }
+
+    private static void countOneLess(List<Loss> losses) {
+        losses.replaceAll(
+                loss -> loss.toBuilder().setMembers(loss.getMembers() - 1).build());
     }
 
     /** A drain outlasts a restart, unless it was finished and the node had said that it stops. */

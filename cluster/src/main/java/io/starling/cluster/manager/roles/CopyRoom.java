@@ -12,10 +12,8 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
 
 /** How many copies nodes have memory for, beside their share of the regions. */
 public final class CopyRoom {
@@ -49,13 +47,6 @@ public final class CopyRoom {
         this.keepers = keepers;
         forecast = new Forecast(memories(configuration.members()), memories(serving));
         evenShare = forecast.evenShare(memories(keepers), copies() * Shards.COUNT);
-    }
-
-    /** How many copies each member could keep, if commits depended on it. */
-    public static ToIntFunction<NodeRecord> atMost(Configuration configuration, Roll roll) {
-        var room = new CopyRoom(configuration, roll, serving(configuration));
-        Set<String> keepers = Set.copyOf(Spread.names(room.keepers));
-        return node -> keepers.contains(Configuration.name(node)) ? room.room(node, Double.POSITIVE_INFINITY) : 0;
     }
 
     static List<NodeRecord> serving(Configuration configuration) {

@@ -3,6 +3,8 @@ package io.starling.cluster.manager.roles;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
+import io.starling.cluster.state.Span;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.Collection;
@@ -80,9 +82,22 @@ final class LedgerNodes {
                                 node -> Configuration.isGateway(node) || newGateways.contains(Configuration.name(node)))
                         .thenComparing(Spread.among(chosen))
                         .thenComparing(Spread.among(configuration.keepers()))
-                        .thenComparing(situation.votersLast()));
+                        .thenComparing(situation.votersLast()),
+                // Commits take two zones, even if all nodes of the second are slow.
+                new Spread.Limits(count, configuration.places().binds(Span.KEEPING_ZONES) ? count - 1 : count));
         chosen = Set.copyOf(Spread.names(nodes));
         return nodes;
+    }
+
+    /** The nodes of a zone without a ledger node, some of which may be chosen once nodes have stopped coming. */
+    List<String> undecided(List<NodeRecord> nodes, Situation situation) {
+        if (situation.calm() || Place.ZONE.spanOf(nodes) == Place.ENOUGH) {
+            return List.of();
+        }
+        List<String> zones = nodes.stream().map(NodeRecord::getZone).distinct().toList();
+        return Spread.names(candidates(configuration.members()).stream()
+                .filter(node -> !zones.contains(node.getZone()))
+                .toList());
     }
 
     private boolean keepsUp(NodeRecord node) {

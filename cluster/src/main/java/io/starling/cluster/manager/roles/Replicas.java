@@ -7,6 +7,7 @@ import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Places;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.NodeRecord;
@@ -17,9 +18,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +45,7 @@ public final class Replicas {
     private final Roll roll;
     private final LedgerNodes ledgerNodes;
     private final Feeders feeders;
-    private final TwoMachines twoMachines;
+    private final LoneCopies loneCopies;
     private final Map<String, Integer> copiesByNode = new HashMap<>();
     private final Map<String, Double> shareByNode = new HashMap<>();
     /** By shard, a step by which its present leavers had stopped counting. */
@@ -53,12 +55,17 @@ public final class Replicas {
     /** The shards that are taking a new copy. */
     private int copying;
 
+    /** The nodes that copies were still to move to, when this version of the configuration was reviewed. */
+    private final Set<String> unsettled = new HashSet<>();
+
+    private long plannedVersion;
+
     public Replicas(Configuration configuration, Roll roll, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
         ledgerNodes = new LedgerNodes(configuration, roll, nowNanos);
         feeders = new Feeders(configuration, roll, nowNanos);
-        twoMachines = new TwoMachines(configuration, roll);
+        loneCopies = new LoneCopies(configuration, roll);
     }
 
     /** The members whose copies of the shard are up to date. */
@@ -68,28 +75,39 @@ public final class Replicas {
                 .toList();
     }
 
-    /** Small nodes may be filled in place of the members that are {@code givenUp}, as if those were lost. */
-    public void plan(
-            Reconfiguration.Builder change,
-            CutNews news,
-            Links links,
-            Predicate<NodeRecord> givenUp,
-            Situation situation) {
+    /** Whether the member has every copy that it is meant to get, and the copies that those replace are gone. */
+    public boolean hasSettled(NodeRecord member) {
+        return plannedVersion >= member.getAdmission() && !unsettled.contains(Configuration.name(member));
+    }
+
+    public void plan(Reconfiguration.Builder change, CutNews news, Links links, Situation situation) {
+
         List<NodeRecord> chosen = ledgerNodes.choose(change, situation);
         Stream<NodeRecord> drained = configuration.members().stream()
                 .filter(node -> node.getMayKeepCopies() && node.getDrain() == NodeRecord.Drain.FULL);
         List<NodeRecord> able = Spread.willingOrElse(
                 chosen, Stream.concat(chosen.stream(), drained).toList());
-        var room = new CopyRoom(configuration, roll, CopyRoom.serving(configuration), able, givenUp);
+        var room = new CopyRoom(configuration, roll, CopyRoom.serving(configuration), able, this::isGivenUp);
+        plannedVersion = configuration.version();
+        unsettled.clear();
+        unsettled.addAll(ledgerNodes.undecided(chosen, situation));
         weigh(able);
         countCopies();
         List<Shard> next = new ArrayList<>();
         for (int number = 0; number < Shards.COUNT; number++) {
             Shard before = configuration.shards().get(number);
             Shard after = withJoining(number, before, step(number, before, able, room, news));
+            Places.Apart apart = configuration
+                    .places()
+                    .apart(after.toBuilder()
+                            .setTwoMachines(before.getTwoMachines())
+                            .setTwoZones(before.getTwoZones())
+                            .build());
             next.add(after.toBuilder()
+                    .setTwoMachines(apart.machines())
+                    .setTwoZones(apart.zones())
                     .clearDetours()
-                    .addAllDetours(twoMachines.detours(after, links))
+                    .addAllDetours(loneCopies.detours(after, links))
                     .build());
             count(before, -1);
             count(next.get(number), 1);
@@ -109,10 +127,19 @@ public final class Replicas {
         }
     }
 
+    /** Small nodes may be filled in place of such a member, as if it were lost. In an outage all read their disks. */
+    private boolean isGivenUp(NodeRecord member) {
+        return roll.of(member)
+                .filter(contact -> contact.hasLostDisk()
+                        && (contact.hasStalledDisk() || configuration.outage().isEmpty()))
+                .isPresent();
+    }
+
     private Shard step(int number, Shard shard, List<NodeRecord> able, CopyRoom room, CutNews news) {
         List<String> replicas = shard.getReplicasList();
 
         if (shard.getLeavingCount() > 0 && canCommit(shard, syncing(answering(shard)))) {
+            unsettled.addAll(replicas);
             if (news.getStored() < leftByStep.computeIfAbsent(number, key -> news.getStep())) {
                 return shard;
             }
@@ -124,6 +151,7 @@ public final class Replicas {
         List<String> missing = without(Spread.names(wanted), replicas);
         List<String> surplus = without(replicas, Spread.names(wanted));
         List<String> leaving = leaving(replicas, surplus);
+        unsettled.addAll(missing);
         if (replicas.isEmpty()) {
             return shardOn(missing);
         } else if (!missing.isEmpty() && mayAdd(number, shard, missing.get(0))) {
@@ -132,8 +160,9 @@ public final class Replicas {
         } else if (missing.isEmpty()
                 && !leaving.isEmpty()
                 && wanted.size() == Math.min(COPIES, able.size())
-                && syncing(wanted).size() >= Spread.LEAST_HOLDERS
+                && canCommit(shard, syncing(wanted))
                 && wanted.stream().allMatch(node -> isUpToDate(node, number))) {
+            unsettled.addAll(replicas);
             return shardOn(replicas).toBuilder().addAllLeaving(leaving).build();
         }
         return shard.getLeavingCount() > 0 ? shardOn(replicas) : shard;
@@ -141,9 +170,8 @@ public final class Replicas {
 
     /** A drained node's copy goes even if only two nodes are left. Any other stays until it is replaced. */
     private List<String> leaving(List<String> replicas, List<String> surplus) {
-        List<String> drained = Spread.names(configuration.membersAmong(surplus).stream()
-                .filter(node -> node.getDrain() == NodeRecord.Drain.FULL)
-                .toList());
+        List<String> drained =
+                surplus.stream().filter(configuration.places()::isDrained).toList();
         return Stream.concat(drained.stream(), without(surplus, drained).stream())
                 .limit(Math.max(drained.size(), replicas.size() - COPIES))
                 .toList();
@@ -161,17 +189,19 @@ public final class Replicas {
         });
         Comparator<NodeRecord> awaited =
                 Comparator.comparing(node -> Spread.isFit(node) || !holders.contains(Configuration.name(node)));
+        Places.Apart apart = configuration.places().apart(shard);
         return Spread.pick(
                 able,
                 COPIES,
                 node -> fitness(node, holders, number, shard),
                 List.of(),
-                awaited.thenComparing(lightest));
+                awaited.thenComparing(lightest),
+                new Spread.Limits(apart.machines() ? COPIES - 1 : COPIES, apart.zones() ? COPIES - 1 : COPIES));
     }
 
     private Spread.Fitness fitness(NodeRecord node, List<String> holders, int number, Shard shard) {
         Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> isUpToDate(holder, number));
-        return fitness == Spread.Fitness.FIT && twoMachines.isStalled(node, shard) ? Spread.Fitness.RESTING : fitness;
+        return fitness == Spread.Fitness.FIT && loneCopies.isStalled(node, shard) ? Spread.Fitness.RESTING : fitness;
     }
 
     private List<NodeRecord> withRoom(Shard shard, List<NodeRecord> able, CopyRoom room) {
@@ -199,9 +229,7 @@ public final class Replicas {
     private Shard withJoining(int number, Shard before, Shard next) {
         List<String> joining = before.getReplicasCount() == 0
                 ? List.of()
-                : without(
-                        next.getReplicasList(),
-                        without(Configuration.wholeCopies(before), twoMachines.leftBehind(number, before)));
+                : without(next.getReplicasList(), Configuration.wholeCopies(before));
         return next.toBuilder()
                 .clearJoining()
                 .addAllJoining(without(joining, Spread.names(upToDate(number))).stream()
@@ -255,7 +283,7 @@ public final class Replicas {
     /** The members whose copies count, unless they are silent or stalled. */
     private List<NodeRecord> answering(Shard shard) {
         return configuration.committers(shard).stream()
-                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT && !twoMachines.isStalled(node, shard))
+                .filter(node -> node.getHealth() != NodeRecord.Health.SILENT && !loneCopies.isStalled(node, shard))
                 .toList();
     }
 
@@ -270,7 +298,7 @@ public final class Replicas {
     }
 
     private boolean canCommit(Shard shard, List<NodeRecord> nodes) {
-        return nodes.size() >= 2 && (Configuration.spansMachines(nodes) || !configuration.needsTwoMachines(shard));
+        return configuration.places().apart(shard).holdsForTwoOf(nodes);
     }
 
     private boolean isUpToDate(NodeRecord node, int shard) {

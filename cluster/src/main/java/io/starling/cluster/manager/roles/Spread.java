@@ -22,7 +22,8 @@ public final class Spread {
         FIT,
         RESTING,
         DRAINING_HOLDER,
-        DRAINED;
+        DRAINED,
+        ABSENT;
 
         /** A holder that is silent, or drains briefly, is most likely restarting. */
         static Fitness of(NodeRecord node, Collection<String> holders) {

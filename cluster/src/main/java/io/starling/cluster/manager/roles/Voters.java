@@ -5,6 +5,8 @@ import io.starling.cluster.manager.members.Links;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Spread.Fitness;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
+import io.starling.cluster.state.Span;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Chooses the Raft group's voters, and who should lead it in place of a node that rests. */
 public final class Voters {
@@ -73,30 +77,70 @@ public final class Voters {
                 .filter(node -> voters.contains(Configuration.name(node))
                         || (node.getHealth() != NodeRecord.Health.SILENT && node.getDrain() == NodeRecord.Drain.NONE))
                 .toList();
-        Function<NodeRecord, Fitness> fitness =
-                node -> node.getMayVote() ? Fitness.of(node, voters) : Fitness.DRAINING_HOLDER;
+        Function<NodeRecord, Fitness> fitness = node -> isAbsent(Configuration.name(node))
+                ? Fitness.ABSENT
+                : node.getMayVote() ? Fitness.of(node, voters) : Fitness.DRAINING_HOLDER;
         List<NodeRecord> fit = candidates.stream()
                 .filter(node -> fitness.apply(node) == Fitness.FIT)
                 .toList();
-        List<NodeRecord> picked =
-                Spread.pick(fit, MANY, fitness, situation.kept(voters), preference, limits(MANY, candidates));
-        if (picked.size() < MANY) {
-            // A slow voter delays no commit, and without it the others would outlive less.
-            picked = Spread.pick(candidates, MANY, fitness, List.of(), preference, limits(MANY, candidates));
+        List<NodeRecord> picked = Spread.pick(
+                fit, MANY, fitness, situation.kept(voters), preference, limits(MANY, configuration.places()::binds));
+        if (picked.size() == MANY) {
+            return sortedNames(picked);
         }
-        if (picked.size() < MANY) {
-            picked = Spread.pick(candidates, FEW, fitness, List.of(), preference, limits(FEW, candidates));
+        // An absent voter keeps its seat if the members alone cannot spread the votes over the known places.
+        List<NodeRecord> withAbsent =
+                Stream.concat(candidates.stream(), awaitedAmong(voters)).toList();
+        // A slow voter delays no commit, and without it the others would outlive less.
+        List<String> wanted = spread(candidates, configuration.places()::binds, fitness, preference)
+                .or(() -> spread(withAbsent, configuration.places()::binds, fitness, preference))
+                .or(() -> spread(candidates, span -> span.bindsFor(candidates.stream()), fitness, preference))
+                .orElseGet(() -> withLost(Spread.pick(able(voters), FEW, fitness, List.of(), preference), voters));
+        return configuration.places().keepsVotesSpread(voters, wanted)
+                ? wanted
+                : voters.stream().sorted().toList();
+    }
+
+    /** Five of these nodes, or else three, that are within the limits that bind. */
+    private static Optional<List<String>> spread(
+            List<NodeRecord> nodes,
+            Predicate<Span> binds,
+            Function<NodeRecord, Fitness> fitness,
+            Comparator<NodeRecord> preference) {
+        for (int seats : List.of(MANY, FEW)) {
+            List<NodeRecord> picked = Spread.pick(nodes, seats, fitness, List.of(), preference, limits(seats, binds));
+            if (picked.size() == seats) {
+                return Optional.of(sortedNames(picked));
+            }
         }
-        if (picked.size() < FEW) {
-            picked = Spread.pick(able(voters), FEW, fitness, List.of(), preference);
-        }
+        return Optional.empty();
+    }
+
+    private static List<String> sortedNames(List<NodeRecord> nodes) {
+        return Spread.names(nodes).stream().sorted().toList();
+    }
+
+    private Stream<NodeRecord> awaitedAmong(List<String> voters) {
+        return Stream.of(Place.values())
+                .flatMap(configuration.places()::awaited)
+                .distinct()
+                .filter(configuration.places().among(voters)::contains)
+                .filter(node -> isAbsent(Configuration.name(node)));
+    }
+
+    private boolean isAbsent(String node) {
+        return configuration.member(node) == null;
+    }
+
+    private List<String> withLost(List<NodeRecord> picked, List<String> voters) {
         Set<String> wanted = new TreeSet<>(Spread.names(picked));
         // A lost voter that nobody can replace keeps its seat, for when it returns. But the others cannot restart
         // without it, so a drain must not bring that about.
         boolean shrinking = configuration.members().stream().anyMatch(node -> node.getMayVote() && !isWilling(node));
         int seats = shrinking ? Spread.LEAST_HOLDERS : FEW;
         for (String voter : voters) {
-            if (wanted.size() < seats && configuration.member(voter) == null) {
+            if (isAbsent(voter)
+                    && wanted.size() < (configuration.places().isDrained(voter) ? Spread.LEAST_HOLDERS : seats)) {
                 wanted.add(voter);
             }
         }
@@ -116,9 +160,9 @@ public final class Voters {
     }
 
     /** The loss of a machine or zone must leave a majority, wherever there are enough of them for that. */
-    private static Spread.Limits limits(int seats, List<NodeRecord> candidates) {
+    private static Spread.Limits limits(int seats, Predicate<Span> binds) {
         return new Spread.Limits(
-                Spread.count(candidates, NodeRecord::getMachine) >= FEW ? seats / 2 : seats,
-                Spread.count(candidates, NodeRecord::getZone) >= FEW ? seats / 2 : seats);
+                binds.test(Span.VOTING_MACHINES) ? seats / 2 : seats,
+                binds.test(Span.VOTING_ZONES) ? seats / 2 : seats);
     }
 }

@@ -21,9 +21,10 @@ public final class Drains {
     /** Only the leader knows the members, so a misspelt name or a refusal shows in the status that it sends back. */
     public static void checkKnown(DrainRequest request, ClusterStatus status) {
         String node = request.getNode();
-        if (status.getNodesList().stream()
-                .noneMatch(member ->
-                        member.getName().equals(node) || member.getApi().equals(node))) {
+        if (status.getLostList().stream().noneMatch(NodeStatus::getDrained)
+                && status.getNodesList().stream()
+                        .noneMatch(member ->
+                                member.getName().equals(node) || member.getApi().equals(node))) {
             throw BadInput.of("the cluster has no node %s; its status lists the names", BadInput.quote(node));
         }
         for (NodeStatus member : status.getNodesList()) {
