@@ -35,6 +35,9 @@
     <protobuf.version>4.36.2</protobuf.version>
     <prometheus.version>1.10.0</prometheus.version>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*</errorprone.flags>
+    <!-- A module whose tests share no state and need no real clock sets this, and gets a thread for each core.
+         One with real sockets and threads sets forkCount instead, and gets a process for every few cores. -->
+    <tests.inThreads>false</tests.inThreads>
   </properties>
 
   <dependencyManagement>
@@ -158,6 +161,14 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <properties>
+              <configurationParameters>
+                junit.jupiter.execution.parallel.enabled = ${tests.inThreads}
+                junit.jupiter.execution.parallel.mode.default = concurrent
+              </configurationParameters>
+            </properties>
+          </configuration>
         </plugin>
         <plugin>
           <groupId>io.github.ascopes</groupId>

@@ -10,6 +10,10 @@
   <artifactId>starling-api</artifactId>
   <description>The public protobuf messages and gRPC stubs.</description>
 
+  <properties>
+    <tests.inThreads>true</tests.inThreads>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

@@ -12,6 +12,7 @@
 
   <properties>
     <kafka.version>4.4.0</kafka.version>
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>
@@ -125,6 +126,16 @@
           <systemPropertyVariables>
             <starling.home>${project.build.directory}/package/package</starling.home>
           </systemPropertyVariables>
+          <!-- Each test starts processes that keep two or three cores busy. One JVM gives all of them their ports. -->
+          <forkCount>1</forkCount>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.34
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
+            </configurationParameters>
+          </properties>
         </configuration>
         <executions>
           <execution>

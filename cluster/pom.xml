@@ -10,6 +10,12 @@
   <artifactId>starling-cluster</artifactId>
   <description>The protocols: sequencer, ledger, feeds, region hosts and gateways.</description>
 
+  <properties>
+    <tests.inThreads>true</tests.inThreads>
+    <!-- A simulation does not mind pauses, and this collector costs it least. -->
+    <argLine>-XX:+UseParallelGC</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>

@@ -10,6 +10,10 @@
   <artifactId>starling-index</artifactId>
   <description>The index of one region and its standing queries.</description>
 
+  <properties>
+    <tests.inThreads>true</tests.inThreads>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>

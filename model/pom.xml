@@ -10,6 +10,10 @@
   <artifactId>starling-model</artifactId>
   <description>Geometry, limits and the rules for valid input.</description>
 
+  <properties>
+    <tests.inThreads>true</tests.inThreads>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>

@@ -10,6 +10,10 @@
   <artifactId>starling-server</artifactId>
   <description>A node as a process: threads, sockets, disks and the public interfaces.</description>
 
+  <properties>
+    <forkCount>0.25C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>
