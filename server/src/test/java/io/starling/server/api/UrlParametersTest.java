@@ -36,10 +36,14 @@ class UrlParametersTest {
     @Test
     void aWebSocketWithAnUnknownParameterIsNotOpened() throws Exception {
         try (var served = new Served(cluster.ports())) {
-            assertThat(served.raw("GET /v1/watch?moves=true HTTP/1.1\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                            + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"))
-                    .startsWith("HTTP/1.1 400")
-                    .contains("moves", "takes only reports");
+            assertThat(served.raw("""
+                    GET /v1/watch?moves=true HTTP/1.1\r
+                    Upgrade: websocket\r
+                    Connection: Upgrade\r
+                    Sec-WebSocket-Version: 13\r
+                    Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+                    \r
+                    """)).startsWith("HTTP/1.1 400").contains("moves", "takes only reports");
         }
     }
 
