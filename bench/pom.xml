@@ -10,6 +10,10 @@
   <artifactId>starling-bench</artifactId>
   <description>The simulated city, the load generator and its oracle.</description>
 
+  <properties>
+    <tests.inThreads>true</tests.inThreads>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.starling</groupId>

@@ -126,13 +126,13 @@
           <systemPropertyVariables>
             <starling.home>${project.build.directory}/package/package</starling.home>
           </systemPropertyVariables>
-          <!-- Each test starts processes that keep two or three cores busy. One JVM gives all of them their ports. -->
+          <!-- Each test starts processes that keep up to four cores busy. One JVM gives all of them their ports. -->
           <forkCount>1</forkCount>
           <properties>
             <configurationParameters>
               junit.jupiter.execution.parallel.enabled = true
               junit.jupiter.execution.parallel.mode.default = concurrent
-              junit.jupiter.execution.parallel.config.dynamic.factor = 0.34
+              junit.jupiter.execution.parallel.config.dynamic.factor = 0.25
               junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
             </configurationParameters>
           </properties>

@@ -13,7 +13,7 @@
   <properties>
     <tests.inThreads>true</tests.inThreads>
     <!-- A simulation does not mind pauses, and this collector costs it least. -->
-    <argLine>-XX:+UseParallelGC</argLine>
+    <argLine>-XX:+UseParallelGC -XX:MaxNewSize=2g</argLine>
   </properties>
 
   <dependencies>
