@@ -113,7 +113,7 @@ public final class WriteRules {
         return Math.abs(millis - nowMillis) <= TEN_YEARS_MILLIS;
     }
 
-    /** A holder's drop or renewal touches no other holder's marks when it is repeated. */
+    /** Whether it needs a key that no other mark of its object has. A release may share one, and a renewal needs none. */
     public static boolean needsKey(Mark mark) {
         return mark.getHolder().isEmpty() || (mark.getAddCount() > 0 && !mark.getRenew());
     }
@@ -180,6 +180,10 @@ public final class WriteRules {
 
     private static void checkMark(Mark mark) {
         require(!mark.getHolder().isEmpty() || !mark.getRenew(), "holder");
+        if (!needsKey(mark) && mark.getDropCount() > 0 && mark.getKey().isEmpty()) {
+            throw new BadInput(
+                    "key is missing; give each release a new one, so that a late copy cannot drop its holder's next claim");
+        }
         if (needsKey(mark) || !mark.getKey().isEmpty()) {
             require(!mark.getKey().isEmpty(), "key");
             QueryRules.checkText("key", mark.getKey(), Limits.KEY_BYTES);

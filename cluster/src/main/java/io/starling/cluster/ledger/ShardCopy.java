@@ -69,7 +69,7 @@ final class ShardCopy {
                 snapshot,
                 next.getNumber(),
                 next.getSnapshot());
-        table.onStep(snapshot, next.getSnapshot());
+        table.onStep(snapshot, next);
         step = next.getNumber();
         snapshot = next.getSnapshot();
         return applier.apply(table, new OwnEntries(shard, known.batches, onRows), snapshot);

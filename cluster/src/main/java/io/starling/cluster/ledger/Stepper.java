@@ -156,7 +156,8 @@ final class Stepper {
             watcher.onThread(copy.shard, thread);
             for (KnownStep next : job.steps) {
                 long snapshot = next.step.getSnapshot();
-                reads.onUnchangedThrough(copy, snapshot - 1);
+                // An export from within a downtime would lack the marks that it prolongs.
+                reads.onUnchangedThrough(copy, next.step.getDownMicros() > 0 ? copy.snapshot : snapshot - 1);
                 rows += copy.take(
                         next,
                         applier,

@@ -34,6 +34,15 @@ final class ClusterTime {
         offsetMicros = lastSnapshot - NANOSECONDS.toMicros(nowNanos);
     }
 
+    static Optional<String> problem(long gapMicros) {
+        return Math.abs(gapMicros) <= AGREEING_MICROS
+                ? Optional.empty()
+                : Optional.of(
+                        ("Snapshot time is %d s %s the voters' clocks. Check those clocks. If they are right, the gap"
+                                        + " closes by itself, by 3 s a minute.")
+                                .formatted(Math.abs(gapMicros) / 1_000_000, gapMicros > 0 ? "ahead of" : "behind"));
+    }
+
     void onNews(CutNews news) {
         offsetMicros = news.hasTimeOffsetMicros() ? news.getTimeOffsetMicros() : offsetMicros;
     }
@@ -82,7 +91,7 @@ final class ClusterTime {
                 // better.
                 LoggerFactory.getLogger(ClusterTime.class)
                         .info(
-                                "By the voters' clocks the cluster was down for {} s, which count towards expiry",
+                                "By the voters' clocks the cluster was down for {} s, which count towards the expiry of objects",
                                 outageMicros / 1_000_000);
             }
         }

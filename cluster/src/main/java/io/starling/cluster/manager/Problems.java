@@ -74,6 +74,7 @@ final class Problems {
         found.addAll(SpreadProblems.of(configuration, roll, news.getVotersList()));
         addVoters(wantedVoters);
         found.addAll(ofData);
+        ClusterTime.problem(news.getClockGapMicros()).ifPresent(found::add);
         addLinks();
         configuration.members().forEach(this::addHealth);
         status.getNodesList().forEach(this::addLateHost);

@@ -51,6 +51,8 @@ final class StatusReport {
                 .setClusterId(Long.toHexString(configuration.cluster()))
                 .setLeader(leader)
                 .addAllSources(news.getSourcesList())
+                .setClockGapMicros(news.getClockGapMicros())
+                .addAllDowntimes(news.getDowntimesList())
                 .setSnapshot(news.getSnapshot())
                 .setPaceMicros((int) NANOSECONDS.toMicros(news.getPaceNanos()));
         for (int shard = 0; shard < Shards.COUNT; shard++) {

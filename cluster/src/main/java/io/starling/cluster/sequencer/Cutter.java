@@ -50,7 +50,8 @@ final class Cutter {
     private final ClusterState state;
     private final Consensus consensus;
     private final CutMeters meters;
-    private final SnapshotClock clock = new SnapshotClock();
+    private final SnapshotClock clock;
+    private final DowntimeJudge downtime;
     private final LedgerDisks disks;
     private final GatewayLogs logs;
     private final Watermarks watermarks;
@@ -74,6 +75,8 @@ final class Cutter {
         this.state = state;
         this.consensus = consensus;
         this.meters = meters;
+        clock = new SnapshotClock(state);
+        downtime = new DowntimeJudge(state);
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random());
         watermarks = new Watermarks(state);
@@ -130,6 +133,7 @@ final class Cutter {
         proposal = null;
         if (own != null && own.nonce == entry.getNonce()) {
             meters.onCommitted(state.snapshot(), env.nanos() - proposedNanos);
+            clock.onCommitted();
             publish(own);
         }
         previousSnapshot = state.snapshot();
@@ -176,9 +180,10 @@ final class Cutter {
             timer.setAt(nowNanos + idleNanos());
             return;
         }
-        long snapshot = clock.next(state.snapshot(), nowNanos);
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
+        long snapshot = clock.plan(commit, nowNanos);
         logs.plan(commit, snapshot, NANOSECONDS.toMicros(advice.getRoundNanos()), nowNanos);
+        downtime.plan(commit, snapshot);
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
                 "Cut %d at %d would follow %d and settle %d",
@@ -221,6 +226,7 @@ final class Cutter {
                 .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
                 .setRoundNanos(timetable.roundNanos())
                 .setCutterNanos(now)
+                .setClockGapMicros(state.commit().getClockGapMicros())
                 .setGrowthLimit(advice.getGrowthLimit())
                 .build();
         for (NodeRecord gateway : state.configuration().gateways()) {

@@ -114,6 +114,8 @@ final class ManagerLink {
                 .setStep(state.number())
                 .setSnapshot(state.snapshot())
                 .setStored(state.commit().getStored())
+                .setClockGapMicros(state.commit().getClockGapMicros())
+                .addAllDowntimes(state.downtimes())
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
                 .addAllRefusing(logs.refusing(newsNanos))

@@ -3,25 +3,43 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Advice;
+import io.starling.cluster.wire.Commit;
+import io.starling.model.ClockGap;
 import java.util.OptionalLong;
 
 /**
  * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
  * jump of clocks expires anything while the cluster runs.
+ *
+ * <p>Only the clocks can tell how long all nodes were down. If at the restart they show a time before the last snapshot,
+ * they have not told yet, so snapshot time follows them at once when they first pass it.
  */
 final class SnapshotClock {
+    private final ClusterState state;
+
     private OptionalLong offsetMicros = OptionalLong.empty();
     private OptionalLong wallOffsetMicros = OptionalLong.empty();
+    private boolean startsFromClocks;
     private long steeredNanos;
 
+    SnapshotClock(ClusterState state) {
+        this.state = state;
+    }
+
     void onAdvice(Advice advice, long nowNanos) {
-        if (offsetMicros.isEmpty() && advice.hasStartOffsetMicros()) {
-            offsetMicros = OptionalLong.of(advice.getStartOffsetMicros());
-            steeredNanos = nowNanos;
-        }
         wallOffsetMicros =
                 advice.hasWallOffsetMicros() ? OptionalLong.of(advice.getWallOffsetMicros()) : OptionalLong.empty();
+        if (offsetMicros.isEmpty() && advice.hasStartOffsetMicros()) {
+            offsetMicros = OptionalLong.of(advice.getStartOffsetMicros());
+            startsFromClocks = offsetMicros.equals(wallOffsetMicros);
+            steeredNanos = nowNanos;
+        }
+    }
+
+    void onCommitted() {
+        startsFromClocks = false;
     }
 
     /** The snapshot time less monotonic time. Until it is known, no cut can be made. */
@@ -29,14 +47,22 @@ final class SnapshotClock {
         return offsetMicros;
     }
 
-    long next(long previous, long nowNanos) {
+    /** Returns the next snapshot, and notes in its commit how that stands to the clocks. */
+    long plan(Commit.Builder commit, long nowNanos) {
+        long nowMicros = NANOSECONDS.toMicros(nowNanos);
         long offset = offsetMicros.orElseThrow();
         long slew = (long) (NANOSECONDS.toMicros(nowNanos - steeredNanos) * Snapshots.MOST_SLEW);
-        offset += Math.max(-slew, Math.min(slew, wallOffsetMicros.orElse(offset) - offset));
-        long nowMicros = NANOSECONDS.toMicros(nowNanos);
-        offset = Math.max(offset, previous - nowMicros);
+        boolean awaited = state.commit().getAwaitsClocks();
+        offset += Math.max(-slew, Math.min(awaited ? Long.MAX_VALUE : slew, wallOffsetMicros.orElse(offset) - offset));
+        offset = Math.max(offset, state.snapshot() - nowMicros);
         offsetMicros = OptionalLong.of(offset);
         steeredNanos = nowNanos;
-        return Snapshots.next(previous, nowMicros + offset);
+
+        long gap = wallOffsetMicros.isPresent()
+                ? offset - wallOffsetMicros.getAsLong()
+                : state.commit().getClockGapMicros();
+        commit.setClockGapMicros(Math.abs(gap) < ClockGap.LEAST_MICROS ? 0 : gap)
+                .setAwaitsClocks((awaited || startsFromClocks) && gap >= ClockGap.LEAST_MICROS);
+        return Snapshots.next(state.snapshot(), nowMicros + offset);
     }
 }

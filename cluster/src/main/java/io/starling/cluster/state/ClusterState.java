@@ -1,5 +1,6 @@
 package io.starling.cluster.state;
 
+import io.starling.api.v1.Downtime;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
@@ -8,6 +9,7 @@ import io.starling.cluster.wire.WriterRecord;
 import io.starling.cluster.wire.WriterRun;
 import io.starling.model.Invariant;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 public final class ClusterState {
     private final NavigableMap<Long, Step> steps = new TreeMap<>();
     private final SourceRegistry sources = new SourceRegistry();
+    private final Downtimes downtimes = new Downtimes();
 
     private Configuration configuration = new Configuration();
     private Commit commit = Commit.getDefaultInstance();
@@ -30,6 +33,7 @@ public final class ClusterState {
         state.commit = entry.getCommit();
         entry.getSourcesList().forEach(state.sources::apply);
         image.getStepsList().forEach(step -> state.steps.put(step.getNumber(), step));
+        image.getDowntimesList().forEach(state.downtimes::add);
         if (!entry.hasCommit()) {
             state.followFormat1(entry);
         }
@@ -40,6 +44,7 @@ public final class ClusterState {
         return StateImage.newBuilder()
                 .setVersion(configuration.version())
                 .addAllSteps(steps.values())
+                .addAllDowntimes(downtimes())
                 .setEntry(StateEntry.newBuilder()
                         .setNumber(number)
                         .setSnapshot(snapshot)
@@ -55,6 +60,13 @@ public final class ClusterState {
             return false;
         }
         Invariant.check(entry.getSnapshot() > snapshot, "Snapshot %d cannot follow %d", entry.getSnapshot(), snapshot);
+        if (entry.getCommit().getDownMicros() > 0) {
+            downtimes.onCut(
+                    snapshot,
+                    hasJustWritten(),
+                    entry.getSnapshot(),
+                    entry.getCommit().getDownMicros());
+        }
         number = entry.getNumber();
         snapshot = entry.getSnapshot();
         if (entry.hasReconfiguration()) {
@@ -90,6 +102,21 @@ public final class ClusterState {
         return snapshot;
     }
 
+    public List<Downtime> downtimes() {
+        return downtimes.latest();
+    }
+
+    /** Whether the last cut committed a batch. */
+    public boolean hasJustWritten() {
+        for (WriterRun run :
+                steps.getOrDefault(number, Step.getDefaultInstance()).getWritersList()) {
+            if (run.getThrough() > run.getAfter()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Those of the steps from this one on that are still kept. The newest always is. */
     public Collection<Step> stepsFrom(long first) {
         return steps.tailMap(first, true).values();
@@ -104,7 +131,12 @@ public final class ClusterState {
                 "Step %d goes back, or keeps too little: %s",
                 number,
                 next);
-        var step = Step.newBuilder().setNumber(number).setSnapshot(snapshot).setKept(next.getKept());
+        var step = Step.newBuilder()
+                .setNumber(number)
+                .setSnapshot(snapshot)
+                .setKept(next.getKept())
+                .setDownMicros(next.getDownMicros())
+                .setClockGapMicros(next.getClockGapMicros());
         for (WriterRecord writer : next.getWritersList()) {
             long before = lengthOf(writer.getId());
             Invariant.check(

@@ -87,6 +87,8 @@ final class PackedRequest {
             outcomes.add(result.detail().setIndex(index));
         } else if (result.outcome == Outcome.REFUSED) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
+        } else if (result.outcome == Outcome.UNKNOWN) {
+            outcomes.setFailure(RowResult.WHY_UNKNOWN, RETRY_AFTER_MS);
         }
     }
 

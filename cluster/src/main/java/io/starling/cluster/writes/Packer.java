@@ -4,7 +4,9 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.model.BadInput;
+import io.starling.model.ClockGap;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 
@@ -30,9 +32,9 @@ final class Packer {
     /**
      * Notes the invalid writes in the reply.
      *
-     * @param snapshot the newest, by which fix times are judged
+     * @param cut the newest, by which fix times are judged
      */
-    void pack(Writes request, boolean live, long snapshot, SortedRows into, EncodedReply reply) {
+    void pack(Writes request, boolean live, CutNotice cut, SortedRows into, EncodedReply reply) {
         if (shards.length < request.count()) {
             shards = new byte[request.count()];
             ends = new int[request.count() + 1];
@@ -42,7 +44,10 @@ final class Packer {
             try {
                 request.checkAllowed(write.read(bytes, from, to).getOpValue());
                 WriteRules.check(write);
-                WriteRules.checkFixTime(write, live, snapshot / 1000);
+                if (write.hasFixTime()) {
+                    long shift = ClockGap.shiftMillis(write.getFixTime(), cut.getSnapshot(), cut.getClockGapMicros());
+                    WriteRules.checkFixTime(write, live, cut.getSnapshot() / 1000 - shift);
+                }
                 shards[index] = (byte) rows.add(write);
             } catch (BadInput bad) {
                 shards[index] = INVALID;

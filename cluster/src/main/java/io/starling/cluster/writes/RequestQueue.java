@@ -35,7 +35,7 @@ final class RequestQueue implements PackedRequest.Listener {
     private final AtomicBoolean announced = new AtomicBoolean();
     private final LongAdder offered = new LongAdder();
 
-    private volatile long newestSnapshot;
+    private volatile CutNotice newestCut = CutNotice.getDefaultInstance();
 
     /** Whether it has refused for want of a lease. */
     private volatile boolean unavailable;
@@ -99,7 +99,7 @@ final class RequestQueue implements PackedRequest.Listener {
         var outcomes = new EncodedReply(request);
         SortedRows rows = count < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
         Packer packer = packers.take();
-        packer.pack(request, arrival.kind() == Arrival.Kind.LIVE, newestSnapshot, rows, outcomes);
+        packer.pack(request, arrival.kind() == Arrival.Kind.LIVE, newestCut, rows, outcomes);
         packers.give(packer);
         var packed = new PackedRequest(arrival, now, rows, outcomes, this, reply);
         int size = rows.bytes();
@@ -148,7 +148,7 @@ final class RequestQueue implements PackedRequest.Listener {
 
     /** Comes before the lease has had the cut, and so before any request is let in. */
     void prepare(CutNotice notice) {
-        newestSnapshot = notice.getSnapshot();
+        newestCut = notice;
     }
 
     /** Comes after the lease has had the cut. */

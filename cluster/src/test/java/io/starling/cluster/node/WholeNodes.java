@@ -61,6 +61,14 @@ public final class WholeNodes {
         return await(then -> send(gateway, seq, Arrival.Kind.LIVE, then));
     }
 
+    public Outcome write(String gateway, Write write) {
+        var writes = ports(gateway).writes();
+        return await(then -> writes.write(
+                WriteRequest.newBuilder().addWrites(write).build(),
+                new Arrival(writes.nanos(), Arrival.Kind.LIVE, 0),
+                reply -> then.accept(reply.getOutcomes(0))));
+    }
+
     public <T> Optional<T> ask(Consumer<Reply<T>> call) {
         return await(then -> call.accept(new Reply<>() {
             @Override

@@ -133,7 +133,7 @@ final class SimEnv extends SimThread implements Env {
 
     @Override
     public long wallMicros() {
-        return SimNode.EPOCH_MICROS + world.nanos() / 1_000 + node.clockErrorMicros;
+        return node.wallMicros();
     }
 
     @Override

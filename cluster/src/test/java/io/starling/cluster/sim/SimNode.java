@@ -230,6 +230,10 @@ public final class SimNode implements Platform {
         }
     }
 
+    public long wallMicros() {
+        return EPOCH_MICROS + world.nanos() / 1_000 + clockErrorMicros;
+    }
+
     public void jumpClock(long byMicros) {
         clockErrorMicros += byMicros;
     }

@@ -327,11 +327,20 @@ final class Cluster {
         return status.getProblemsList().stream()
                         .allMatch(problem -> problem.contains("up-to-date copies")
                                 || problem.contains("gets no work")
+                                || (problem.startsWith("Snapshot time") && isClockGapTrue())
                                 || (problem.contains("another zone") && zonesInUse() < 3)
                                 || (problem.contains("another machine") && hasDrainedMachinesTo(2))
                                 || (problem.contains("share a machine") && hasDrainedMachinesTo(1)))
                 && status.getNodesCount() == settings.size()
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
+    }
+
+    /** Nothing mends a clock that has jumped, so the status goes on naming the gap. Some voter's clock must show it. */
+    private boolean isClockGapTrue() {
+        long claimed = status.getSnapshot() - status.getClockGapMicros();
+        return status.getNodesList().stream()
+                .filter(NodeStatus::getVoter)
+                .anyMatch(voter -> Math.abs(world.node(voter.getName()).wallMicros() - claimed) < 1_000_000);
     }
 
     /** Whether drains have taken whole machines out, and left so many or fewer. */

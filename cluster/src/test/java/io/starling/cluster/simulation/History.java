@@ -21,6 +21,8 @@ final class History {
     /** A claim that a snapshot covers every write that had reached a gateway by some time. */
     private record Coverage(String what, long snapshot, long arrivedByNanos) {}
 
+    final StepTimes steps = new StepTimes();
+
     private final World world;
     private final Map<String, List<Timeline.Event>> events = new LinkedHashMap<>();
     private final Map<String, List<Timeline.Doubt>> doubts = new HashMap<>();
@@ -75,8 +77,12 @@ final class History {
 
     /** Returns how many answers were right. */
     int judge() {
+        steps.judge();
         Map<String, Timeline> objects = new LinkedHashMap<>();
-        events.forEach((id, own) -> objects.put(id, new Timeline(id, own, doubts.getOrDefault(id, List.of()))));
+        events.forEach((id, own) -> objects.put(
+                id,
+                new Timeline(
+                        id, own.stream().map(steps::inSnapshotTime).toList(), doubts.getOrDefault(id, List.of()))));
         var oracle = new Oracle(objects);
         answers.forEach(check -> check.accept(oracle));
         if (objects.values().stream().anyMatch(Timeline::hasSightings)) {

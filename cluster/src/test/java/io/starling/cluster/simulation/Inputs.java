@@ -124,8 +124,7 @@ final class Inputs {
         if (!claim && random.nextInt(3) == 0) {
             return renewal(id, recent);
         } else if (mark.getAddCount() == 0 && random.nextBoolean()) {
-            // Most releases have a key, and so are retried.
-            mark.setHolder(recent).setKey(keys % 4 == 0 ? "" : mark.getKey());
+            mark.setHolder(recent);
         } else if (mark.getAddCount() > 0 && random.nextBoolean()) {
             earlier.add(mark.setHolder("ride-" + keys).getHolder());
             if (claim && random.nextBoolean()) {

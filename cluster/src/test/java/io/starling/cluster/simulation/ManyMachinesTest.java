@@ -41,6 +41,7 @@ class ManyMachinesTest {
     void queriesAreSoonFreshAfterALossAndStayFreshAtTheReturn() {
         world.network().delay(millis(1) / 4, millis(2));
         world.network().tap((from, to, message) -> {
+            history.steps.observe(message);
             if (to.slot() == Address.RELAY && message.hasBundle()) {
                 relays.add(to.node());
             }

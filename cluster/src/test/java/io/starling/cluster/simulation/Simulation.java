@@ -10,6 +10,7 @@ import io.starling.cluster.sim.Watchdog;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.cluster.wire.Envelope;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,10 @@ final class Simulation {
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
         }
+    }
+
+    private void observe(Envelope message) {
+        history.steps.observe(message);
     }
 
     /** Returns the number of writes. */

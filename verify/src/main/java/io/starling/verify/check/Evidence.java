@@ -43,6 +43,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
                         reply.getSnapshot(),
                         reply.hasObject() ? List.of(Fleet.asMember(reply.getObject())) : List.of());
             }
+            case CLOCK -> times.clock.onStatus(event);
             case END -> {
                 ended = true;
                 if (!event.succeeded()) {
@@ -81,6 +82,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
             findings.count("writes " + attempt.outcome().name().toLowerCase(Locale.ROOT));
             times.shown.note(event.got(), attempt.snapshot(), event);
             if (attempt.holds()) {
+                times.clock.onWritten(attempt.snapshot());
                 times.acknowledged.note(event.got(), attempt.snapshot(), event);
                 times.arrived.note(event.reached(), attempt.snapshot(), event);
             }

@@ -223,17 +223,19 @@ final class Life {
             apply(mark, times);
         }
         if (!asked.getHolder().isEmpty() && (won || !excused)) {
-            checkDetails(mark, obstacle);
+            checkDetails(mark, obstacle, times);
         }
     }
 
     /** A holder is told when its marks end, or what stood in its way. */
-    private void checkDetails(Operation mark, Reason obstacle) {
+    private void checkDetails(Operation mark, Reason obstacle, Times times) {
         State after = spans.lastEntry().getValue().state;
         for (Attempt attempt : mark.attempts) {
             findings.count("replies to holders");
             boolean wrong = switch (attempt.outcome()) {
-                case APPLIED -> attempt.detail().getExpires() != after.expiryOf(mark.write.getMark());
+                case APPLIED ->
+                    attempt.detail().getExpires()
+                            != times.clock.foreseen(after.expiryOf(mark.write.getMark()), attempt.snapshot());
                 case CONFLICT -> attempt.detail().getReason() != obstacle;
                 case REFUSED, UNKNOWN -> false;
                 default -> true;
@@ -263,9 +265,11 @@ final class Life {
             findings.add(
                     Violation.SEQUENCE_WENT_BACK, event, () -> operation + " applied before " + last.getValue().state);
         }
+        Write write =
+                times.clock.inSnapshotTime(operation.write, snapshot, sightings.getOrDefault(operation.version, 0L));
         spans.put(
                 Math.max(snapshot, last.getKey()),
-                new Span(last.getValue().state.after(operation.write, snapshot, true)));
+                new Span(last.getValue().state.after(write, snapshot, true)));
     }
 
     private void doubt(Operation operation, Times times) {

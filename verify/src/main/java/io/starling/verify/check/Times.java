@@ -16,6 +16,8 @@ final class Times {
     /** Every snapshot that the cluster named, by when it was heard. */
     final Frontier shown = new Frontier();
 
+    final ClusterClock clock = new ClusterClock();
+
     private final Findings findings;
 
     Times(Findings findings) {

@@ -29,6 +29,7 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
                     Event.noted(Event.Kind.END, "the run", 0, 0, ""),
                     () -> "no write was acknowledged. A token needs the roles read and write.");
         }
+        times.clock.check(findings);
         fleet.replay(times);
         var outages = new Outages(findings, faults);
         history.accept(new Answers(findings, fleet, times, outages));

@@ -5,6 +5,7 @@ import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.ShardStatus;
+import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
@@ -113,8 +114,8 @@ final class Failover implements Route {
         watched.forEach(one -> one.look(withMembers));
     }
 
-    void countCopies() {
-        client.status().thenAcceptAsync(this::onStatus, loop);
+    void askStatus(Runnable then) {
+        client.status().thenAcceptAsync(this::onStatus, loop).thenRunAsync(then, loop);
     }
 
     /** By the newest status. What waits at a load balancer has not reached the cluster. */
@@ -124,6 +125,12 @@ final class Failover implements Route {
 
     private void onStatus(ClusterStatus newest) {
         status = newest;
+        var clock = ClusterStatus.newBuilder()
+                .setSnapshot(status.getSnapshot())
+                .setClockGapMicros(status.getClockGapMicros())
+                .addAllDowntimes(status.getDowntimesList());
+        long now = loop.nowMicros();
+        loop.record(Event.of(Kind.CLOCK, Event.CLIENT, now, now, StatusRequest.getDefaultInstance(), clock.build()));
         status.getShardsList().stream()
                 .mapToInt(ShardStatus::getCopies)
                 .min()

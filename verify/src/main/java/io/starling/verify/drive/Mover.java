@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 /**
  * One object's life, as rounds that follow one another. The check relies on two rules. No later state depends on whether
  * a write that is left unknown applied: an update with tags follows such an update, and a release of all marks follows a
- * holder's write without a key. And marks that race have keys that agree up to the slash.
+ * renewal, which has no key. And marks that race have keys that agree up to the slash.
  */
 final class Mover {
     private static final int RACERS = 3;
@@ -127,14 +127,13 @@ final class Mover {
     /** Renews or releases as the last winner, whose claim may have ended, or as the one before. */
     private void actAsHolder() {
         String actor = inputs.chance(0.75) ? holder : formerHolder;
-        Write.Builder write;
-        if (inputs.chance(0.7)) {
-            write = Writes.mark(id, Mark.newBuilder().setRenew(true)).toBuilder()
-                    .setTtlSeconds(ttlSeconds());
-        } else {
-            write = Writes.mark(id, dropAll()).toBuilder();
+        if (!inputs.chance(0.7)) {
+            var release = dropAll().setHolder(actor).setKey(round + "/");
+            send(List.of(Writes.mark(id, release)), true, outcome -> justClaimed = outcome == Outcome.APPLIED);
+            return;
         }
-        write.getMarkBuilder().setHolder(actor);
+        Write.Builder write = Writes.mark(id, Mark.newBuilder().setRenew(true).setHolder(actor)).toBuilder()
+                .setTtlSeconds(ttlSeconds());
         Route route = routes.get();
         open++;
         route.write(List.of(write.build()), outcome -> {
@@ -215,7 +214,9 @@ final class Mover {
                     .setSeq(1_000_000_000L + round)
                     .build();
         }
-        if (write.hasMark() && inputs.chance(0.3)) {
+        boolean sharesKey =
+                !write.getMark().getHolder().isEmpty() && write.getMark().getDropCount() > 0;
+        if (write.hasMark() && !sharesKey && inputs.chance(0.3)) {
             write = write.toBuilder().setTtlSeconds(write.getTtlSeconds() + 1).build();
         }
         open++;

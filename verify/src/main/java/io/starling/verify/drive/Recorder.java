@@ -108,7 +108,7 @@ public final class Recorder {
         loop.every(TICK_MS, failover::query);
         loop.every(TICK_MS, failover::get);
         loop.every(REPLACE_MS, failover::replace);
-        loop.every(STATUS_MS, failover::countCopies);
+        loop.every(STATUS_MS, () -> failover.askStatus(() -> {}));
         when(over, this::settle);
     }
 
@@ -137,8 +137,9 @@ public final class Recorder {
         movers.forEach(Mover::stop);
         long deadline = loop.nowMicros() + SETTLE_MICROS;
         when(() -> movers.stream().allMatch(Mover::isIdle) || loop.nowMicros() > deadline, () -> {
-            loop.every(
-                    STATUS_MS, () -> gateways.forEach(gateway -> gateway.query(inputs.fleet(), () -> readBack = true)));
+            // The last status tells of any downtime before the last answers.
+            Runnable onRead = () -> failover.askStatus(() -> readBack = true);
+            loop.every(STATUS_MS, () -> gateways.forEach(gateway -> gateway.query(inputs.fleet(), onRead)));
             when(() -> readBack || loop.nowMicros() > deadline, this::end);
         });
     }

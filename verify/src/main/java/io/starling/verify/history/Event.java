@@ -56,6 +56,8 @@ public record Event(
         READY,
         /** The note is the least number of up-to-date copies that any shard has. */
         COPIES,
+        /** A ClusterStatus with only its snapshot, its clock gap and its downtimes. */
+        CLOCK,
         /** The recorder itself did not run from {@code sent} to {@code got}. */
         STALL,
         /** The load is over. What follows settles open writes and reads everything back. */

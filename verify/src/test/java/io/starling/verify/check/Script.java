@@ -3,6 +3,8 @@ package io.starling.verify.check;
 import com.google.protobuf.MessageLite;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Change;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.Downtime;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Member;
@@ -11,6 +13,7 @@ import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
+import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
@@ -161,6 +164,18 @@ final class Script {
                         .setSnapshot(snapshot)
                         .setPong(pong)
                         .addAllExcept(List.of(except))));
+    }
+
+    Script status(ClusterStatus.Builder status) {
+        return add(Kind.CLOCK, StatusRequest.getDefaultInstance(), status.build());
+    }
+
+    Script down(long from, long expiredThrough, long to) {
+        return status(ClusterStatus.newBuilder()
+                .addDowntimes(Downtime.newBuilder()
+                        .setFrom(from)
+                        .setExpiredThrough(expiredThrough)
+                        .setTo(to)));
     }
 
     Script cutOff(long millis) {

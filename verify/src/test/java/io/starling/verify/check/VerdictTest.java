@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.Change;
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StoredObject;
@@ -238,6 +239,41 @@ class VerdictTest {
                         "a renewal does not keep others out",
                         WRONG_CLAIM,
                         (s, bad) -> held(s).held(renew("1/0"), 35, 45).held(hold("2/0"), bad ? 44 : 45, bad ? 54 : 55)),
+                new Case(
+                        "a claim ages during a downtime",
+                        WRONG_CLAIM,
+                        (s, bad) -> held(s).down(32, 35, 2_000_032)
+                                .held(hold("2/0"), bad ? 2_000_039 : 2_000_040, bad ? 2_000_049 : 2_000_050)),
+                new Case(
+                        "a claim outlives its time and the downtime",
+                        WRONG_CLAIM,
+                        (s, bad) -> held(s).down(32, 35, 2_000_032)
+                                .conflict(hold("2/0"), bad ? 2_000_040 : 2_000_039, HOLDER)),
+                new Case(
+                        "a downtime revives a claim",
+                        WRONG_CLAIM,
+                        (s, bad) ->
+                                held(s).down(32, bad ? 40 : 39, 2_000_032).conflict(hold("2/0"), 2_000_035, HOLDER)),
+                new Case(
+                        "a write applies within a downtime",
+                        WRONG_CLAIM,
+                        (s, bad) -> moved(s).down(bad ? 29 : 30, 35, 2_000_000)),
+                new Case(
+                        "a fix time is moved although the clocks agree",
+                        WRONG_MEMBER,
+                        (s, bad) -> s.status(ClusterStatus.newBuilder()
+                                        .setSnapshot(90_000_000)
+                                        .setClockGapMicros(bad ? 0 : 60_000_000))
+                                .write(update("a", 2, 1).setFixTime(25_000), APPLIED, 90_000_000)
+                                .query(nearest(1), 90_000_000, member("a", 2, 1, 85_000_000))),
+                new Case(
+                        "a fix time is not moved by the clocks' gap",
+                        WRONG_MEMBER,
+                        (s, bad) -> s.status(ClusterStatus.newBuilder()
+                                        .setSnapshot(90_000_000)
+                                        .setClockGapMicros(60_000_000))
+                                .write(update("a", 2, 1).setFixTime(25_000), APPLIED, 90_000_000)
+                                .query(nearest(1), 90_000_000, member("a", 2, 1, bad ? 25_000_000 : 85_000_000))),
                 new Case(
                         "a lapsed claim is renewed",
                         WRONG_CLAIM,

@@ -17,6 +17,9 @@ import java.util.Objects;
 public final class RowResult {
     public static final int MOST_BYTES = 5 + 2 + Long.BYTES + 3 * 10;
 
+    public static final String WHY_UNKNOWN = "A mark's key was used under 0.3.0, which did not record for which mark."
+            + " Read the object, and send the mark with a new key if it is still needed.";
+
     /** Why a table calls a row invalid. */
     public enum Fault {
         UNREADABLE("the write was damaged on its way to the ledger"),

@@ -5,6 +5,21 @@ package io.starling.cluster.ledger.rows;
  * so a row must do on every replay what it did at first. Effects therefore ask {@link Row#follows}.
  */
 public enum RowRule {
+    /** The claim on an absent object can be renewed. */
+    ABSENT_CLAIMS_RENEW(3),
+
+    /** The retry of a mark that conflicted is told the reason too. */
+    KEYS_KEEP_REASONS(3),
+
+    /** A holder's drop with a key applies only once. */
+    KEYED_RELEASES(4),
+
+    /** A mark that was released or given an expiry cannot come back from a backup. */
+    ENDED_MARKS_ARE_NOTED(4),
+
+    /** A key of format 1 does not tell which mark used it, so a mark with it is not taken for a retry. */
+    BARE_KEYS_ARE_UNKNOWN(5),
+
     /** A large set of labels weighs more for each further region that may keep it. */
     WEIGHED_COPIES(3),
 

@@ -8,6 +8,7 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.model.ClockGap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,6 +178,9 @@ public final class Applier {
     private void applyRows(Table table, byte[] bytes, int from, int to) {
         for (int i = from; i < to; i++) {
             row.read(bytes, starts[i]);
+            if (table.clockGapMicros != 0 && row.fixTime != Row.NO_FIX_TIME) {
+                row.fixTime += ClockGap.shiftMillis(row.fixTime, table.snapshot, table.clockGapMicros);
+            }
             if (guesses[i] == IdIndex.ABSENT
                     || table.pages.shrinks() != shrinks
                     || !effects.applyUsual(table, guesses[i], row, bytes)) {

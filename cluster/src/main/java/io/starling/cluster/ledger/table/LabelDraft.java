@@ -17,7 +17,7 @@ import java.util.TreeSet;
 
 /** A {@link LabelSet} taken apart, to be read or changed. */
 final class LabelDraft {
-    /** The first snapshot that lacks a mark, or {@link ObjectState#NEVER}, and its holder, which is empty for nobody. */
+    /** When a mark expires by the {@link MarkClock}, or {@link ObjectState#NEVER}, and its holder, which is empty for nobody. */
     private record Tenure(long expires, String holder) {}
 
     private final Map<String, Tenure> marks = new TreeMap<>();
@@ -151,12 +151,14 @@ final class LabelDraft {
      *
      * @param dropsForgotten whether marks may have been dropped since the backup that this set knows nothing of
      */
-    boolean addMarksOf(StoredObject stored, long snapshot, boolean dropsForgotten) {
+    boolean addMarksOf(StoredObject stored, Table table, boolean dropsForgotten) {
+        long now = table.markClock.timeAt(table.snapshot);
+        MarkClock clock = table.markClockFor(stored);
         boolean doubtful = (dropsForgotten || drops == Drops.UNKNOWN) && !stored.getInsist();
         Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
-            long expires = stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER);
-            if (expires > snapshot && drops != Drops.ALL && !dropped.contains(mark) && !marks.containsKey(mark)) {
+            long expires = clock.timeAt(stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER));
+            if (expires > now && drops != Drops.ALL && !dropped.contains(mark) && !marks.containsKey(mark)) {
                 missing.put(mark, new Tenure(expires, stored.getMarkHoldersOrDefault(mark, "")));
             }
         }
@@ -173,11 +175,11 @@ final class LabelDraft {
         return true;
     }
 
-    StoredObject addTo(StoredObject.Builder stored) {
+    StoredObject addTo(StoredObject.Builder stored, MarkClock clock) {
         marks.forEach((mark, tenure) -> {
             stored.addMarks(mark);
             if (tenure.expires != ObjectState.NEVER) {
-                stored.putMarkExpires(mark, tenure.expires);
+                stored.putMarkExpires(mark, clock.snapshotAt(tenure.expires));
             }
             if (!tenure.holder.isEmpty()) {
                 stored.putMarkHolders(mark, tenure.holder);

@@ -8,6 +8,7 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.WriteRules;
@@ -46,7 +47,7 @@ final class MarkEffects {
         if (first == null) {
             Verdict verdict = markOnce(table, found, row, bytes, mark, name);
             if (verdict.outcome != Outcome.REFUSED) {
-                Reason kept = row.format < 3 ? Reason.NO_REASON : verdict.reason;
+                Reason kept = row.follows(RowRule.KEYS_KEEP_REASONS) ? verdict.reason : Reason.NO_REASON;
                 table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, operation));
                 if (release && mark.getRenew()) {
                     table.keys.add(
@@ -55,6 +56,8 @@ final class MarkEffects {
                 }
             }
             answer(table, mark, verdict, table.snapshot);
+        } else if (first.operation() == MarkKeys.ANY_OPERATION && row.follows(RowRule.BARE_KEYS_ARE_UNKNOWN)) {
+            exceptions.give(Outcome.UNKNOWN, 0);
         } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {
             long expires =
                     mark.getAddCount() == 0 && !mark.getRenew() ? ObjectState.NEVER : expiry(row, first.snapshot());
@@ -69,7 +72,7 @@ final class MarkEffects {
     }
 
     private static boolean isKeyedRelease(Row row, Mark mark) {
-        return row.format >= 4 && WriteRules.isKeyedRelease(mark);
+        return row.follows(RowRule.KEYED_RELEASES) && WriteRules.isKeyedRelease(mark);
     }
 
     /** The hash covers the given key. So a release never meets the key of another mark, such as that of its claim. */
@@ -115,10 +118,12 @@ final class MarkEffects {
             labels.keepFrom(present ? 0 : table.snapshot);
         }
         boolean addsNothing = mark.getRenew() || (mark.getAddCount() == 0 && labels.markCount() < marksBefore);
-        long expires = mark.getRenew()
-                ? labels.renew(renewed(mark, labels), expiry(row, table.snapshot))
-                : labels.add(mark.getAddList(), mark.getHolder(), expiry(row, table.snapshot));
-        if (row.format >= 4) {
+        long due = expiry(row, table.markClock.timeAt(table.snapshot));
+        long expires = table.markClock.snapshotAt(
+                mark.getRenew()
+                        ? labels.renew(renewed(mark, labels), due)
+                        : labels.add(mark.getAddList(), mark.getHolder(), due));
+        if (row.follows(RowRule.ENDED_MARKS_ARE_NOTED)) {
             noteEnds(mark, labels, present, expires);
         }
         if (labels.markCount() > Limits.TAGS) {
@@ -156,9 +161,9 @@ final class MarkEffects {
 
     /** The condition sees the labels of an absent object too, so that its claim can be renewed or released. */
     private static Reason obstacle(Row row, Mark mark, LabelDraft labels, boolean present) {
-        // In format 2, an absent object's claim could not be renewed.
-        boolean claims =
-                row.format < 3 ? mark.getAddCount() > 0 : !mark.getRenew() && !labels.hasMarks(mark.getAddList());
+        boolean claims = row.follows(RowRule.ABSENT_CLAIMS_RENEW)
+                ? !mark.getRenew() && !labels.hasMarks(mark.getAddList())
+                : mark.getAddCount() > 0;
         if (claims && mark.hasCondition() && !present) {
             return Reason.ABSENT;
         } else if (!labels.matches(mark.getCondition())) {
@@ -176,7 +181,7 @@ final class MarkEffects {
         return mark.getAddCount() > 0 ? mark.getAddList() : labels.heldBy(mark.getHolder());
     }
 
-    private static long expiry(Row row, long snapshot) {
-        return row.ttlMicros == 0 ? ObjectState.NEVER : snapshot + row.ttlMicros;
+    private static long expiry(Row row, long from) {
+        return row.ttlMicros == 0 ? ObjectState.NEVER : from + row.ttlMicros;
     }
 }

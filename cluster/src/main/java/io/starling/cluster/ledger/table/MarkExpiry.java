@@ -40,16 +40,17 @@ final class MarkExpiry {
 
     /** Returns whether any mark expired. */
     boolean expire(Table table, long snapshot, @Nullable ShardWatcher watcher) {
-        if (size == 0 || times[0] > snapshot) {
+        long now = table.markClock.timeAt(snapshot);
+        if (size == 0 || times[0] > now) {
             return false;
         }
         // Marks that expire together were often added together, and then share their sets.
         var successors = new Int2ObjectOpenHashMap<Successor>();
-        for (int slot : takeDue(snapshot)) {
+        for (int slot : takeDue(now)) {
             int before = table.labelsNumber(slot);
             Successor known = successors.get(before);
             if (known == null) {
-                LabelSet after = table.labelSets.get(before).at(snapshot);
+                LabelSet after = table.labelSets.get(before).at(now);
                 table.relabel(slot, after, snapshot, watcher);
                 successors.put(before, new Successor(table.labelsNumber(slot), after.due()));
             } else {
@@ -65,24 +66,28 @@ final class MarkExpiry {
         return true;
     }
 
-    /** How many objects lose a mark by this snapshot. */
-    int countDue(long snapshot) {
-        return countDue(0, snapshot);
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** How many objects lose a mark by this time of the {@link MarkClock}. */
+    int countDue(long now) {
+        return countDue(0, now);
     }
 
     long bytes() {
         return (long) times.length * (Long.BYTES + Integer.BYTES) + (long) places.length * Integer.BYTES;
     }
 
-    private int countDue(int place, long snapshot) {
-        return place >= size || times[place] > snapshot
+    private int countDue(int place, long now) {
+        return place >= size || times[place] > now
                 ? 0
-                : 1 + countDue(2 * place + 1, snapshot) + countDue(2 * place + 2, snapshot);
+                : 1 + countDue(2 * place + 1, now) + countDue(2 * place + 2, now);
     }
 
     /** In the order of the slots, which is that of their records in memory. */
-    private int[] takeDue(long snapshot) {
-        int[] due = new int[countDue(snapshot)];
+    private int[] takeDue(long now) {
+        int[] due = new int[countDue(now)];
         if (due.length < places.length / DRAWN_PARTS) {
             for (int i = 0; i < due.length; i++) {
                 due[i] = slots[0];
@@ -98,7 +103,7 @@ final class MarkExpiry {
         for (int slot = 0, found = 0; slot < places.length; slot++) {
             long time = places[slot] == 0 ? ObjectState.NEVER : earlierTimes[places[slot] - 1];
             places[slot] = 0;
-            if (time <= snapshot) {
+            if (time <= now) {
                 due[found++] = slot;
             } else if (time != ObjectState.NEVER) {
                 sift(size++, slot, time);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
 final class MarkKeys implements IdIndex.Names {
-    /** In place of the hash, which format 1 lacks. Every mark with such a key counts as a retry, as it did there. */
+    /** In place of the hash, which format 1 lacks. Nothing tells a retry from another mark with such a key. */
     static final long ANY_OPERATION = 0;
 
     private static final int PAGE_BYTES = 4096;

@@ -55,8 +55,8 @@ final class RestoreEffects {
                 && !(versioned && table.versions.ofLastRemoval(found).isAfter(Version.ofMarks(stored)));
 
         var labels = new LabelDraft(table.labels(found));
-        boolean allMarks = !hasMarks
-                || labels.addMarksOf(stored, table.snapshot, isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        boolean allMarks =
+                !hasMarks || labels.addMarksOf(stored, table, isBehindHorizon(table, row, bytes, stored, Version.NONE));
         if (versioned ? Version.ofTags(stored).isAfter(ofTags) : order > 0) {
             labels.setTags(stored.getTagsList());
         }

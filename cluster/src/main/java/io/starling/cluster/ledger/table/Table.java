@@ -5,7 +5,9 @@ import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.TableSize;
+import io.starling.model.ClockGap;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import java.util.BitSet;
@@ -43,6 +45,10 @@ public final class Table implements ShardWatcher.Contents {
     int sweepSlot;
     long applied;
     long snapshot;
+    MarkClock markClock = new MarkClock(0);
+
+    /** That of the step under way. */
+    long clockGapMicros;
 
     private int idsBeforeEntry;
     private final MarkExpiry markExpiry = new MarkExpiry();
@@ -60,7 +66,7 @@ public final class Table implements ShardWatcher.Contents {
         return applied;
     }
 
-    /** The last snapshot that applied an entry or expired a mark, or 0. */
+    /** The last snapshot that applied an entry, or expired or prolonged a mark, or 0. */
     public long snapshot() {
         return snapshot;
     }
@@ -92,8 +98,8 @@ public final class Table implements ShardWatcher.Contents {
         if (slot == IdIndex.ABSENT || !pages.record(slot).isPresent(atSnapshot)) {
             return Optional.empty();
         }
-        LabelSet set = labels(slot).at(atSnapshot);
-        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks())));
+        LabelSet set = labels(slot).at(markClock.timeAt(atSnapshot));
+        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), markClock));
     }
 
     /**
@@ -107,14 +113,27 @@ public final class Table implements ShardWatcher.Contents {
         }
     }
 
-    /** Comes before each step, with or without rows. Takes the snapshots of the step before it, and its own. */
-    public void onStep(long last, long next) {
-        keys.clock.onStep(last, next);
+    /** Comes before each step, with or without rows. Takes the snapshot of the step before it. */
+    public void onStep(long last, Step next) {
+        if (next.getDownMicros() > 0) {
+            reach(last, null); // A replay has not done so yet, and the downtime must save no mark that had expired.
+            markClock = new MarkClock(markClock.downMicros() + next.getDownMicros());
+            snapshot = markExpiry.isEmpty() ? snapshot : next.getSnapshot();
+        }
+        keys.clock.onStep(last, next.getSnapshot());
+        clockGapMicros = next.getClockGapMicros();
+    }
+
+    /** The clock by which to read the expiries of a backup, whose cluster need not have shared this one's gap. */
+    MarkClock markClockFor(StoredObject stored) {
+        long shiftMillis = ClockGap.shiftMillis(
+                Math.max(stored.getExported(), stored.getReported()) / 1000, snapshot, clockGapMicros);
+        return new MarkClock(markClock.downMicros() - 1000 * shiftMillis);
     }
 
     /** How many objects lose a mark when the table reaches this snapshot. */
     public int expiring(long committed) {
-        return markExpiry.countDue(committed);
+        return markExpiry.countDue(markClock.timeAt(committed));
     }
 
     /** The caller closes it. */

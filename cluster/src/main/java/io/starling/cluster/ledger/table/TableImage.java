@@ -46,6 +46,7 @@ public final class TableImage implements AutoCloseable {
         head = ImageHead.newBuilder()
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
+                .setDownMicros(table.markClock.downMicros())
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
                 .setKeyTime(table.keys.clock.save())
@@ -75,8 +76,9 @@ public final class TableImage implements AutoCloseable {
         if (record.state() == ObjectRecord.FREE) {
             return Optional.empty();
         }
-        LabelSet set = new LabelSet(labels[record.labels()]).at(snapshot);
-        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks())));
+        var clock = new MarkClock(head.getDownMicros());
+        LabelSet set = new LabelSet(labels[record.labels()]).at(clock.timeAt(snapshot));
+        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), clock));
     }
 
     public int keyRuns() {
@@ -158,6 +160,7 @@ public final class TableImage implements AutoCloseable {
         table.keys.clock.load(head.getKeyTime());
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
+        table.markClock = new MarkClock(head.getDownMicros());
         table.slots = head.getSlots();
         table.sweepSlot = head.getSweepSlot();
         Malformed.unless(table.applied >= 0 && table.slots >= 0 && table.sweepSlot >= 0, "the head is out of range");

@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.wire.Step;
 import io.starling.model.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,8 @@ class MarksTest {
     }
 
     @Test
-    void aKeyOfFormatOneGivesItsFirstOutcomeWhateverTheOperation() {
+    void inALogOfFormatFourAKeyOfFormatOneGivesItsFirstOutcomeWhateverTheOperation() {
+        table.format = 4;
         table.write(
                 RESTORE, "id:'car' op:RESTORE stored{key{key:'ride' outcome:APPLIED snapshot:" + table.snapshot + "}}");
         assertThat(table.write(
@@ -315,7 +317,9 @@ class MarksTest {
     }
 
     private void step(int seconds) {
-        table.table.onStep(table.snapshot, table.snapshot + seconds * SECOND);
+        table.table.onStep(
+                table.snapshot,
+                Step.newBuilder().setSnapshot(table.snapshot + seconds * SECOND).build());
         table.snapshot += seconds * SECOND;
         table.table.reach(table.snapshot, null);
     }

@@ -1,14 +1,16 @@
 package io.starling.cluster.ledger.table;
 
 import static io.starling.api.v1.Outcome.APPLIED;
-import static io.starling.api.v1.Outcome.INVALID;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
+import static io.starling.api.v1.Outcome.UNKNOWN;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.model.WriteRules;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,26 +26,27 @@ class OpenLimitsTest {
     private final TestTable table = new TestTable();
 
     @Test
-    @ExpectedToFail(
-            value = "limit-3: a key of format 1 answers for another operation",
-            withExceptions = AssertionError.class)
-    void aKeyOfFormatOneIsInvalidForAnotherOperation() {
+    void aKeyOfFormatOneAnswersForNoOperation() {
         markInFormatOne("add:'claimed' key:'ride'");
 
-        assertThat(table.write(MARK + "mark{add:'banned' key:'ride'}")).containsExactly(INVALID);
+        assertThat(table.write(MARK + "mark{add:'banned' key:'ride'}", MARK + "mark{add:'claimed' key:'ride'}"))
+                .containsExactly(UNKNOWN, UNKNOWN);
+        assertThat(table.object("car").getMarksList()).containsExactly("claimed");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "limit-4: a late copy of a release without a key drops its holder's next claim",
-            withExceptions = AssertionError.class)
-    void aLateReleaseWithoutAKeyLeavesTheNextClaim() {
+    void aReleaseNeedsAKeySoThatItsLateCopyLeavesTheNextClaim() {
         String claim = MARK + "mark{add:'claimed' holder:'a' key:'%d'}";
-        String release = MARK + "mark{drop:'claimed' holder:'a'}";
+        String release = MARK + "mark{drop:'claimed' holder:'a' key:'r'}";
 
         table.write(claim.formatted(1), release, claim.formatted(2), release);
 
         assertThat(table.object("car").getMarksList()).containsExactly("claimed");
+        for (String keyless :
+                List.of("mark{drop:'claimed' holder:'a'}", "ttl_seconds:5 mark{drop:'x' renew:true holder:'a'}")) {
+            assertThatThrownBy(() -> WriteRules.check(TestTable.parse(MARK + keyless)))
+                    .hasMessageContaining("key is missing");
+        }
     }
 
     @Test

@@ -44,7 +44,13 @@ final class TestTable implements ShardWatcher {
         var writer = new RowWriter(1);
 
         for (Write write : writes) {
-            WriteRules.check(write);
+            // Earlier releases have logged releases without a key, so tables must go on taking those.
+            var keyed = write.toBuilder();
+            if (!WriteRules.needsKey(write.getMark())
+                    && write.getMark().getKey().isEmpty()) {
+                keyed.getMarkBuilder().setKey("any");
+            }
+            WriteRules.check(keyed.build());
             writer.add(write);
         }
         return ByteString.copyFrom(writer.bytes(), 0, writer.size());

@@ -1,0 +1,184 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What outages and wrong clocks do to the ages of reports and the lives of claims. */
+class WrongClocksTest {
+    private static final List<String> ALL = List.of("a", "b", "c");
+    private static final long SECOND = 1_000_000;
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+    private long seq;
+
+    enum Outage {
+        STOP,
+        STOP_WITH_CLOCKS_AHEAD,
+        STOP_WITH_CLOCKS_BEHIND,
+        PAUSE,
+        LOST_MAJORITY,
+        STALLED_LEDGERS,
+        STALLED_GATEWAYS
+    }
+
+    @BeforeEach
+    void start() {
+        ALL.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(10_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3600, 20, -3600, 20 * 365 * 86_400})
+    void agesAreRightOnceTheClocksOfARestartAreCorrected(long aheadSeconds) {
+        restart(aheadSeconds);
+        jumpClocks(-aheadSeconds);
+        world.runFor(millis(1000));
+
+        assertAgesAreRight(0, 7, 45);
+        if (aheadSeconds > 0) {
+            assertThat(status().getProblemsList())
+                    .anyMatch(problem -> problem.contains("s ahead of the voters' clocks"));
+            assertThat(status().getClockGapMicros()).isCloseTo(aheadSeconds * SECOND, within(SECOND));
+        } else {
+            assertThat(status().getClockGapMicros()).isZero();
+        }
+
+        long fixTime = car().getObject().getFixTime();
+        onAll(SimNode::powerLoss);
+        start();
+        assertThat(car().getObject().getFixTime()).as("after a replay").isEqualTo(fixTime);
+        assertAgesAreRight(0, 45);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3600, -3600})
+    void clocksThatJumpToAWrongTimeHideNoReport(long aheadSeconds) {
+        jumpClocks(aheadSeconds);
+        world.runFor(millis(1000));
+
+        assertAgesAreRight(0, 45);
+        assertThat(status().getClockGapMicros()).isCloseTo(-aheadSeconds * SECOND, within(SECOND));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClaimHasTheRestOfItsTimeAfterAnOutage(Outage outage) {
+        assertThat(nodes.place("a", 1)).isEqualTo(Outcome.APPLIED);
+        assertThat(claim("ride-1")).isEqualTo(Outcome.APPLIED);
+        world.runFor(millis(25_000));
+
+        suffer(outage);
+
+        assertThat(claim("ride-2")).isEqualTo(Outcome.CONFLICT);
+        GetReply car = car();
+        assertThat(car.getObject().getMarkExpiresOrThrow("claimed") - car.getSnapshot())
+                .isCloseTo(5 * SECOND, within(SECOND));
+        world.runFor(millis(6000));
+        assertThat(claim("ride-3")).isEqualTo(Outcome.APPLIED);
+    }
+
+    private void suffer(Outage outage) {
+        long nanos = millis(37_000);
+        switch (outage) {
+            case STOP -> restart(0);
+            case STOP_WITH_CLOCKS_AHEAD -> restart(3600);
+            case STOP_WITH_CLOCKS_BEHIND -> restart(-3600);
+            case PAUSE -> {
+                onAll(SimNode::pause);
+                world.runFor(nanos);
+                onAll(SimNode::resume);
+            }
+            case LOST_MAJORITY -> {
+                ALL.forEach(name -> world.network().isolate(List.of(name)));
+                world.runFor(nanos);
+                world.network().heal();
+            }
+            case STALLED_LEDGERS, STALLED_GATEWAYS -> {
+                onAll(node -> node.stall(outage == Outage.STALLED_LEDGERS ? Address.LEDGER : Address.WRITES, nanos));
+                world.runFor(nanos);
+            }
+        }
+        awaitWrites();
+    }
+
+    private void restart(long aheadSeconds) {
+        onAll(SimNode::crash);
+        world.runFor(millis(37_000));
+        jumpClocks(aheadSeconds);
+        ALL.forEach(name -> nodes.start(name, ALL));
+        awaitWrites();
+    }
+
+    private void awaitWrites() {
+        for (int tries = 0; nodes.place("a", 10 + ++seq) != Outcome.APPLIED; tries++) {
+            assertThat(tries).isLessThan(300);
+            world.runFor(millis(100));
+        }
+    }
+
+    private void assertAgesAreRight(long... ageSeconds) {
+        for (long age : ageSeconds) {
+            long trueMillis = SimNode.EPOCH_MICROS / 1000 + world.nanos() / 1_000_000;
+            var report = Write.newBuilder()
+                    .setId("car")
+                    .setSeq(10 + ++seq)
+                    .setLon(13)
+                    .setLat(52);
+            report.setTtlSeconds(60).setFixTime(trueMillis - 1000 * age);
+            assertThat(nodes.write("a", report.build())).isEqualTo(Outcome.APPLIED);
+
+            GetReply car = car();
+            assertThat(car.hasObject()).isTrue();
+            long taken = car.getObject().hasFixTime()
+                    ? car.getObject().getFixTime() * 1000
+                    : car.getObject().getReported();
+            assertThat(car.getSnapshot() - taken).isCloseTo(age * SECOND, within(SECOND / 4));
+        }
+    }
+
+    private Outcome claim(String holder) {
+        var mark = Mark.newBuilder().addAdd("claimed").setHolder(holder).setKey(holder);
+        return nodes.write(
+                "a",
+                Write.newBuilder()
+                        .setOp(Write.Op.MARK)
+                        .setId("car")
+                        .setMark(mark)
+                        .setTtlSeconds(30)
+                        .build());
+    }
+
+    private GetReply car() {
+        return nodes.<GetReply>ask(reply -> nodes.ports("a").writes().get("car", reply))
+                .orElseThrow();
+    }
+
+    private ClusterStatus status() {
+        return nodes.status("a").orElseThrow();
+    }
+
+    private void jumpClocks(long seconds) {
+        onAll(node -> node.jumpClock(seconds * SECOND));
+    }
+
+    private void onAll(Consumer<SimNode> action) {
+        ALL.stream().map(world::node).forEach(action);
+    }
+}

@@ -1,0 +1,113 @@
+package io.starling.verify.check;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.Downtime;
+import io.starling.api.v1.Write;
+import io.starling.verify.history.Event;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** What the cluster's status has said of downtime and of its clocks, and what that makes of the times in a write. */
+final class ClusterClock {
+    private static final long LEAST_DOWN_MICROS = 1_000_000;
+
+    /** The leader reads the voters' clocks from messages, which can take this long. */
+    private static final long READING_MICROS = 250_000;
+
+    /** A gap closes by one part in so many of the time that passes. */
+    private static final int SLEW_PARTS = 20;
+
+    private record Told(Downtime downtime, Event event) {}
+
+    private final TreeMap<Long, Told> downtimes = new TreeMap<>();
+    private final TreeMap<Long, Long> gaps = new TreeMap<>();
+    private final TreeSet<Long> written = new TreeSet<>();
+
+    void onStatus(Event event) {
+        ClusterStatus status = event.reply(ClusterStatus.parser());
+        gaps.put(status.getSnapshot(), status.getClockGapMicros());
+        for (Downtime downtime : status.getDowntimesList()) {
+            downtimes.merge(
+                    downtime.getFrom(),
+                    new Told(downtime, event),
+                    (one, other) -> one.downtime.getTo() >= other.downtime.getTo() ? one : other);
+        }
+    }
+
+    void onWritten(long snapshot) {
+        written.add(snapshot);
+    }
+
+    /** A cluster must not excuse a mark that it kept too long with a downtime that never was. */
+    void check(Findings findings) {
+        for (Told told : downtimes.values()) {
+            findings.count("downtimes");
+            long from = told.downtime.getFrom();
+            long to = told.downtime.getTo();
+            if (to - from <= LEAST_DOWN_MICROS
+                    || !written.subSet(from, false, to, false).isEmpty()) {
+                findings.add(
+                        Violation.WRONG_CLAIM,
+                        told.event,
+                        () -> "the downtime from " + from + " to " + to + " is too short, or a write applied in it");
+            }
+        }
+    }
+
+    /**
+     * The same write with its fix time, and a mark's time to live, in snapshot time.
+     *
+     * @param sighted from when an answer counted the report's age, or 0
+     */
+    Write inSnapshotTime(Write write, long snapshot, long sighted) {
+        if (write.hasFixTime()) {
+            return write.toBuilder()
+                    .setFixTime(fixTime(write.getFixTime(), snapshot, sighted))
+                    .build();
+        } else if (!write.hasMark() || !write.hasTtlSeconds()) {
+            return write;
+        }
+        long expiry = snapshot + Math.round(write.getTtlSeconds() * 1e6);
+        for (Told told : downtimes.tailMap(snapshot, true).values()) {
+            expiry += expiry > told.downtime.getExpiredThrough() ? length(told.downtime) : 0;
+        }
+        return write.toBuilder().setTtlSeconds((expiry - snapshot) / 1e6).build();
+    }
+
+    /** What a reply at this snapshot says of an expiry, since it cannot know of later downtime. */
+    long foreseen(long expiry, long snapshot) {
+        return expiry
+                - downtimes.tailMap(snapshot, true).values().stream()
+                        .filter(told -> told.downtime.getTo() < expiry)
+                        .mapToLong(told -> length(told.downtime))
+                        .sum();
+    }
+
+    /** The gap is known only from the statuses before and after, so within what those allow an answer settles it. */
+    private long fixTime(long sent, long snapshot, long sighted) {
+        LongSummaryStatistics allowed = Stream.of(gaps.floorEntry(snapshot), gaps.ceilingEntry(snapshot))
+                .filter(Objects::nonNull)
+                .flatMapToLong(status -> possibleGaps(status, snapshot))
+                .map(gap -> Math.abs(sent * 1000 - (snapshot - gap)) < Math.abs(sent * 1000 - snapshot)
+                        ? sent + gap / 1000
+                        : sent)
+                .summaryStatistics();
+        long sightedMillis = (sighted + 999) / 1000;
+        return allowed.getCount() == 0 ? sent : Math.max(allowed.getMin(), Math.min(allowed.getMax(), sightedMillis));
+    }
+
+    private static LongStream possibleGaps(Map.Entry<Long, Long> status, long snapshot) {
+        long gap = status.getValue();
+        long slack = READING_MICROS + Math.abs(snapshot - status.getKey()) / SLEW_PARTS;
+        return gap == 0 ? LongStream.of(0) : LongStream.of(gap - slack, gap + slack);
+    }
+
+    private static long length(Downtime downtime) {
+        return downtime.getTo() - downtime.getFrom();
+    }
+}
