@@ -82,7 +82,7 @@ final class Simulation {
         }
         moments = new Moments(world);
         world.network().tap((from, to, message) -> {
-            spreadChecks.forEach(check -> check.observe(from.node(), message));
+            observe(from.node(), message);
             return tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
         });
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
@@ -120,7 +120,8 @@ final class Simulation {
         }
     }
 
-    private void observe(Envelope message) {
+    private void observe(String sender, Envelope message) {
+        spreadChecks.forEach(check -> check.observe(sender, message));
         history.steps.observe(message);
     }
 
