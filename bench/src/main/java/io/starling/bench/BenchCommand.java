@@ -55,6 +55,13 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Default: STARLING_SERVER, or 127.0.0.1:7000.")
     private List<String> servers = List.of();
 
+    @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            defaultValue = "${env:STARLING_CLUSTER_ID:-}",
+            description = "Use no other cluster than this one. Default: STARLING_CLUSTER_ID.")
+    private String clusterId = "";
+
     @Option(names = "--token", defaultValue = "${env:STARLING_TOKEN}", description = "Default: STARLING_TOKEN.")
     private @Nullable String token;
 
@@ -140,7 +147,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
 
     private Load connect(City city, Part part, Evidence evidence) {
-        ClientOptions options = ClientOptions.servers(servers).retryFor(Duration.ofSeconds(retrySeconds));
+        ClientOptions options =
+                ClientOptions.servers(servers).clusterId(clusterId).retryFor(Duration.ofSeconds(retrySeconds));
         if (token != null) {
             options.token(token);
         }

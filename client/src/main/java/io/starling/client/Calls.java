@@ -5,11 +5,11 @@ import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.CallHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
-import io.starling.client.Directory.Gateway;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,14 @@ final class Calls {
     /** Starts an attempt, and returns what cancels it. */
     private interface Sender<A> {
         Runnable send(Gateway gateway, long timeoutNanos, ClientCall.Listener<A> listener);
+    }
+
+    private enum Kind {
+        USUAL,
+
+        /** These all take about as long, so one that others overtake shows a bad gateway. */
+        SMALL,
+        NEEDS_NO_CLUSTER
     }
 
     private final Loop loop;
@@ -74,13 +83,29 @@ final class Calls {
 
     /** Any thread may call. The parts of the first whole answer are assembled on the options' executor. */
     <Q, A, R> CompletableFuture<R> call(MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
-        Sender<A> sender = (gateway, timeoutNanos, listener) -> {
+        return submit(new Call<>(sender(method, request, loop::headers), Kind.USUAL, assemble));
+    }
+
+    /** The same for a call that makes sense while no cluster is known. Once one is, it goes only there. */
+    <Q, A, R> CompletableFuture<R> callEvenWithoutCluster(
+            MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
+        Supplier<Metadata> headers = () -> {
+            Metadata usual = loop.headers();
+            if (directory.conflict() == null) {
+                usual.remove(CallHeaders.CLUSTER, Identity.UNSETTLED);
+            }
+            return usual;
+        };
+        return submit(new Call<>(sender(method, request, headers), Kind.NEEDS_NO_CLUSTER, assemble));
+    }
+
+    private <Q, A> Sender<A> sender(MethodDescriptor<Q, A> method, Q request, Supplier<Metadata> headers) {
+        return (gateway, timeoutNanos, listener) -> {
             var callOptions = CallOptions.DEFAULT.withDeadline(loop.deadlineAfter(timeoutNanos));
-            var call = gateway.call(method, callOptions, request, listener);
+            var call = gateway.call(method, callOptions, headers.get(), request, listener);
             call.request(Integer.MAX_VALUE);
             return () -> call.cancel("No longer needed", null);
         };
-        return submit(new Call<>(sender, false, assemble));
     }
 
     /** The same for a query that an {@link AskLink} takes. */
@@ -89,16 +114,24 @@ final class Calls {
             gateway.ask(query, listener);
             return () -> {};
         };
-        return submit(new Call<>(sender, true, parts -> parts.get(0)));
+        return submit(new Call<>(sender, Kind.SMALL, parts -> parts.get(0)));
     }
 
     /** Starts an export at a gateway that has not been tried, or at any once all have. */
     void export(Export export, Set<Gateway> tried) {
         Runnable start = () -> {
+            if (directory.conflict() != null || !directory.isCallable(true)) {
+                export.onNotStarted(directory.notCallable());
+                return;
+            }
             Gateway gateway = pick(tried);
             var listener = export.listenerFor(gateway.address);
             export.started(gateway.call(
-                    StarlingGrpc.getExportMethod(), CallOptions.DEFAULT, ExportRequest.getDefaultInstance(), listener));
+                    StarlingGrpc.getExportMethod(),
+                    CallOptions.DEFAULT,
+                    loop.headers(),
+                    ExportRequest.getDefaultInstance(),
+                    listener));
         };
         if (!loop.execute(() -> directory.whenSurveyed(start))) {
             throw StarlingException.closed();
@@ -134,7 +167,7 @@ final class Calls {
     static boolean isWorthRetrying(Status status) {
         return switch (status.getCode()) {
             case UNAVAILABLE, CANCELLED, INTERNAL, UNKNOWN, ABORTED -> true;
-            case RESOURCE_EXHAUSTED -> StarlingException.isLackOfRoom(status);
+            case RESOURCE_EXHAUSTED -> Failure.isLackOfRoom(status);
             default -> false;
         };
     }
@@ -143,6 +176,7 @@ final class Calls {
         final CompletableFuture<R> result = new CompletableFuture<>();
         private final Sender<A> sender;
         private final boolean small;
+        private final boolean needsCluster;
         private final Function<List<A>, R> assemble;
         private final long deadlineNanos = loop.now() + options.timeout.toNanos();
         private final Map<Gateway, Runnable> attempts = new LinkedHashMap<>();
@@ -151,15 +185,15 @@ final class Calls {
         /** Attempts on connections that were given up. They may only be slow, so they stay until the call ends. */
         private final List<Runnable> stranded = new ArrayList<>(0);
 
-        private int addressTurn;
+        private int connection;
         private long heardNanos;
         private boolean begun;
         private int failures;
-        private @Nullable StarlingException lastFailure;
+        private @Nullable Failure lastFailure;
 
-        /** Small calls all take about as long, so one that others overtake shows a bad gateway. */
-        Call(Sender<A> sender, boolean small, Function<List<A>, R> assemble) {
-            this.small = small;
+        Call(Sender<A> sender, Kind kind, Function<List<A>, R> assemble) {
+            this.small = kind == Kind.SMALL;
+            this.needsCluster = kind != Kind.NEEDS_NO_CLUSTER;
             this.sender = sender;
             this.assemble = assemble;
         }
@@ -181,13 +215,11 @@ final class Calls {
             if (begun || !open.contains(this)) {
                 return;
             }
-            String conflict = directory.conflict();
-            if (conflict != null) {
-                fail(new StarlingException(Status.Code.FAILED_PRECONDITION, conflict));
-            } else if (directory.isCallable()) {
+            boolean inConflict = directory.conflict() != null;
+            if (!inConflict && directory.isCallable(needsCluster)) {
                 begun = true;
                 attempt(pick(tried));
-            } else if (loop.now() >= deadlineNanos) {
+            } else if (inConflict || loop.now() >= deadlineNanos) {
                 fail(directory.notCallable());
             }
         }
@@ -209,7 +241,7 @@ final class Calls {
                 if (other != null && spendRepeat()) {
                     directory.suspect(gateway);
                     attempt(other);
-                } else if (other == null && gateway.answersAfter(addressTurn) && spendRepeat()) {
+                } else if (other == null && gateway.answersAfter(connection) && spendRepeat()) {
                     // The new connection may lead to another node.
                     stranded.add(attempts.remove(gateway));
                     attempt(gateway);
@@ -253,7 +285,7 @@ final class Calls {
                 }
             };
             attempts.put(gateway, sender.send(gateway, deadlineNanos - heardNanos, listener));
-            addressTurn = gateway.addressTurn();
+            connection = gateway.connection();
         }
 
         private void onAttemptEnded(Gateway gateway, Status status, List<A> parts) {
@@ -262,12 +294,10 @@ final class Calls {
                 var unused = result.completeAsync(() -> assemble.apply(parts), options.executor);
                 return;
             }
-            var failure = new StarlingException(gateway.address, status);
-            boolean onlyHere = StarlingException.isDenial(status) && !directory.isDeniedByAll(status);
+            var failure = new Failure(gateway.address, status).orIfMoreTelling(lastFailure);
+            boolean onlyHere = Failure.isDenial(status) && !directory.isDeniedByAll(status);
             if (!isWorthRetrying(status) && !onlyHere) {
-                // The last gateway that gave a reason says more than the clock does.
-                boolean late = status.getCode() == Status.Code.DEADLINE_EXCEEDED;
-                fail(late && lastFailure != null ? lastFailure : failure);
+                fail(failure.asException());
                 return;
             }
             lastFailure = failure;
@@ -275,7 +305,7 @@ final class Calls {
             if (attempts.isEmpty()) {
                 long delay = tried.size() < directory.addresses().size() ? 0 : Backoff.delayNanos(loop, ++failures, 0);
                 if (delay >= deadlineNanos - loop.now() || !spendRepeat()) {
-                    fail(failure);
+                    fail(failure.asException());
                 } else {
                     loop.schedule(delay, this::retry);
                 }

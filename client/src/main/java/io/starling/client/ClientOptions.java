@@ -1,11 +1,9 @@
 package io.starling.client;
 
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.BooleanSupplier;
@@ -26,6 +24,9 @@ public final class ClientOptions {
     @Nullable
     String token;
 
+    @Nullable
+    String clusterId;
+
     Duration timeout = Duration.ofSeconds(5);
     Duration retryFor = Duration.ofSeconds(10);
     Duration linger = Duration.ofMillis(3);
@@ -43,8 +44,12 @@ public final class ClientOptions {
 
     private ClientOptions(List<String> servers) {
         require(!servers.isEmpty(), "Give at least one server, as HOST:PORT");
-        servers.forEach(ClientOptions::parseAddress);
-        this.servers = servers.stream().distinct().toList();
+        this.servers = servers.stream().map(String::strip).distinct().toList();
+        for (String server : this.servers) {
+            require(
+                    Addresses.isServer(server),
+                    "A server is given as HOST:PORT, such as 127.0.0.1:7000 or [::1]:7000, not '" + server + "'");
+        }
     }
 
     /** Starts from one or more gateways, each as {@code HOST:PORT}. The client learns the others from them. */
@@ -54,6 +59,19 @@ public final class ClientOptions {
 
     public static ClientOptions servers(List<String> servers) {
         return new ClientOptions(servers);
+    }
+
+    /**
+     * Uses no other cluster than the one with this id, which {@code starling status} shows. Without an id, or with an empty
+     * one, the client keeps to the cluster that it finds at its start.
+     */
+    public ClientOptions clusterId(String id) {
+        String digits = id.strip().toLowerCase(Locale.ROOT).replaceFirst("^0+", "");
+        require(
+                id.isBlank() || digits.matches("[0-9a-f]{1,16}"),
+                "A cluster's id has up to 16 hexadecimal digits, as 'starling status' shows it, not '" + id + "'");
+        clusterId = id.isBlank() ? null : digits;
+        return this;
     }
 
     /** Uses only the given servers, as behind a load balancer or to test one node. */
@@ -103,10 +121,10 @@ public final class ClientOptions {
         return tls();
     }
 
-    /** Sends this bearer token with every call. */
+    /** Sends this bearer token with every call. Blanks around it, such as a file's last newline, are dropped. */
     public ClientOptions token(String token) {
-        require(token.matches("[!-~]+"), "A token is printable ASCII without spaces");
-        this.token = token;
+        require(token.strip().matches("[!-~]+"), "A token is printable ASCII without spaces");
+        this.token = token.strip();
         return this;
     }
 
@@ -160,17 +178,6 @@ public final class ClientOptions {
     public ClientOptions progressListener(Consumer<StreamProgress> progressListener) {
         this.progressListener = progressListener;
         return this;
-    }
-
-    static InetSocketAddress parseAddress(String server) {
-        String advice = "A server is given as HOST:PORT, such as 127.0.0.1:9600 or [::1]:9600, not '" + server + "'";
-        try {
-            var uri = new URI(null, server, null, null, null).parseServerAuthority();
-            require(uri.getHost() != null && uri.getPort() > 0 && uri.getPort() <= 0xFFFF, advice);
-            return InetSocketAddress.createUnresolved(uri.getHost(), uri.getPort());
-        } catch (URISyntaxException e) {
-            throw new IllegalArgumentException(advice, e);
-        }
     }
 
     private static void require(boolean condition, String message) {

@@ -2,21 +2,19 @@ package io.starling.client;
 
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
-import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.starling.api.CallHeaders;
-import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
-import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,7 +24,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Knows which gateways there are, and which of them answer. It asks one for the cluster's status now and then. */
+/**
+ * Knows which gateways there are, and which of them answer. It asks one for the cluster's status now and then. A name
+ * stands for all its addresses, and each is judged by itself, so the order in which DNS gives them does not matter.
+ */
 final class Directory {
     private static final long TICK_NANOS = 100 * Loop.MILLI;
 
@@ -39,131 +40,30 @@ final class Directory {
     /** Calls go to one gateway for this long, so that they share its messages and wake-ups. */
     private static final long TURN_NANOS = 50 * Loop.MILLI;
 
-    /** One address, and the connections for one-shot calls to it. */
-    final class Gateway {
-        final String address;
-
-        /** When a caller's call last got anything from it. */
-        long heardNanos;
-
-        /** When the newest of the small queries that it has answered was asked. */
-        long answeredNanos;
-
-        private final boolean given;
-
-        /** Makes clients that use only a few gateways differ in which. */
-        private final int rank = loop.random().nextInt();
-
-        private @Nullable ManagedChannel channel;
-        private int addressTurn;
-
-        /** By its place among the name's addresses, the cluster that each named when it was last asked. */
-        private final Map<Integer, String> named = new HashMap<>();
-
-        private @Nullable AskLink askLink;
-        private boolean advertised;
-        private boolean draining;
-
-        /** It has shown once that it belongs to this cluster. */
-        private boolean reached;
-
-        /** What it said when it was last asked, if anything. */
-        private @Nullable ClusterStatus said;
-
-        private boolean answering;
-        private boolean asked;
-
-        private Gateway(String address, boolean given) {
-            this.address = address;
-            this.given = given;
-        }
-
-        <Q, A> ClientCall<Q, A> call(
-                MethodDescriptor<Q, A> method, CallOptions options, Q request, ClientCall.Listener<A> listener) {
-            return call(method, options, loop.headers(), request, listener);
-        }
-
-        private <Q, A> ClientCall<Q, A> call(
-                MethodDescriptor<Q, A> method,
-                CallOptions options,
-                Metadata headers,
-                Q request,
-                ClientCall.Listener<A> listener) {
-            if (channel == null) {
-                addressTurn = loop.addressTurns.current(address);
-                channel = loop.channelTo(address, addressTurn);
-            }
-            ClientCall<Q, A> call = channel.newCall(method, options);
-            call.start(listener, headers);
-            call.sendMessage(request);
-            call.halfClose();
-            return call;
-        }
-
-        void ask(Query query, ClientCall.Listener<Answer> listener) {
-            if (askLink == null || askLink.hasEnded()) {
-                askLink = new AskLink(loop, address);
-                askLink.start();
-            }
-            askLink.ask(query, listener);
-        }
-
-        /** Notes what the present address has named, or null for none. */
-        private boolean isSaidByMostAddresses(@Nullable String cluster) {
-            int addresses = loop.addressTurns.count(address);
-            named.keySet().removeIf(place -> place >= addresses);
-            named.compute(addressTurn % addresses, (same, before) -> cluster);
-            return 2 * Collections.frequency(named.values(), cluster) > addresses;
-        }
-
-        /** Whether it answers on a connection that was made after those of this turn were given up. */
-        boolean answersAfter(int turn) {
-            return answering && addressTurn > turn;
-        }
-
-        /** The turn of the connection that the last call took. */
-        int addressTurn() {
-            return addressTurn;
-        }
-
-        /** Lets the calls under way finish, and sends the questions elsewhere.
-         * The next one connects anew, whatever gRPC's own back-off would say. */
-        private void disconnect() {
-            if (channel != null) {
-                channel.shutdown();
-                channel = null;
-            }
-            AskLink old = askLink;
-            askLink = null;
-            if (old != null) {
-                // Later, since its listeners call this directory.
-                loop.execute(() -> old.end(Status.UNAVAILABLE.withDescription("It has gone, or does not answer")));
-            }
-        }
-    }
-
     final Probation probation;
 
     private final Loop loop;
     private final boolean pinned;
-    private final Map<String, Gateway> known = new HashMap<>();
+    private final Identity identity;
     private final Backoff backoff;
+    private final Map<String, Server> servers = new LinkedHashMap<>();
+    private final Map<String, Gateway> known = new HashMap<>();
     private List<Gateway> inUse = List.of();
     private volatile List<String> addresses = List.of();
     private volatile boolean tokenIsKnown;
     private volatile @Nullable String conflict;
-    private final Identity identity;
+
+    /** The most telling failure of a lookup or a probe since the last status came. */
+    private volatile @Nullable Failure failure;
 
     /** The work that waits for the given addresses' first answers, or null once it need not. */
     private @Nullable List<Runnable> held = new ArrayList<>();
 
-    /** The addresses that lead to one node each, as far as the cluster's status shows. */
-    private volatile Set<String> nodeAddresses = Set.of();
+    /** The servers that lead to one node each, as far as the cluster's status shows. */
+    private volatile Set<String> singleNodes = Set.of();
 
-    private String failedAddress = "";
-    private @Nullable Status failure;
     private Consumer<String> onCluster = id -> {};
-    private String meant = "";
+    private String meant;
     private long pollNanos = POLL_NANOS;
     private long polledNanos;
     private int polls;
@@ -174,15 +74,15 @@ final class Directory {
         this.backoff = new Backoff(loop);
         this.probation = new Probation(loop);
         this.pinned = options.pinned;
-        this.identity = new Identity(options.servers);
-        options.servers.forEach(address -> known.put(address, new Gateway(address, true)));
-        choose();
+        this.identity = new Identity(loop, options.clusterId);
+        this.meant = identity.meant();
+        options.servers.forEach(name -> servers.put(name, new Server(name, true)));
     }
 
-    /** Tells the id of the cluster that all calls are meant for, whenever it is learnt. */
+    /** Tells the cluster that calls must name, now and whenever that changes. */
     void start(Consumer<String> onCluster) {
         this.onCluster = onCluster;
-        onCluster.accept(identity.meant());
+        onCluster.accept(meant);
         loop.execute(this::tick);
         loop.startTicking(TICK_NANOS, this::tick);
     }
@@ -202,24 +102,28 @@ final class Directory {
     }
 
     /**
-     * Whether a call that is sent now could get an answer or a denial. One that names no cluster is refused everywhere.
+     * Whether a call that is sent now could get an answer or a denial.
+     *
+     * @param needsCluster whether it is refused everywhere until the client knows its cluster
      */
-    boolean isCallable() {
-        return identity.namesCluster()
-                || (identity.isSurveyed() && inUse.stream().anyMatch(gateway -> gateway.answering));
+    boolean isCallable(boolean needsCluster) {
+        return !inUse.isEmpty() && identity.isSurveyed() && (!needsCluster || identity.isSettled() || anyAnswers());
     }
 
-    /** For a call whose time is up before it was {@link #isCallable}. */
+    /** Why a call was not {@link #isCallable} in its time. */
     StarlingException notCallable() {
-        return failure != null && !tokenIsKnown
-                ? new StarlingException(failedAddress, failure)
-                : new StarlingException(
-                        Status.Code.DEADLINE_EXCEEDED, "The servers did not say in time which cluster they are of");
+        String disagreement = conflict;
+        if (disagreement != null) {
+            return new StarlingException(Status.Code.FAILED_PRECONDITION, disagreement);
+        }
+        return Objects.requireNonNullElseGet(
+                        failure, () -> new Failure(String.join(", ", servers.keySet()), Status.DEADLINE_EXCEEDED))
+                .asException();
     }
 
     /** Whether another connection to this address may lead to another gateway. Any thread may ask. */
     boolean mayBeBalancer(String address) {
-        return !nodeAddresses.contains(address);
+        return !singleNodes.contains(Addresses.serverOf(address));
     }
 
     /** Why no cluster can be chosen, or null. Any thread may ask. */
@@ -228,9 +132,15 @@ final class Directory {
         return conflict;
     }
 
+    /** What has gone wrong since a gateway last gave its status, or null. Any thread may ask. */
+    @Nullable
+    Failure failure() {
+        return failure;
+    }
+
     /** Whether every gateway would deny the token too. While a new one is rolled out, only some know it. Any thread may ask. */
     boolean isDeniedByAll(Status status) {
-        return StarlingException.isDenial(status) && !(status.getCode() == Status.Code.UNAUTHENTICATED && tokenIsKnown);
+        return Failure.isDenial(status) && !(status.getCode() == Status.Code.UNAUTHENTICATED && tokenIsKnown);
     }
 
     /** The gateway whose turn it is, other than those to avoid. One that answers is preferred. */
@@ -270,38 +180,88 @@ final class Directory {
             return;
         }
         long now = loop.now();
-        identity.tick(now);
-        if (held != null || !identity.meant().equals(meant)) {
+        if (!identity.isCertain()) {
             choose();
         }
-        where(gateway -> gateway.askLink != null)
-                .forEach(gateway -> Objects.requireNonNull(gateway.askLink).tick());
-        boolean anyAnswers = inUse.stream().anyMatch(gateway -> gateway.answering);
-        for (Gateway gateway : known.values()) {
-            boolean wanted = gateway.advertised
-                    || pinned
-                    || !anyAnswers
-                    || inUse.contains(gateway)
-                    || (gateway.given && !identity.isConfirmed());
-            if (wanted && !gateway.answering && backoff.allows(gateway.address, now)) {
-                probe(gateway);
+        for (Server server : List.copyOf(servers.values())) {
+            if (server.addresses.isEmpty() && isWanted(server) && backoff.allows(server.name, now)) {
+                lookUp(server);
             }
         }
-        if (anyAnswers && now - polledNanos >= pollNanos) {
+        for (Gateway gateway : List.copyOf(known.values())) {
+            gateway.tick();
+            boolean wanted = isWanted(gateway.server) || inUse.contains(gateway);
+            if (wanted && !gateway.answering && backoff.allows(gateway.address, now)) {
+                check(gateway);
+            }
+        }
+        if (anyAnswers() && now - polledNanos >= pollNanos) {
             polledNanos = now;
             List<Gateway> answering =
                     inUse.stream().filter(gateway -> gateway.answering).toList();
-            probe(answering.get(Math.floorMod(polls++, answering.size())));
+            check(answering.get(Math.floorMod(polls++, answering.size())));
         }
     }
 
-    private void probe(Gateway gateway) {
-        if (gateway.asked) {
+    private boolean isWanted(Server server) {
+        return server.advertised || pinned || !identity.isCertain() || !anyAnswers();
+    }
+
+    private boolean anyAnswers() {
+        return inUse.stream().anyMatch(gateway -> gateway.answering);
+    }
+
+    private void check(Gateway gateway) {
+        if (!gateway.probing) {
+            probe(gateway);
+            lookUp(gateway.server);
+        }
+    }
+
+    /** A name that cannot be resolved keeps the addresses that it had. */
+    private void lookUp(Server server) {
+        if (server.lookingUp) {
             return;
         }
-        gateway.asked = true;
+        server.lookingUp = true;
+        loop.lookUp(server.name, (found, status) -> {
+            server.lookingUp = false;
+            server.lookedUp = true;
+            if (closed || !server.equals(servers.get(server.name))) {
+                return;
+            }
+            if (!status.isOk()) {
+                failure = new Failure(server.name, status).orIfMoreTelling(failure);
+                backoff.failed(server.name, loop.now(), server.given ? 0 : PROBE_NANOS);
+                choose();
+            } else if (!found.equals(server.addresses)) {
+                server.addresses = found;
+                found.stream().filter(address -> !known.containsKey(address)).forEach(address -> add(server, address));
+                choose();
+            }
+        });
+    }
+
+    private void add(Server server, String address) {
+        var gateway = new Gateway(loop, server, address);
+        known.put(address, gateway);
+        probe(gateway);
+    }
+
+    private void probe(Gateway gateway) {
+        gateway.probing = true;
         var listener = new ClientCall.Listener<ClusterStatus>() {
             private @Nullable ClusterStatus reply;
+
+            /** A node names its cluster at once, also while that has no leader to give the status. */
+            @Override
+            public void onHeaders(Metadata headers) {
+                String cluster = headers.get(CallHeaders.CLUSTER);
+                if (!closed && cluster != null && !cluster.equals(gateway.cluster)) {
+                    onNamed(gateway, cluster);
+                    choose();
+                }
+            }
 
             @Override
             public void onMessage(ClusterStatus status) {
@@ -310,7 +270,8 @@ final class Directory {
 
             @Override
             public void onClose(Status status, Metadata trailers) {
-                gateway.asked = false;
+                gateway.probing = false;
+                gateway.probed = true;
                 onReply(gateway, status, reply);
             }
         };
@@ -326,27 +287,33 @@ final class Directory {
                 .request(2);
     }
 
+    private void onNamed(Gateway gateway, String cluster) {
+        if (identity.isSettled() && !cluster.equals(meant) && !cluster.equals(gateway.cluster)) {
+            Loop.LOG.log(Level.WARNING, stranger(gateway, cluster).message());
+        }
+        gateway.cluster = cluster;
+    }
+
+    private Failure stranger(Gateway gateway, String cluster) {
+        String cause = "It is of the cluster " + cluster + ", and this client uses no other than " + meant;
+        return new Failure(gateway.address, Status.UNAVAILABLE.withDescription(cause));
+    }
+
     private void onReply(Gateway gateway, Status status, @Nullable ClusterStatus cluster) {
         if (closed) {
             return;
         }
         gateway.said = cluster;
-        if (gateway.given) {
-            String id = cluster == null ? null : cluster.getClusterId();
-            boolean speaksForName = gateway.isSaidByMostAddresses(id);
-            identity.onReply(gateway.address, speaksForName || !identity.isRival(id) ? id : null, loop.now());
-        }
         if (cluster != null) {
+            onNamed(gateway, cluster.getClusterId());
+            settleIdentity();
             review(gateway);
-        } else if (gateway.given
-                && StarlingException.isDenial(status)
+        } else if (gateway.server.given
+                && Failure.isDenial(status)
                 && where(each -> each.said != null).isEmpty()) {
             gateway.answering = true;
         } else {
-            if (failure == null || status.getCode() != Status.Code.DEADLINE_EXCEEDED) {
-                failedAddress = gateway.address;
-                failure = status;
-            }
+            failure = new Failure(gateway.address, status).orIfMoreTelling(failure);
             leave(gateway);
         }
         choose();
@@ -355,68 +322,87 @@ final class Directory {
     /** An advertised address, such as a loopback one seen through a tunnel, may lead to another cluster too. */
     private void review(Gateway gateway) {
         ClusterStatus cluster = Objects.requireNonNull(gateway.said);
-        gateway.reached = identity.isOurs(cluster.getClusterId());
+        gateway.reached = cluster.getClusterId().equals(meant);
         if (gateway.reached) {
             gateway.answering = true;
+            failure = null;
             learn(cluster);
         } else if (identity.isSurveyed()) {
+            failure = identity.isSettled() ? stranger(gateway, cluster.getClusterId()) : failure;
             leave(gateway);
         }
     }
 
     private void leave(Gateway gateway) {
         gateway.answering = false;
-        loop.addressTurns.failed(gateway.address, gateway.addressTurn);
         gateway.disconnect();
-        backoff.failed(gateway.address, loop.now(), gateway.reached || gateway.given ? 0 : PROBE_NANOS);
+        backoff.failed(gateway.address, loop.now(), gateway.reached || gateway.server.given ? 0 : PROBE_NANOS);
     }
 
     private void learn(ClusterStatus cluster) {
         pollNanos = POLL_NANOS + POLL_NANOS_PER_NODE * cluster.getNodesCount();
-        known.values().forEach(gateway -> gateway.advertised = false);
+        servers.values().forEach(server -> server.advertised = false);
         for (NodeStatus node : cluster.getNodesList()) {
-            Gateway gateway = known.get(node.getApi());
-            if (gateway == null && !pinned && !node.getStandby() && isAddress(node.getApi())) {
-                gateway = new Gateway(node.getApi(), false);
-                known.put(gateway.address, gateway);
-                probe(gateway);
+            Server server = servers.get(node.getApi());
+            if (server == null && !pinned && !node.getStandby() && Addresses.isServer(node.getApi())) {
+                server = new Server(node.getApi(), false);
+                servers.put(server.name, server);
+                lookUp(server);
             }
-            if (gateway != null) {
-                gateway.advertised = true;
-                gateway.draining = node.getDraining() || node.getStandby();
+            if (server != null) {
+                server.advertised = true;
+                server.retiring = node.getDraining() || node.getStandby();
             }
         }
-        for (Gateway gone : where(gateway -> !gateway.advertised && !gateway.given)) {
-            gone.disconnect();
-            known.remove(gone.address);
-            loop.addressTurns.forget(gone.address);
-        }
+        servers.values().removeIf(server -> !server.advertised && !server.given);
         List<String> apis =
                 cluster.getNodesList().stream().map(NodeStatus::getApi).toList();
-        nodeAddresses = known.keySet().stream()
-                .filter(address -> apis.size() == 1 || Collections.frequency(apis, address) == 1)
+        singleNodes = servers.keySet().stream()
+                .filter(name -> apis.size() == 1 || Collections.frequency(apis, name) == 1)
                 .collect(Collectors.toUnmodifiableSet());
     }
 
-    private void choose() {
+    private void settleIdentity() {
+        identity.review(
+                where(gateway -> gateway.server.given),
+                servers.values().stream().filter(server -> server.given).toList());
+        conflict = identity.conflict();
         if (!identity.meant().equals(meant)) {
             meant = identity.meant();
             onCluster.accept(meant);
             where(gateway -> gateway.said != null).forEach(this::review);
         }
-        conflict = identity.conflict();
+    }
+
+    /** Some DNS servers give only a few of a name's addresses at a time, so one that answers stays. */
+    private static boolean isGone(Gateway gateway) {
+        Server server = gateway.server;
+        return !(server.given || server.advertised)
+                || !(gateway.answering || gateway.probing || server.addresses.contains(gateway.address));
+    }
+
+    private void choose() {
+        settleIdentity();
+        for (Gateway gone : where(Directory::isGone)) {
+            gone.disconnect();
+            known.remove(gone.address);
+        }
         tokenIsKnown = known.values().stream().anyMatch(gateway -> gateway.said != null);
-        List<Gateway> chosen = where(gateway -> gateway.advertised && gateway.reached && !gateway.draining);
+        List<Gateway> chosen =
+                where(gateway -> gateway.server.advertised && gateway.reached && !gateway.server.retiring);
         if (pinned || chosen.stream().noneMatch(gateway -> gateway.answering)) {
             List<Gateway> advertised = chosen;
-            chosen = where(gateway -> advertised.contains(gateway) || (gateway.given && !gateway.draining));
+            chosen = where(
+                    gateway -> advertised.contains(gateway) || (gateway.server.given && !gateway.server.retiring));
         }
         if (chosen.stream().noneMatch(gateway -> gateway.answering)) {
-            chosen = where(gateway -> gateway.given || gateway.reached);
+            chosen = where(gateway -> gateway.server.given || gateway.reached);
         }
         inUse = chosen;
+        addresses = isCallable(true)
+                ? chosen.stream().map(gateway -> gateway.address).toList()
+                : List.of();
         if (identity.isSurveyed()) {
-            addresses = chosen.stream().map(gateway -> gateway.address).toList();
             release();
         }
     }
@@ -434,13 +420,5 @@ final class Directory {
                 .filter(test)
                 .sorted(Comparator.comparingInt(gateway -> gateway.rank))
                 .toList();
-    }
-
-    private static boolean isAddress(String address) {
-        try {
-            return !address.isEmpty() && ClientOptions.parseAddress(address).getPort() > 0;
-        } catch (IllegalArgumentException unusable) {
-            return false;
-        }
     }
 }

@@ -24,13 +24,17 @@ public final class Export implements AutoCloseable {
 
     private record Part(ExportPart part) implements Event {}
 
-    private record End(String gateway, Status status) implements Event {}
+    private record End(@Nullable StarlingException failure, boolean isWorthRetrying) implements Event {
+        End(String gateway, Status status) {
+            this(status.isOk() ? null : new Failure(gateway, status).asException(), Calls.isWorthRetrying(status));
+        }
+    }
 
     private final Loop loop;
     private final Calls calls;
     private final long retryUntilNanos;
     private final long patienceNanos;
-    private final Set<Directory.Gateway> tried = new HashSet<>();
+    private final Set<Gateway> tried = new HashSet<>();
 
     /** Bounded by the parts that were requested. */
     private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
@@ -64,15 +68,15 @@ public final class Export implements AutoCloseable {
                 return part.part;
             }
             End ended = event == null ? new End("the cluster", Status.DEADLINE_EXCEEDED) : (End) event;
-            if (!begun && Calls.isWorthRetrying(ended.status) && loop.now() < retryUntilNanos) {
+            if (!begun && ended.isWorthRetrying && loop.now() < retryUntilNanos) {
                 TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
                 calls.export(this, tried);
             } else {
                 end = ended;
             }
         }
-        if (!end.status.isOk()) {
-            throw new StarlingException(end.gateway, end.status);
+        if (end.failure != null) {
+            throw end.failure;
         }
         return null;
     }
@@ -98,6 +102,10 @@ public final class Export implements AutoCloseable {
                 events.add(new End(gateway, status));
             }
         };
+    }
+
+    void onNotStarted(StarlingException failure) {
+        events.add(new End(failure, failure.code() != Status.Code.FAILED_PRECONDITION));
     }
 
     void started(ClientCall<?, ?> call) {

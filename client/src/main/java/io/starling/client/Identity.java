@@ -1,110 +1,85 @@
 package io.starling.client;
 
-import java.lang.System.Logger.Level;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Settles which cluster a client is for, by what its given addresses say. Another cluster may run at a lost node's
- * address. At the start they must agree. Later a cluster is taken for the successor once most of them lead to it.
- * A choice that rests on half of them or fewer is only a guess, and holds only while no other cluster is named.
+ * The one cluster that a client uses in its life, since another may run at a lost node's address. It is the one whose id
+ * was given, or else the one that the given addresses name at the start, where they must agree. The start lasts until a
+ * second address has spoken, because the only one that was up may be the stranger's.
  */
 final class Identity {
     /** No node is of this cluster, so a call that names it has no effect. */
-    private static final String UNSETTLED = "unsettled";
+    static final String UNSETTLED = "unsettled";
 
     /** How long the first answer waits for the other addresses, which may be down. */
     private static final long GRACE_NANOS = 500 * Loop.MILLI;
 
-    private final List<String> given;
-    private final Set<String> asked = new HashSet<>();
-
-    /** By given address, the cluster that it named when it was last asked. */
-    private final Map<String, String> named = new HashMap<>();
-
-    private @Nullable String settled;
-    private boolean confirmed;
+    private final Loop loop;
+    private @Nullable String pinned;
+    private boolean certain;
+    private boolean allTried;
     private long firstAnswerNanos;
+    private boolean answered;
+    private @Nullable String conflict;
 
-    Identity(List<String> given) {
-        this.given = given;
+    Identity(Loop loop, @Nullable String given) {
+        this.loop = loop;
+        this.pinned = given;
+        this.certain = given != null;
     }
 
-    /** Takes null if the address named no cluster. */
-    void onReply(String address, @Nullable String cluster, long now) {
-        asked.add(address);
-        firstAnswerNanos = named.isEmpty() ? now : firstAnswerNanos;
-        named.compute(address, (same, before) -> cluster);
-        if (settled != null && cluster != null && isNamedByMost(cluster)) {
-            if (!settled.equals(cluster)) {
-                Loop.LOG.log(
-                        Level.WARNING, "The servers now lead to the cluster {0}, so {1} is left", cluster, settled);
-            }
-            settled = cluster;
+    /** Takes the given servers, and their addresses. */
+    void review(List<Gateway> given, List<Server> servers) {
+        if (certain) {
+            return;
         }
-        tick(now);
-    }
-
-    void tick(long now) {
-        if (settled == null
-                && Set.copyOf(named.values()).size() == 1
-                && (allHaveReplied() || now - firstAnswerNanos >= GRACE_NANOS)) {
-            settled = named.values().iterator().next();
+        Map<String, String> named = new TreeMap<>();
+        given.stream().filter(each -> each.cluster != null).forEach(each -> named.put(each.address, each.cluster));
+        allTried = servers.stream().allMatch(server -> server.lookedUp)
+                && given.stream().allMatch(each -> each.probed || named.containsKey(each.address));
+        firstAnswerNanos = answered ? firstAnswerNanos : loop.now();
+        answered = !named.isEmpty();
+        if (!answered) {
+            return;
         }
-        confirmed |= settled != null && isNamedByMost(settled);
+        String cluster = pinned != null ? pinned : named.values().iterator().next();
+        if (!named.values().stream().allMatch(cluster::equals)) {
+            conflict =
+                    "The servers are of different clusters: " + named + ". Give only those of one, or the id of yours";
+            return;
+        }
+        conflict = null;
+        if (pinned != null || allTried || loop.awakeNanosSince(firstAnswerNanos) >= GRACE_NANOS) {
+            pinned = cluster;
+            certain = named.size() > 1 || (servers.size() == 1 && given.size() == 1);
+        }
     }
 
-    /** Until then the addresses that have been silent must be asked on. */
-    boolean isConfirmed() {
-        return confirmed;
+    /** The cluster that calls must name. */
+    String meant() {
+        return pinned != null && conflict == null ? pinned : UNSETTLED;
     }
 
-    boolean isOurs(String cluster) {
-        return cluster.equals(settled) && !isDisputed();
-    }
-
-    /** Whether this cluster would displace one that most addresses have named. */
-    boolean isRival(@Nullable String cluster) {
-        return confirmed && !Objects.equals(cluster, settled);
+    boolean isSettled() {
+        return !meant().equals(UNSETTLED);
     }
 
     /** Whether a little more waiting would tell nothing new. */
     boolean isSurveyed() {
-        return settled != null || given.size() == 1 || allHaveReplied();
+        return pinned != null || conflict != null || allTried;
     }
 
-    boolean namesCluster() {
-        return !meant().equals(UNSETTLED);
-    }
-
-    /** The cluster that calls should name, or empty for any. */
-    String meant() {
-        return settled != null && !isDisputed() ? settled : given.size() == 1 ? "" : UNSETTLED;
+    /** Until then the addresses that have been silent must be asked on. */
+    boolean isCertain() {
+        return certain;
     }
 
     /** Why no cluster can be chosen, or null. */
     @Nullable
     String conflict() {
-        return isDisputed() || (settled == null && Set.copyOf(named.values()).size() > 1)
-                ? "The servers are of different clusters: " + new TreeMap<>(named) + ". Give only those of one"
-                : null;
-    }
-
-    private boolean isDisputed() {
-        return settled != null && !confirmed && !named.values().stream().allMatch(settled::equals);
-    }
-
-    private boolean isNamedByMost(String cluster) {
-        return 2 * named.values().stream().filter(cluster::equals).count() > given.size();
-    }
-
-    private boolean allHaveReplied() {
-        return asked.size() == given.size();
+        return conflict;
     }
 }

@@ -8,11 +8,9 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.starling.api.CallHeaders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Objects;
 
 /**
  * A two-way call of encoded messages, on a connection of its own. Giving it up drops the connection too, so the next
@@ -51,7 +49,6 @@ abstract class Link {
     final String gateway;
     final Loop loop;
     final long openedNanos;
-    private final int addressTurn;
     private final ManagedChannel channel;
     private final ClientCall<InputStream, Incoming> call;
     private byte[] spare = NO_BYTES;
@@ -66,8 +63,7 @@ abstract class Link {
         this.gateway = gateway;
         this.openedNanos = loop.now();
         this.heardNanos = openedNanos;
-        this.addressTurn = loop.addressTurns.current(gateway);
-        this.channel = loop.channelTo(gateway, addressTurn);
+        this.channel = loop.channelTo(gateway);
         var options = CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
             @Override
             public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
@@ -109,9 +105,8 @@ abstract class Link {
                 end(status);
             }
         };
-        Metadata headers = headers();
-        cluster = Objects.requireNonNullElse(headers.get(CallHeaders.CLUSTER), "");
-        call.start(listener, headers);
+        cluster = loop.clusterId;
+        call.start(listener, headers());
         call.request(1);
     }
 
@@ -125,24 +120,14 @@ abstract class Link {
         if (!ended) {
             ended = true;
             channel.shutdownNow();
-            if (!status.isOk()) {
-                loop.addressTurns.failed(gateway, addressTurn);
-            }
             onEnd(status);
         }
     }
 
-    /** The cluster that it was opened for. Until the client knows one, that is empty, and then it is the first. */
-    final String cluster() {
-        cluster = cluster.isEmpty() ? loop.clusterId : cluster;
-        return cluster;
-    }
-
-    /** Ends the link if the client has gone over to another cluster. A node checks that only when a call starts. */
+    /** Ends the link if the client has come to doubt its cluster. A node checks that only when a call starts. */
     final boolean keepsToCluster() {
-        String meant = loop.clusterId;
-        if (!cluster().equals(meant) && !meant.isEmpty()) {
-            end(Status.UNAVAILABLE.withDescription("The client has gone over to another cluster"));
+        if (!cluster.equals(loop.clusterId)) {
+            end(Status.UNAVAILABLE.withDescription("It was called while the client's cluster was in doubt"));
         }
         return !ended;
     }

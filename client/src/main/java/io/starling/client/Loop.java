@@ -3,11 +3,14 @@ package io.starling.client;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.starling.api.CallHeaders;
 import io.starling.api.WriteHeaders;
 import java.lang.System.Logger.Level;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +33,8 @@ abstract class Loop {
         Loop make(String name, ClientOptions options);
     }
 
-    /** The cluster that its calls are meant for, or empty until that is known. Any thread may set it. */
+    /** The cluster that its calls name. Any thread may set it. */
     volatile String clusterId = "";
-
-    /** A client gives all its loops the same one, before it uses them. */
-    AddressTurns addressTurns = new AddressTurns();
 
     private final @Nullable String token;
     private final boolean live;
@@ -53,8 +53,11 @@ abstract class Loop {
     /** Any thread may call. Returns false if the loop has shut down. */
     abstract boolean schedule(long delayNanos, Runnable task);
 
-    /** Makes a channel whose callbacks run on this loop. It connects at its first call, first to that turn's address. */
-    abstract ManagedChannel channelTo(String gateway, int turn);
+    /** Makes a channel whose callbacks run on this loop. It connects at its first call. */
+    abstract ManagedChannel channelTo(String address);
+
+    /** Finds a server's {@link Addresses}, and later gives them on this loop, or none and the reason. */
+    abstract void lookUp(String server, BiConsumer<List<String>, Status> whenDone);
 
     /** Any thread may ask, for its own use. */
     RandomGenerator random() {

@@ -18,9 +18,6 @@ final class Registration {
     /** Its position in the stream's list. */
     int position;
 
-    /** The cluster that its shown result is of. */
-    String fedBy = "";
-
     boolean queued;
     long sentVersion;
 

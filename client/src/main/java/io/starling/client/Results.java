@@ -101,8 +101,6 @@ final class Results {
     void tick() {
         long floor = freshness.floor(loop.now());
         frozen.removeIf(query -> {
-            // Another cluster's pongs say nothing of this snapshot.
-            query.marked |= !query.shown.fed && !query.registration.fedBy.equals(loop.clusterId);
             query.listedAsFrozen =
                     !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
             if (!query.listedAsFrozen && !query.shown.fed) {

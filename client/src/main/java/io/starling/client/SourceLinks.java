@@ -25,7 +25,6 @@ final class SourceLinks extends WordLinks {
 
     private final Supplier<List<SourceLag>> lags;
     private byte[] word = {};
-    private String cluster = "";
     private long snapshot;
     private long snapshotNanos;
     private long answeredNanos;
@@ -37,10 +36,6 @@ final class SourceLinks extends WordLinks {
     }
 
     void tick() {
-        if (!cluster.equals(loop.clusterId)) {
-            cluster = loop.clusterId;
-            snapshot = 0;
-        }
         long now = loop.now(); // Before the lags are read, so that a pause between the two makes no watermark later.
         var request = VouchRequest.newBuilder();
         lags.get().forEach(lag -> request.addWatermarks(toWatermark(lag, now)));
@@ -81,7 +76,7 @@ final class SourceLinks extends WordLinks {
 
     @Override
     void onFailure(Status status) {
-        if (status.getCode() == Status.Code.INVALID_ARGUMENT || StarlingException.isDenial(status)) {
+        if (status.getCode() == Status.Code.INVALID_ARGUMENT || Failure.isDenial(status)) {
             warn(String.valueOf(status.getDescription()));
         }
     }

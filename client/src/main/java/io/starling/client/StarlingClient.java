@@ -33,7 +33,6 @@ import java.util.function.Consumer;
 public final class StarlingClient implements AutoCloseable {
     private final ClientOptions options;
     private final List<Loop> loops = new ArrayList<>();
-    private final AddressTurns addressTurns = new AddressTurns();
     private final Loop callLoop;
     private final Directory directory;
     private final Calls calls;
@@ -142,7 +141,8 @@ public final class StarlingClient implements AutoCloseable {
     }
 
     public CompletableFuture<ClusterStatus> status() {
-        return calls.call(StarlingGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), StarlingClient::only);
+        return calls.callEvenWithoutCluster(
+                StarlingGrpc.getStatusMethod(), StatusRequest.getDefaultInstance(), StarlingClient::only);
     }
 
     /** Starts to move all work off a node, given by its name or public address. {@link #status} shows when it is done. */
@@ -182,7 +182,6 @@ public final class StarlingClient implements AutoCloseable {
 
     private Loop newLoop(String name) {
         var loop = options.loops.make(name, options);
-        loop.addressTurns = addressTurns;
         loops.add(loop);
         return loop;
     }

@@ -136,7 +136,6 @@ final class WatchStream extends Link {
 
     void onFed(StandingQuery query) {
         watcher.onServed(query);
-        query.registration.fedBy = cluster();
         feeding++;
         fed.set(query.registration.number);
         onTold(query);
@@ -165,7 +164,7 @@ final class WatchStream extends Link {
             if (registration.stream == this) {
                 registration.queued = false;
                 if (query.askedVersion > registration.sentVersion) {
-                    Sent sent = watcher.addWatch(query, cluster(), outgoing);
+                    Sent sent = watcher.addWatch(query, outgoing);
                     registration.sentVersion = sent.version;
                     withoutReceipt.add(sent);
                     sendIfFull();
@@ -340,7 +339,8 @@ final class WatchStream extends Link {
         long snapshot = coverage.narrow(others);
         snapshot =
                 others.stream().mapToLong(number -> numbered(number).through()).reduce(snapshot, Math::min);
-        watcher.report(new StreamProgress(id, gateway, snapshot, reportedStale, feeding, unreportedResults, except));
+        watcher.report(new StreamProgress(
+                id, Addresses.serverOf(gateway), snapshot, reportedStale, feeding, unreportedResults, except));
         unreportedResults = 0;
     }
 

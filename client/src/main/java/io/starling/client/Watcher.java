@@ -118,12 +118,11 @@ final class Watcher {
         }
     }
 
-    /** Appends the query's newest definition. An area whose result is held goes on from that, in its cluster. */
-    WatchStream.Sent addWatch(StandingQuery query, String cluster, WatchOps target) {
+    /** Appends the query's newest definition. An area whose result is held goes on from that. */
+    WatchStream.Sent addWatch(StandingQuery query, WatchOps target) {
         synchronized (inbox) {
             boolean area = query.askedArea;
-            boolean based =
-                    area && query.shownVersion == query.askedVersion && query.registration.fedBy.equals(cluster);
+            boolean based = area && query.shownVersion == query.askedVersion;
             target.addWatch(query.request, based ? query.shown.exactAt : 0);
             return new WatchStream.Sent(
                     query, query.registration.stay, query.askedVersion, area && !query.moves, based);
@@ -220,21 +219,24 @@ final class Watcher {
     void onEnd(WatchStream stream, Status status) {
         streams.remove(stream);
         backoff.failed(stream.gateway, loop.now(), 0);
-        if (StarlingException.isLackOfRoom(status)) {
+        if (Failure.isLackOfRoom(status)) {
             // Or an area that fits nowhere would end one stream after another.
             List<StandingQuery> suspects = stream.queries.stream()
                     .filter(query -> query.askedArea && query.shownVersion != query.askedVersion)
                     .toList();
-            suspects.forEach(query -> onNoRoom(stream, query, StarlingException.describe(stream.gateway, status)));
+            suspects.forEach(query -> onNoRoom(stream, query, new Failure(stream.gateway, status).message()));
         }
         List<StandingQuery> lastFirst = new ArrayList<>(stream.queries);
         Collections.reverse(lastFirst);
         evacuate(stream, lastFirst);
         if (directory.isDeniedByAll(status) && streams.stream().noneMatch(Link::wasHeard)) {
-            var error = new StarlingException(stream.gateway, status);
-            placement.homeless().forEach(query -> fail(query, error));
-            placement.rejects.waiting().forEach(query -> fail(query, error));
+            failUnplaced(new Failure(stream.gateway, status).asException());
         }
+    }
+
+    private void failUnplaced(StarlingException error) {
+        placement.homeless().forEach(query -> fail(query, error));
+        placement.rejects.waiting().forEach(query -> fail(query, error));
     }
 
     private void wake() {
@@ -279,6 +281,9 @@ final class Watcher {
         List<String> wanted = directory.addresses();
         takeIn();
         List.copyOf(streams).forEach(Link::keepsToCluster);
+        if (directory.conflict() != null) {
+            failUnplaced(directory.notCallable());
+        }
         standings.review(queryCount);
         for (WatchStream stream : List.copyOf(streams)) {
             if (stream.queries.isEmpty() && !wanted.contains(stream.gateway)) {

@@ -106,7 +106,7 @@ final class WriteLinks {
     private long answeredBytes;
     private long lastNumber;
     private int turn;
-    private String trouble = "No gateway took it in time";
+    private @Nullable Failure trouble;
 
     WriteLinks(Loop loop, Directory directory, ClientOptions options, Listener listener) {
         this.loop = loop;
@@ -121,7 +121,9 @@ final class WriteLinks {
 
     /** Why a write might not get sent. */
     String trouble() {
-        return Objects.requireNonNullElse(directory.conflict(), trouble);
+        Failure failure = trouble == null ? directory.failure() : trouble.orIfMoreTelling(directory.failure());
+        return Objects.requireNonNullElse(
+                directory.conflict(), failure == null ? "No gateway took it in time" : failure.message());
     }
 
     /** Returns false if no gateway can take the batch now. */
@@ -283,9 +285,9 @@ final class WriteLinks {
         void onEnd(Status status) {
             links.remove(this);
             backoff.failed(gateway, loop.now(), 0);
-            String reason = StarlingException.describe(gateway, status);
+            String reason = new Failure(gateway, status).message();
             if (!status.isOk()) {
-                trouble = reason;
+                trouble = new Failure(gateway, status);
             }
             for (Request request : unanswered.values()) {
                 if (request.batch != null) {

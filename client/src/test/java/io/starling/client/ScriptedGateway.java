@@ -62,7 +62,8 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     /** It fails every new call. */
     volatile boolean down;
 
-    volatile Runnable onStatus = () -> {};
+    /** It names its cluster, and then fails every new call. */
+    volatile boolean leaderless;
 
     volatile BiConsumer<WriteRequest, StreamObserver<WriteReply>> onWrite =
             (request, replies) -> replies.onNext(reply(request, Outcome.APPLIED));
@@ -136,7 +137,6 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
         statusCalls.incrementAndGet();
-        onStatus.run();
         Runnable answer = () -> {
             replies.onNext(status);
             replies.onCompleted();
@@ -266,21 +266,34 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         @Override
         public <Q, A> ServerCall.Listener<Q> interceptCall(
                 ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-            String meant = headers.get(CallHeaders.CLUSTER);
-            if (down) {
-                call.close(Status.UNAVAILABLE, new Metadata());
-                return new ServerCall.Listener<>() {};
-            } else if (meant != null && !meant.equals(status.getClusterId())) {
-                callsForAnotherCluster.incrementAndGet();
-                call.close(Status.UNAVAILABLE.withDescription("another cluster"), new Metadata());
-                return new ServerCall.Listener<>() {};
-            }
-            String shown = headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
-            if (requiredToken.isEmpty() || ("Bearer " + requiredToken).equals(shown)) {
+            Status refusal = refusalOf(headers);
+            if (refusal.isOk()) {
                 return next.startCall(call, headers);
             }
-            call.close(Status.UNAUTHENTICATED.withDescription("wrong token"), new Metadata());
+            if (leaderless) {
+                var named = new Metadata();
+                named.put(CallHeaders.CLUSTER, status.getClusterId());
+                call.sendHeaders(named);
+            }
+            call.close(refusal, new Metadata());
             return new ServerCall.Listener<>() {};
+        }
+
+        /** In the order in which a node checks. */
+        private Status refusalOf(Metadata headers) {
+            if (down || leaderless) {
+                return Status.UNAVAILABLE;
+            }
+            String shown = headers.get(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER));
+            if (!requiredToken.isEmpty() && !("Bearer " + requiredToken).equals(shown)) {
+                return Status.UNAUTHENTICATED.withDescription("wrong token");
+            }
+            String meant = headers.get(CallHeaders.CLUSTER);
+            if (meant != null && !meant.equals(status.getClusterId())) {
+                callsForAnotherCluster.incrementAndGet();
+                return Status.UNAVAILABLE.withDescription("another cluster");
+            }
+            return Status.OK;
         }
     }
 }

@@ -1,143 +1,125 @@
 package io.starling.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.EquivalentAddressGroup;
-import io.grpc.NameResolver;
-import io.grpc.NameResolverProvider;
-import io.grpc.NameResolverRegistry;
 import io.grpc.Status;
-import io.grpc.StatusOr;
 import io.starling.api.v1.Outcome;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
 import java.time.Duration;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One host name has the addresses of two gateways. The first takes connections, but is of no use. */
-class SeveralAddressesTest {
-    private static final String NAME = "starling.invalid:7000";
-    private static final Duration PATIENCE = Duration.ofSeconds(40);
+/** One name has the addresses of two gateways, and DNS rotates them with each answer. */
+class SeveralAddressesTest extends TwoGateways {
+    private static final String NAME = "fleet_starling:7000";
 
-    private final ScriptedGateway first = ScriptedGateway.onLoopback();
-    private final ScriptedGateway second = ScriptedGateway.onLoopback();
-    private final NameResolverProvider dns = new TwoAddresses();
-    private final ClientOptions options =
-            ClientOptions.servers(NAME).pinned(true).timeout(PATIENCE).retryFor(PATIENCE);
+    private final List<String> addresses = new ArrayList<>(List.of(first.address, second.address));
 
-    @BeforeEach
-    void start() {
-        first.status = ScriptedGateway.cluster("c", first.node(), second.node());
-        second.status = first.status;
-        NameResolverRegistry.getDefaultRegistry().register(dns);
+    private ClientOptions byName() {
+        time.names.put(NAME, () -> {
+            Collections.rotate(addresses, 1);
+            return List.copyOf(addresses);
+        });
+        return options(List.of(NAME)).pinned(true).timeout(Duration.ofSeconds(30));
     }
 
-    @AfterEach
-    void stop() {
-        NameResolverRegistry.getDefaultRegistry().deregister(dns);
-        first.close();
-        second.close();
-    }
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aNewClientGoesRoundASilentAddress(int silent) {
+        both.get(silent).silent = true;
+        StarlingClient client = connect(byName());
 
-    @Test
-    void aNewClientGoesRoundASilentAddress() {
-        first.silent = true;
-
-        try (var client = StarlingClient.connect(options)) {
-            assertThat(client.status().join()).isEqualTo(second.status);
-            assertThat(write(client, 1)).isEqualTo(Outcome.APPLIED);
-        }
+        assertThat(time.await(client.status())).isEqualTo(second.status);
+        assertThat(write(client).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(time.nanos()).isLessThan(1000 * Loop.MILLI);
     }
 
     @Test
     void aRunningClientLeavesAnAddressWhoseCallsFail() {
-        try (var client = StarlingClient.connect(options)) {
-            assertThat(write(client, 1)).isEqualTo(Outcome.APPLIED);
+        StarlingClient client = connect(byName());
+        assertThat(write(client).outcome()).isEqualTo(Outcome.APPLIED);
 
-            first.down = true;
-            first.onWrite = (request, replies) -> replies.onError(Status.UNAVAILABLE.asException());
+        first.down = true;
+        first.onWrite = (request, replies) -> replies.onError(Status.UNAVAILABLE.asException());
 
-            assertThat(write(client, 2)).isEqualTo(Outcome.APPLIED);
-        }
+        assertThat(List.of(write(client), write(client))).allMatch(WriteResult::isApplied);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void anotherClusterAtOneOfTheAddressesIsAnErrorAtTheStartUnlessTheIdIsGiven(int at) throws InterruptedException {
+        ScriptedGateway stranger = both.get(at);
+        stranger.status = ScriptedGateway.cluster("trial", stranger.node());
+        StarlingClient client = connect(byName());
+
+        assertThatThrownBy(() -> time.await(client.status())).hasMessageContaining("different clusters");
+        assertThat(write(client).error()).contains("different clusters");
+        Export export = client.export();
+        time.settle();
+        assertThatThrownBy(export::next).hasMessageContaining("different clusters");
+
+        assertThat(write(connect(byName().clusterId("c"))).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(stranger.openStreamsFor).isEmpty();
     }
 
     @Test
-    void anotherClusterAtOneOfTheAddressesIsNotTakenForASuccessor() {
+    void aNodeCountsForItsClusterWhileThatHasNoLeader() {
+        first.leaderless = true;
         second.status = ScriptedGateway.cluster("trial", second.node());
-        try (var client = StarlingClient.connect(options)) {
-            assertThat(client.status().join().getClusterId()).isEqualTo("c");
 
-            second.onStatus = () -> first.down = false;
-            first.down = true;
-
-            assertThat(client.status().join().getClusterId()).isEqualTo("c");
-            assertThat(second.statusCalls).hasPositiveValue();
-        }
+        assertThatThrownBy(() -> time.await(connect(byName()).status())).hasMessageContaining("different clusters");
     }
 
     @Test
-    void oneAtAllOfThemIs() {
-        try (var client = StarlingClient.connect(options)) {
-            assertThat(client.status().join().getClusterId()).isEqualTo("c");
+    void anotherClusterThatComesLaterIsNotUsedAtOneAddressOrAtAll() {
+        StarlingClient client = connect(byName());
+        time.await(client.status());
 
-            second.status = ScriptedGateway.cluster("restored", first.node(), second.node());
-            first.status = second.status;
+        second.status = ScriptedGateway.cluster("restored", first.node(), second.node());
+        time.advance(5000);
+        assertThat(time.await(client.status()).getClusterId()).isEqualTo("c");
 
-            assertThat(client.status().join().getClusterId()).isEqualTo("restored");
-        }
+        first.status = second.status;
+        time.advance(5000);
+        assertThatThrownBy(() -> time.await(client.status())).hasMessageContaining("another cluster");
+        assertThat(write(client).outcome()).isEqualTo(Outcome.REFUSED);
     }
 
-    private static Outcome write(StarlingClient client, long seq) {
-        return client.write(Writes.update("car", seq, 0, 0).build()).join().outcome();
+    @Test
+    void waitsForANameThatIsNotKnownYetOutlastsItsLossAndFollowsItToNewAddresses() {
+        addresses.clear();
+        StarlingClient client = connect(byName());
+        assertThatThrownBy(() -> time.await(client.status())).hasMessageContaining("Cannot reach " + NAME);
+        assertThat(write(client).error()).contains("Cannot reach " + NAME);
+
+        addresses.add(first.address);
+        time.await(client.status());
+        addresses.clear();
+        time.advance(5000);
+        time.await(client.status());
+        assertThat(second.statusCalls).hasValue(0);
+
+        first.down = true;
+        addresses.add(second.address);
+        assertThat(write(client).outcome()).isEqualTo(Outcome.APPLIED);
+        time.advance(5000);
+        int asked = first.statusCalls.get();
+        first.down = false;
+        time.advance(5000);
+        assertThat(first.statusCalls).hasValue(asked);
     }
 
-    private static EquivalentAddressGroup addressOf(ScriptedGateway gateway) {
-        int port = ClientOptions.parseAddress(gateway.address).getPort();
-        return new EquivalentAddressGroup(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "production", "0x1f", "12345678901234567"})
+    void namesAnIdThatIsNone(String id) {
+        assertThatThrownBy(() -> byName().clusterId(id)).hasMessageContaining(id);
     }
 
-    /** Takes the place of gRPC's own resolver. */
-    private final class TwoAddresses extends NameResolverProvider {
-        @Override
-        protected boolean isAvailable() {
-            return true;
-        }
-
-        @Override
-        protected int priority() {
-            return 10;
-        }
-
-        @Override
-        public String getDefaultScheme() {
-            return "dns";
-        }
-
-        @Override
-        public NameResolver newNameResolver(URI target, NameResolver.Args args) {
-            var addresses = Stream.of(first, second)
-                    .map(SeveralAddressesTest::addressOf)
-                    .toList();
-            return new NameResolver() {
-                @Override
-                public String getServiceAuthority() {
-                    return NAME;
-                }
-
-                @Override
-                public void start(Listener2 listener) {
-                    listener.onResult(ResolutionResult.newBuilder()
-                            .setAddressesOrError(StatusOr.fromValue(addresses))
-                            .build());
-                }
-
-                @Override
-                public void shutdown() {}
-            };
-        }
+    private WriteResult write(StarlingClient client) {
+        return time.await(client.write(Writes.update("car", 1, 0, 0).build()));
     }
 }

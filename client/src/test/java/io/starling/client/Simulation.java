@@ -1,12 +1,19 @@
 package io.starling.client;
 
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.grpc.inprocess.InProcessChannelBuilder;
+import java.net.UnknownHostException;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +24,9 @@ final class Simulation implements Loop.Factory {
     private static final int PATIENCE_MILLIS = 60_000;
 
     private record Task(long dueNanos, long number, Runnable body) {}
+
+    /** What DNS answers for a server. Any other stands for itself. */
+    final Map<String, Supplier<List<String>>> names = new HashMap<>();
 
     private final Queue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::number));
@@ -97,7 +107,16 @@ final class Simulation implements Loop.Factory {
         }
 
         @Override
-        ManagedChannel channelTo(String gateway, int turn) {
+        void lookUp(String server, BiConsumer<List<String>, Status> whenDone) {
+            List<String> found =
+                    names.getOrDefault(server, () -> List.of(server)).get();
+            Status status =
+                    found.isEmpty() ? Status.UNAVAILABLE.withCause(new UnknownHostException(server)) : Status.OK;
+            execute(() -> whenDone.accept(found, status));
+        }
+
+        @Override
+        ManagedChannel channelTo(String gateway) {
             return InProcessChannelBuilder.forName(gateway)
                     .executor(this::execute)
                     .disableRetry()

@@ -510,27 +510,15 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
-    void anAreaStartsAnewInAnotherCluster() {
-        query.replace(Queries.circle(13.4, 52.5, 100).build());
-        pass(50);
-        streamOf(home).send(accepted(2, snapshot, reset("a")));
-
-        both.forEach(gateway -> gateway.status = ScriptedGateway.cluster("restored", first.node(), second.node()));
-        pass(2500);
-
-        assertThat(both.stream().flatMap(gateway -> streamOf(gateway).watches.stream()))
-                .singleElement()
-                .matches(watch -> watch.getVersion() == 2 && watch.getSince() == 0);
-    }
-
-    @Test
     void aResultOfTheFormerClusterIsStaleThoughTheNewOnesClockIsBehind() {
         snapshot += 1_000_000;
         pass(100);
         both.forEach(gateway -> gateway.status = ScriptedGateway.cluster("restored", first.node(), second.node()));
+        both.forEach(gateway -> streamOf(gateway).fail("it was replaced"));
         snapshot = 1000;
         pass(2500);
 
+        assertThat(both).allMatch(gateway -> gateway.subscribers.isEmpty());
         assertThat(query.result().stale()).isTrue();
         assertThat(heard).endsWith("stale");
     }

@@ -20,12 +20,14 @@ abstract class TwoGateways {
         both.forEach(gateway -> gateway.status = ScriptedGateway.cluster("c", first.node(), second.node()));
     }
 
-    /** gRPC keeps a call's deadline on the real clock, so that one is set out of reach. */
     ClientOptions options(ScriptedGateway... given) {
-        var options = ClientOptions.servers(
-                        Arrays.stream(given).map(gateway -> gateway.address).toList())
-                .timeout(Duration.ofHours(1))
-                .executor(Runnable::run);
+        return options(Arrays.stream(given).map(gateway -> gateway.address).toList());
+    }
+
+    /** gRPC keeps a call's deadline on the real clock, so that one is set out of reach. */
+    ClientOptions options(List<String> servers) {
+        var options =
+                ClientOptions.servers(servers).timeout(Duration.ofHours(1)).executor(Runnable::run);
         options.loops = time;
         return options;
     }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The given addresses differ in their cluster, their tokens or their room. */
 class UnevenGatewaysTest extends TwoGateways {
@@ -36,19 +35,20 @@ class UnevenGatewaysTest extends TwoGateways {
         assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
         second.status = first.status;
         time.advance(10_000);
-        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "clients-6: a new client writes to a stranger while only that answers",
-            withExceptions = AssertionError.class)
     void writesNothingToAStrangerWhileItsOwnClusterIsDown() {
         first.down = true;
         second.status = ScriptedGateway.cluster("stranger", second.node());
-        StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
+        StarlingClient client =
+                connect(options(first, second).timeout(Duration.ofSeconds(30)).clusterId(" 00C\n"));
 
         assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
+        first.down = false;
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(second.openStreamsFor).isEmpty();
     }
 
     @Test
@@ -66,23 +66,21 @@ class UnevenGatewaysTest extends TwoGateways {
         assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
     }
 
-    /** As when a balancer is reloaded: the calls that are open stay with the first cluster. */
     @Test
-    void endsItsOpenStreamsWhenItGoesOverToAnotherCluster() {
-        first.status = ScriptedGateway.cluster("old", first.node());
-        StarlingClient client = connect(options(first).pinned(true).behind(() -> false));
+    void endsItsOpenStreamsWhenALateAddressNamesAnotherCluster() {
+        first.status = ScriptedGateway.cluster("stranger", first.node());
+        second.down = true;
+        StarlingClient client = connect(options(first, second));
         time.await(client.write(CAR));
         time.await(client.query(NEAREST));
         client.watch("zone", AREA, (query, changes) -> {});
         time.advance(100);
-        assertThat(first.openStreamsFor).hasSize(4);
+        assertThat(first.openStreamsFor).hasSize(3);
 
-        first.status = ScriptedGateway.cluster("restored", first.node());
-        time.advance(1000);
-        time.await(client.write(CAR));
-        time.await(client.query(NEAREST));
+        second.down = false;
+        time.advance(2000);
 
-        assertThat(first.openStreamsFor).hasSize(4).containsOnly("restored");
+        assertThat(both).allMatch(gateway -> gateway.openStreamsFor.isEmpty());
     }
 
     @Test

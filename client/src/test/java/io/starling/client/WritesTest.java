@@ -265,7 +265,7 @@ class WritesTest extends TwoGateways {
     }
 
     @Test
-    void writesToAnotherClusterOnlyOnceMostOfTheGivenAddressesLeadThere() {
+    void writesToNoOtherClusterThoughAllTheGivenAddressesComeToLeadThere() {
         StarlingClient client = connect(options(first, second).retryFor(Duration.ofSeconds(3)));
         time.advance(100);
         first.onWrite = (request, replies) -> replies.onNext(reply(request, Outcome.REFUSED));
@@ -276,7 +276,7 @@ class WritesTest extends TwoGateways {
         first.status = ScriptedGateway.cluster("stranger", first.node(), second.node());
         second.status = first.status;
         time.advance(3000);
-        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.APPLIED);
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
     }
 
     @Test

@@ -23,6 +23,13 @@ final class ServerOptions {
     List<String> servers = List.of();
 
     @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            defaultValue = "${env:STARLING_CLUSTER_ID:-}",
+            description = "Use no other cluster than this one. Default: STARLING_CLUSTER_ID.")
+    String clusterId = "";
+
+    @Option(
             names = "--token",
             paramLabel = "TOKEN",
             defaultValue = "${env:STARLING_TOKEN}",
@@ -87,8 +94,10 @@ final class ServerOptions {
     }
 
     private ClientOptions options() {
-        var options = ClientOptions.servers(servers).timeout(Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
-        if (token != null && !token.isEmpty()) {
+        var options = ClientOptions.servers(servers)
+                .clusterId(clusterId)
+                .timeout(Duration.ofMillis(Math.round(timeoutSeconds * 1000)));
+        if (token != null && !token.isBlank()) {
             options.token(token);
         }
         if (authority != null) {

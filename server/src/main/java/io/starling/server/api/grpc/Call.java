@@ -84,14 +84,21 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         send(message.toByteString());
     }
 
+    /** Once at most, and before any message. */
+    final synchronized void sendHeaders(Metadata headers) {
+        if (!closed) {
+            headersSent = true;
+            call.sendHeaders(headers);
+        }
+    }
+
     /** Takes a copy, so the bytes may change afterwards. */
     final synchronized void send(ByteString message) {
         if (closed) {
             return;
         }
         if (!headersSent) {
-            headersSent = true;
-            call.sendHeaders(new Metadata());
+            sendHeaders(new Metadata());
         }
         if (waiting.isEmpty() && call.isReady()) {
             transmit(message);

@@ -154,7 +154,14 @@ public final class GrpcService {
         Retirements.retire(ports.writes(), request.getSource(), call.reply(reply -> answer(call, reply)));
     }
 
+    /** The headers go at once, so that a client learns the node's cluster even while that has no leader. */
     private void status(StatusRequest unused, Call<?> call) {
+        long cluster = ports.admin().cluster();
+        if (cluster != 0) {
+            var named = new Metadata();
+            named.put(CallHeaders.CLUSTER, MeantCluster.name(cluster));
+            call.sendHeaders(named);
+        }
         ports.admin().status(call.reply(status -> answer(call, status)));
     }
 

@@ -18,7 +18,9 @@ public final class MeantCluster {
         return Optional.of(
                 own == 0
                         ? "The node has not joined its cluster yet. Try another node."
-                        : "The node is of another cluster than the one that this client has been using.");
+                        : "The node is of another cluster (" + name(own)
+                                + ") than this client. If that one has replaced"
+                                + " the client's, restart the client with its id.");
     }
 
     public static String name(long cluster) {
