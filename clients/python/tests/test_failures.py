@@ -31,7 +31,8 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         outcomes = self.replies.pop(0) if self.replies else ["refused"]
         if outcomes is None:
             return web.Response(status=502)
-        return web.Response(text="".join(json.dumps({"id": "car", "outcome": each}) + "\n" for each in outcomes))
+        lines = [each if isinstance(each, dict) else {"outcome": each} for each in outcomes]
+        return web.Response(text="".join(json.dumps({"id": "car", **line}) + "\n" for line in lines))
 
     async def watch(self, request):
         socket, pings = web.WebSocketResponse(), asyncio.LifoQueue()
@@ -51,6 +52,28 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.outcomes([MARK]), ["refused"])
         self.replies = [None]
         self.assertEqual(await self.outcomes([MARK]), ["unknown"])
+
+    async def test_until_is_the_latest_of_all_attempts_and_only_if_each_has_one(self):
+        early, late = ({"outcome": "unknown", "until": until} for until in (5, 9))
+        for replies, until in (([[late], [early]], 9), ([[early], ["refused"], [late]], 9), ([None, [late]], None),
+                               ([[late], None, [late]], None), ([[late], ["superseded"]], None)):
+            self.replies = replies
+            self.assertEqual((await self.starling.write([PLAIN]))[0].get("until"), until)
+
+    async def test_each_attempt_has_the_clusters_time_and_longer_to_arrive(self):
+        async def serve(request):
+            if request.path == "/readyz":
+                return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
+            stamps.append([round(int(request.headers[f"Starling-{name}"]), -1) for name in ("Sent", "Deadline")])
+            self.now += 0.25
+            return web.Response(status=502)
+
+        stamps = []
+        server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
+        self.stop_clock()
+        async with Starling(str(server.make_url("")), retry_for=0.4) as starling:
+            await starling.write([MARK])
+        self.assertEqual(stamps, [[70_000, 71_000], [70_250, 72_250], [70_500, 74_500]])
 
     async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
         self.replies = [["applied"], ["applied", "conflict"]]

@@ -1,16 +1,19 @@
 """The client against mock nodes of two clusters."""
 import asyncio
 import unittest
+from unittest import mock
 
 from aiohttp import test_utils, web
-from starling_client import Starling
+from starling_client import Starling, StarlingError
 
 REPORT = {"op": "update", "id": "car", "seq": 1, "lon": 0, "lat": 0}
 
 
 class IdentityTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
-        self.clusters, self.full, self.applied, self.streams = {}, set(), [], asyncio.Queue()
+        for module in ("identity", "stream"):
+            self.enterContext(mock.patch(f"starling_client.{module}.log"))
+        self.clusters, self.applied, self.streams = {}, [], asyncio.Queue()
         app = web.Application()
         app.add_routes([web.route("*", "/{node}/{path:.*}", self.serve)])
         self.server = await self.enterAsyncContext(test_utils.TestServer(app))
@@ -32,22 +35,44 @@ class IdentityTest(unittest.IsolatedAsyncioTestCase):
             await socket.send_json({"progress": 1, "stale": False, "except": []})
         return socket
 
-    async def client(self, **clusters):
+    async def client(self, cluster_id=None, **clusters):
         self.clusters = clusters
         servers = [str(self.server.make_url(f"/{node}")) for node in clusters]
-        return await self.enterAsyncContext(Starling(*servers, patience=60, retry_for=1))
+        return await self.enterAsyncContext(Starling(*servers, cluster_id=cluster_id, patience=60, retry_for=1))
 
     async def outcome(self, starling):
         return (await starling.write([REPORT]))[0]
 
-    async def test_it_starts_with_the_cluster_of_most_servers(self):
-        for _ in range(30):
-            await self.outcome(await self.client(a="ours", b="other", c="ours"))
-        self.assertEqual(self.applied, ["ours"] * 30)
-
-    async def test_it_says_so_if_no_cluster_has_most(self):
-        self.assertIn("different clusters", (await self.outcome(await self.client(a="ours", b="other")))["error"])
+    async def test_servers_of_different_clusters_are_an_error(self):
+        starling = await self.client(a="ours", b="other", c="ours")
+        result = await self.outcome(starling)
+        self.assertEqual(result["outcome"], "refused")
+        self.assertIn("different clusters", result["error"])
+        with self.assertRaisesRegex(StarlingError, "different clusters"):
+            await anext(aiter(starling.watch({"ids": ["car"]})))
         self.assertEqual(self.applied, [])
+
+    async def test_with_an_id_it_waits_for_its_own_cluster(self):
+        starling = await self.client("c1", a=None, b="other")
+        await self.outcome(starling)
+        self.clusters["a"] = "c1"
+        await self.outcome(starling)
+        self.assertEqual(self.applied, ["c1"])
+
+    async def test_an_id_is_hexadecimal(self):
+        for id in ("0", "production", "1" * 17):
+            with self.assertRaisesRegex(ValueError, id):
+                Starling("127.0.0.1:1", cluster_id=id)
+
+    async def test_it_stops_when_a_late_server_contradicts_the_only_one_that_was_up(self):
+        self.enterContext(mock.patch("starling_client.route.SURVEY_EVERY_SECONDS", 0))
+        starling = await self.client(a=None, b="other")
+        watch = starling.watch({"ids": ["car"]})
+        await self.streams.get()
+        self.clusters["a"] = "ours"
+        with self.assertRaisesRegex(StarlingError, "different clusters"):
+            await asyncio.wait_for(anext(aiter(watch)), 60)
+        self.assertEqual((await self.outcome(starling))["outcome"], "refused")
 
     async def test_it_says_why_no_server_has_answered(self):
         plain = [str(self.server.make_url(f"/{node}").with_scheme("https")) for node in "ab"]
@@ -63,10 +88,9 @@ class IdentityTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.applied, ["ours"])
         self.assertTrue(self.streams.empty())
 
-    async def test_writes_and_the_stream_go_over_once_most_servers_have(self):
-        starling = await self.client(a="ours", b="ours", c="ours")
-        starling.watch({"ids": ["car"]})
-        self.assertEqual(await self.streams.get(), "ours")
-        self.clusters = dict.fromkeys("abc", "restored")
-        self.assertEqual((await self.outcome(starling))["outcome"], "applied")
-        self.assertEqual(await asyncio.wait_for(self.streams.get(), 30), "restored")
+    async def test_it_does_not_follow_its_only_server_to_another_cluster(self):
+        starling = await self.client(a="ours")
+        await self.outcome(starling)
+        self.clusters = {"a": "restored"}
+        await self.outcome(starling)
+        self.assertEqual(self.applied, ["ours"])

@@ -1,31 +1,76 @@
-// Which of a name's addresses a new connection goes to.
-import dns, { type LookupAddress } from 'node:dns';
-import { isIP, type LookupFunction } from 'node:net';
+// The addresses that the given servers stand for. Each is judged by itself, so the order of DNS does not matter.
+import dns from 'node:dns';
+import { isIP } from 'node:net';
 
-/** Whether its host is a name, which may have several addresses. */
-export function hasName(url: string): boolean {
-  return !isIP(new URL(url).hostname.replace(/^\[|\]$/g, ''));
+/** One IP address of a server. Requests and TLS still use the name in the URL. */
+export class Address {
+  /** @param ip undefined for a name that has never been found, which each connection then looks up by itself */
+  constructor(
+    readonly url: string,
+    readonly ip: string | undefined,
+  ) {}
+
+  get family(): number {
+    return isIP(this.ip ?? '');
+  }
+
+  toString(): string {
+    return this.ip && this.ip !== hostOf(this.url) ? `${this.url} at ${this.ip}` : this.url;
+  }
 }
 
-export function addressesOf(url: string, signal: AbortSignal): Promise<LookupAddress[]> {
-  return new Promise((resolve, reject) => {
-    signal.addEventListener('abort', () => reject(new Error('no answer')));
-    dns.lookup(new URL(url).hostname, { all: true }, (failure, found) => (failure ? reject(failure) : resolve(found)));
-  });
+export class Addresses {
+  readonly urls: readonly string[];
+  /** In the order of their turns. Each server has at least one. */
+  queue: Address[];
+  readonly #lookups = new Map<string, Promise<void>>();
+
+  constructor(servers: readonly string[]) {
+    if (servers.length === 0) throw new TypeError('Give at least one server, as HOST:PORT or a URL.');
+    const urls = servers.map((server) => new URL(server.includes('://') ? server : `http://${server.trim()}`));
+    this.urls = [...new Set(urls.map(({ href }) => href.replace(/\/$/, '')))];
+    this.queue = shuffled(this.urls.map((url) => new Address(url, isIP(hostOf(url)) ? hostOf(url) : undefined)));
+  }
+
+  /** Looks the names up. An answer that takes longer counts when it comes. */
+  async refresh(ms: number): Promise<void> {
+    const lookups = this.urls
+      .filter((url) => !isIP(hostOf(url)))
+      .map((url) => this.#lookups.get(url) ?? this.#lookUp(url));
+    let timer: NodeJS.Timeout | undefined;
+    await Promise.race([Promise.all(lookups), new Promise((late) => (timer = setTimeout(late, ms)))]);
+    clearTimeout(timer);
+  }
+
+  putLast(isLast: (address: Address) => boolean): void {
+    this.queue.sort((one, other) => Number(isLast(one)) - Number(isLast(other)));
+  }
+
+  /** A name that is not found keeps the addresses that it had. */
+  #lookUp(url: string): Promise<void> {
+    const lookup = new Promise<void>((done) => {
+      dns.lookup(hostOf(url), { all: true }, (failure, answer) => {
+        if (!failure && answer.length > 0) this.#replace(url, new Set(answer.map(({ address }) => address)));
+        done();
+      });
+    }).finally(() => this.#lookups.delete(url));
+    this.#lookups.set(url, lookup);
+    return lookup;
+  }
+
+  #replace(url: string, ips: Set<string | undefined>): void {
+    const kept = this.queue.filter((each) => each.url !== url || ips.delete(each.ip));
+    this.queue = [...shuffled([...ips].map((ip) => new Address(url, ip))), ...kept];
+  }
 }
 
-/** Gives each address its turn. Node would stay with the first that accepts, as a frozen or cut-off node still does. */
-export function lookupInTurns(): LookupFunction {
-  /** For each name, the addresses that have had a turn, the latest last. */
-  const turns = new Map<string, string[]>();
-  return (name, options, done) =>
-    dns.lookup(name, { ...options, all: true }, (failure, found) => {
-      if (failure) return done(failure, []);
-      const used = (turns.get(name) ?? []).filter((each) => found.some(({ address }) => address === each));
-      const ordered = found.toSorted((one, other) => used.indexOf(one.address) - used.indexOf(other.address));
-      const { address, family } = ordered[0]!;
-      turns.set(name, [...used.filter((each) => each !== address), address]);
-      if (options.all) done(null, ordered);
-      else done(null, address, family);
-    });
+export function shuffled<Item>(items: Item[]): Item[] {
+  return items
+    .map((item) => ({ item, rank: Math.random() }))
+    .sort((one, other) => one.rank - other.rank)
+    .map(({ item }) => item);
+}
+
+function hostOf(url: string): string {
+  return new URL(url).hostname.replace(/^\[|\]$/g, '');
 }

@@ -2,16 +2,19 @@
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { faultOf, parse, parseBytes, stringify } from './json.js';
-import { StarlingError, toMember } from './messages.js';
+import { StarlingError, Unanswered, Unsent, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
-import { Nodes, Unanswered, hasLasted } from './nodes.js';
+import { Nodes, hasLasted, type Attempt } from './nodes.js';
 import { requests, withReleaseKey } from './order.js';
+import { Route } from './route.js';
 import { Stream } from './stream.js';
 import type { Watch } from './watch.js';
 
 const FEWEST_IN_A_REQUEST = 50;
 
 export interface Options {
+  /** The only cluster that it may use. Default: the one that it finds at its start. */
+  clusterId?: string;
   token?: string;
   /** The silence after which a request or the stream goes to the next server. Default: 1000. */
   patienceMs?: number;
@@ -25,8 +28,8 @@ export class Starling {
   readonly #stream: Stream;
 
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
-  constructor(servers: readonly string[], { token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
-    this.#nodes = new Nodes(servers, token, patienceMs, retryForMs);
+  constructor(servers: readonly string[], { clusterId, token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
+    this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs), patienceMs, retryForMs);
     this.#stream = new Stream(this.#nodes);
   }
 
@@ -105,13 +108,13 @@ export class Starling {
 
   async #read<Answer>(path: string, body?: Query): Promise<Answer | undefined> {
     let cause: Unanswered | undefined;
-    for await (const silenceMs of this.#nodes.attempts()) {
+    for await (const attempt of this.#nodes.attempts()) {
       try {
-        const reply = await this.#nodes.request(path, body && JSON.stringify(body), silenceMs);
+        const reply = await this.#nodes.request(path, body && JSON.stringify(body), attempt);
         return reply === undefined ? undefined : parseBytes(reply);
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
-        cause = failure;
+        if (!cause || !(failure instanceof Unsent)) cause = failure;
       }
     }
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
@@ -122,20 +125,22 @@ export class Starling {
     let places = [...writes.keys()];
     let most = places.length;
     pieces: while (places.length > 0) {
-      for await (const silenceMs of this.#nodes.attempts()) {
-        const [url, sent, start] = [this.#nodes.current, places.slice(0, most), performance.now()];
+      for await (const attempt of this.#nodes.attempts()) {
+        const [sent, start] = [places.slice(0, most), performance.now()];
         const piece = sent.map((place) => writes[place]!);
-        for (const [index, result] of (await this.#attempt(path, piece, silenceMs)).entries()) {
-          const place = sent[index]!;
-          if (result.outcome === 'refused' && results[place]!.outcome === 'unknown') result.outcome = 'unknown';
-          results[place] = result;
+        try {
+          const replies = await this.#attempt(path, piece, attempt);
+          for (const [index, place] of sent.entries()) results[place] = after(results[place]!, replies[index]!);
+        } catch (failure) {
+          if (!(failure instanceof Unsent)) throw failure;
+          for (const place of places) results[place]!.error ??= failure.message;
         }
         const unsettled = sent.filter((place) => isUnsettled(results[place]!));
         places = [...unsettled, ...places.slice(most)];
         if (unsettled.length === 0) continue pieces;
         // A node says nothing until it has the whole request, which may be too large for the link.
-        if (hasLasted(start, silenceMs)) most = Math.max(Math.floor(sent.length / 4), FEWEST_IN_A_REQUEST);
-        this.#nodes.leave(url);
+        if (hasLasted(start, attempt.silenceMs)) most = Math.max(Math.floor(sent.length / 4), FEWEST_IN_A_REQUEST);
+        this.#nodes.tryAnother(attempt);
         await sleep(Math.max(...unsettled.map((place) => results[place]!.retryAfterMs ?? 0)));
       }
       break;
@@ -143,19 +148,29 @@ export class Starling {
     return results;
   }
 
-  async #attempt(path: string, writes: Write[], silenceMs: number): Promise<WriteResult[]> {
+  async #attempt(path: string, writes: Write[], attempt: Attempt): Promise<WriteResult[]> {
     let lines: string[] = [];
     let error = 'the reply was cut short';
     try {
       const body = writes.map(stringify).join('\n');
-      lines = (await this.#nodes.request(path, body, silenceMs))!.toString().split('\n').slice(0, -1);
+      lines = (await this.#nodes.request(path, body, attempt))!.toString().split('\n').slice(0, -1);
     } catch (failure) {
-      if (!(failure instanceof Unanswered)) throw failure;
+      if (!(failure instanceof Unanswered) || failure instanceof Unsent) throw failure;
       error = failure.message;
     }
     const results = lines.map((line) => parse<WriteResult>(line)).filter((line) => 'outcome' in line);
     return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
   }
+}
+
+/** A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one. */
+function after(earlier: WriteResult, later: WriteResult): WriteResult {
+  if (earlier.outcome !== 'unknown' || !isUnsettled(later)) return later;
+  const limits = [earlier, later].filter(({ outcome }) => outcome === 'unknown').map(({ until = 0 }) => until);
+  later.outcome = 'unknown';
+  if (limits.every(Boolean)) later.until = Math.max(...limits);
+  else delete later.until;
+  return later;
 }
 
 function isUnsettled({ outcome }: WriteResult): boolean {

@@ -5,6 +5,12 @@ export class StarlingError extends Error {
   override name = 'StarlingError';
 }
 
+/** A node failed a request, which may still take effect. */
+export class Unanswered extends Error {}
+
+/** A request did not leave the client. */
+export class Unsent extends Unanswered {}
+
 /** A sequence number or an epoch. It is a bigint from 2^53 on, where numbers are not exact. */
 export type Counter = number | bigint;
 
@@ -56,7 +62,11 @@ export interface WriteResult {
   epoch?: Counter;
   seq?: Counter;
   expires?: number;
-  reason?: 'absent' | 'filter' | 'holder';
+  /** The report had expired when it applied, so the object is absent. */
+  expired?: boolean;
+  /** For `unknown`, the last snapshot at which any attempt may apply, if that is known. */
+  until?: number;
+  reason?: 'absent' | 'filter' | 'holder' | 'forgotten';
   error?: string;
   retryAfterMs?: number;
 }

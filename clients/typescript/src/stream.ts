@@ -2,11 +2,11 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
-import { lookupInTurns } from './addresses.js';
-import { CLUSTER_HEADER } from './identity.js';
+import type { Address } from './addresses.js';
 import { parseBytes } from './json.js';
 import type { Query, SentResult } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, type Nodes } from './nodes.js';
+import type { Visit } from './visit.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
 
 const FRESH_MS = 500;
@@ -31,7 +31,6 @@ const log = debuglog('starling');
 /** Pings its node, and registers everything at the next one when this one has not been fresh for too long. */
 export class Stream {
   readonly #nodes: Nodes;
-  readonly #lookup = lookupInTurns();
   readonly #watches = new Map<string, WatchState>();
   readonly #pingTimes = new Map<number, number>();
   #progress: Progress = { snapshot: 0, freshUntil: -Infinity, lagging: new Set() };
@@ -81,10 +80,14 @@ export class Stream {
   async #run(): Promise<void> {
     this.#running = true;
     while (this.#watches.size > 0) {
-      const url = this.#nodes.current;
-      log('%s: %s', url, await this.#follow(url));
+      const { route } = this.#nodes;
+      const visit = await route.visit().catch((failure: Error) => log('%s', failure.message));
+      if (route.identity.conflict) this.#failAll(route.identity.conflict);
+      if (visit && this.#watches.size > 0) {
+        log('%s: %s', visit.address, await this.#follow(visit));
+        this.#nodes.leave(visit);
+      }
       for (const state of this.#watches.values()) state.onUnregistered();
-      this.#nodes.leave(url);
       await sleep(Math.random() * this.#pauseMs);
       this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
     }
@@ -92,13 +95,13 @@ export class Stream {
   }
 
   /** Returns why the stream ended. */
-  async #follow(url: string): Promise<string> {
-    const { identity } = this.#nodes;
-    const headers = await identity.headers();
-    if (!headers) return identity.trouble;
-    if (this.#watches.size === 0) return 'no watch is left';
-    const { cluster } = identity;
-    const socket = new WebSocket(`${url}/v1/watch?reports=true`, { headers, maxPayload: 0, lookup: this.#lookup });
+  async #follow({ address, aim }: Visit): Promise<string> {
+    const { route } = this.#nodes;
+    const socket = new WebSocket(`${address.url}/v1/watch?reports=true`, {
+      headers: route.headers,
+      maxPayload: 0,
+      ...aim,
+    });
     this.#socket = socket;
     this.#progress = { ...this.#progress, freshUntil: -Infinity };
     let deadline = performance.now() + this.#patienceMs;
@@ -111,7 +114,7 @@ export class Stream {
     let longLineUntil = 0;
     const cause = await new Promise<string>((end) => {
       pinger = setInterval(() => {
-        if (cluster !== identity.cluster) return end('it is of the cluster that the client has left');
+        if (!route.checkCluster()) return end(route.identity.conflict);
         if (wire.bytesRead > bytesAtTick && !hadLine && [...this.#watches.values()].some((state) => !state.answered)) {
           longLineUntil = performance.now() + this.#patienceMs;
         }
@@ -123,10 +126,10 @@ export class Stream {
       }, PING_MS);
       socket.on('error', (failure) => end(failure.message));
       socket.on('close', () => end('the connection ended'));
-      socket.on('unexpected-response', (_, { statusCode = 0, headers: replied, socket: { remoteAddress } }) => {
-        identity.onReply(replied[CLUSTER_HEADER]);
-        if (this.#nodes.isFinal(url, statusCode, replied[CLUSTER_HEADER], remoteAddress)) {
-          this.#failAll(`${url} rejected the stream with status ${statusCode}.`);
+      socket.on('unexpected-response', (_, { statusCode = 0, headers }) => {
+        route.identity.onReply(address, headers);
+        if (this.#nodes.isFinal(address, statusCode, headers)) {
+          this.#failAll(`${address} rejected the stream with status ${statusCode}.`);
         }
         end(`status ${statusCode}`);
       });
@@ -140,7 +143,7 @@ export class Stream {
       });
       socket.on('message', (data) => {
         hadLine = true;
-        const line = this.#parse(data, url);
+        const line = this.#parse(data, address);
         if (longLineUntil > 0 && this.#isFirstResult(line)) putOff();
         longLineUntil = 0;
         if ('progress' in line) {
@@ -151,7 +154,7 @@ export class Stream {
         } else if ('query' in line) {
           if (this.#onQueryLine(line)) putOff();
         } else if ('error' in line) {
-          if (NO_ROOM.test(line.error)) this.#onNoRoom(`${url}: ${line.error}`);
+          if (NO_ROOM.test(line.error)) this.#onNoRoom(`${address}: ${line.error}`);
           end(line.error);
         } else if ('leaving' in line) end('the node is leaving');
       });
@@ -161,11 +164,11 @@ export class Stream {
     return cause;
   }
 
-  #parse(data: WebSocket.RawData, url: string): Line {
+  #parse(data: WebSocket.RawData, address: Address): Line {
     try {
       return parseBytes(data as Buffer);
     } catch (failure) {
-      const error = `The stream from ${url} cannot be read: ${failure}`;
+      const error = `The stream from ${address} cannot be read: ${failure}`;
       this.#failAll(error);
       return { error };
     }

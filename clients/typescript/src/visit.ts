@@ -1,49 +1,76 @@
-// One request and its reply. It does without fetch, which may speak HTTP/2: an abort then leaves a dead connection in use.
+// The connections to one address. They do without fetch, which may speak HTTP/2: an abort then leaves a dead one in use.
 import { once } from 'node:events';
-import http, { type IncomingMessage } from 'node:http';
+import http, { type IncomingHttpHeaders, type IncomingMessage } from 'node:http';
 import https from 'node:https';
-import { lookupInTurns } from './addresses.js';
-
-const lookup = lookupInTurns();
+import type { LookupFunction } from 'node:net';
+import type { Address } from './addresses.js';
+import { Unanswered, Unsent } from './messages.js';
 
 export interface Reply {
   status: number;
-  headers: IncomingMessage['headers'];
+  headers: IncomingHttpHeaders;
   bytes: Buffer;
-  address: string | undefined;
-  /** Closes the connection, which would else carry the next request. */
-  hangUp(): void;
+  /** When the request left and the headers came, on the clock of `performance.now()`. */
+  askedAt: number;
+  heardAt: number;
 }
 
-/** A POST if it has a body. An abort closes its connection. With `only`, it goes to that address of the name. */
-export async function exchange(
-  url: string,
-  headers: Record<string, string>,
-  body: string | undefined,
-  signal: AbortSignal,
-  onPart = (): unknown => undefined,
-  only?: string,
-): Promise<Reply> {
-  const method = body === undefined ? 'GET' : 'POST';
-  const route = only ? { hostname: only, headers: { ...headers, host: new URL(url).host } } : { headers, lookup };
-  const request = (url.startsWith('https:') ? https : http).request(url, { method, signal, ...route });
-  request.on('error', () => {}); // One that matters also ends the wait for the reply, or its reading.
-  try {
-    const [reply] = (await once(request.end(body), 'response', { signal })) as [IncomingMessage];
-    const { socket } = reply;
-    const address = socket.remoteAddress;
-    const parts: Buffer[] = [];
-    for await (const part of reply) {
-      parts.push(part);
-      onPart();
+/** Lasts until the client leaves the address. Behind a balancer, its idle connections may lead to the failed node. */
+export class Visit {
+  readonly address: Address;
+  /** The options that make a connection go to this address. */
+  readonly aim: { lookup?: LookupFunction } = {};
+  readonly #protocol: typeof http | typeof https;
+  readonly #agent: http.Agent;
+  #open = 0;
+  #isLeft = false;
+
+  constructor(address: Address) {
+    const { url, ip, family } = (this.address = address);
+    if (ip) {
+      this.aim.lookup = (_, { all }, done) =>
+        setImmediate(() => (all ? done(null, [{ address: ip, family }]) : done(null, ip, family)));
     }
-    signal.throwIfAborted(); // A body without a length ends with its connection.
-    const hangUp = (): void => void socket.destroy();
-    return { status: reply.statusCode ?? 0, headers: reply.headers, bytes: Buffer.concat(parts), address, hangUp };
-  } catch (failure) {
-    if (signal.aborted) throw new Error('no answer', { cause: failure });
-    throw failure instanceof AggregateError ? failure.errors[0] : failure;
-  } finally {
-    if (!request.writableFinished) request.destroy();
+    this.#protocol = url.startsWith('https:') ? https : http;
+    // The process's own settings still hold, such as its authorities or its proxy.
+    const { options } = this.#protocol.globalAgent as https.Agent;
+    this.#agent = new this.#protocol.Agent({ ...options, keepAlive: true, ...this.aim });
+  }
+
+  /** A POST if it has a body. An abort closes its connection. */
+  async exchange(
+    path: string,
+    headers: Record<string, string>,
+    body: string | undefined,
+    signal: AbortSignal,
+    onPart = (): unknown => undefined,
+  ): Promise<Reply> {
+    const [method, askedAt] = [body === undefined ? 'GET' : 'POST', performance.now()];
+    const request = this.#protocol.request(this.address.url + path, { method, signal, headers, agent: this.#agent });
+    request.on('error', () => {}); // One that matters also ends the wait for the reply, or its reading.
+    this.#open++;
+    try {
+      const [reply] = (await once(request.end(body), 'response', { signal })) as [IncomingMessage];
+      const [heardAt, parts] = [performance.now(), [] as Buffer[]];
+      for await (const part of reply) {
+        parts.push(part);
+        onPart();
+      }
+      signal.throwIfAborted(); // A body without a length ends with its connection.
+      return { status: reply.statusCode ?? 0, headers: reply.headers, bytes: Buffer.concat(parts), askedAt, heardAt };
+    } catch (failure) {
+      const cause = (failure instanceof AggregateError ? failure.errors[0] : failure) as NodeJS.ErrnoException;
+      const Kind = cause.syscall === 'connect' || cause.syscall === 'getaddrinfo' ? Unsent : Unanswered;
+      throw new Kind(`${this.address}: ${signal.aborted ? 'no answer' : cause.message}`, { cause });
+    } finally {
+      if (!request.writableFinished) request.destroy();
+      if (--this.#open === 0 && this.#isLeft) this.#agent.destroy();
+    }
+  }
+
+  /** Lets the requests under way end first, since they may only be slow. */
+  finish(): void {
+    this.#isLeft = true;
+    if (this.#open === 0) this.#agent.destroy();
   }
 }

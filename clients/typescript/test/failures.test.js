@@ -18,11 +18,20 @@ let replies = [];
 let requests = [];
 
 const server = createServer(async (request, reply) => {
-  if (request.url.endsWith('/readyz')) return reply.end();
-  requests.push({ path: request.url, writes: (await text(request)).split('\n').map((line) => JSON.parse(line)) });
+  if (request.url.endsWith('/readyz'))
+    return reply.writeHead(200, { 'Starling-Cluster': 'c1', 'Starling-Time': 7e12 }).end();
+  requests.push({
+    path: request.url,
+    headers: request.headers,
+    writes: (await text(request)).split('\n').map((line) => JSON.parse(line)),
+  });
   const outcomes = replies.length > 0 ? replies.shift() : ['refused'];
   reply.writeHead(outcomes ? 200 : 502);
-  reply.end(outcomes?.map((outcome) => `${JSON.stringify({ id: 'car', outcome })}\n`).join(''));
+  reply.end(
+    outcomes
+      ?.map((outcome) => `${JSON.stringify({ id: 'car', ...(outcome.until ? outcome : { outcome }) })}\n`)
+      .join(''),
+  );
 }).listen(0, '127.0.0.1');
 const sockets = new WebSocketServer({ server });
 await once(server, 'listening');
@@ -39,6 +48,31 @@ test('refused is said only if no attempt can have applied', async () => {
   assert.deepEqual(await outcomes(MARK), ['refused']);
   replies = [null];
   assert.deepEqual(await outcomes(MARK), ['unknown']);
+});
+
+test('until is the latest of all attempts, and only if each has one', async () => {
+  const [early, late] = [5, 9].map((until) => [{ outcome: 'unknown', until }]);
+  for (const [given, until] of [
+    [[late, early], 9],
+    [[early, ['refused'], late], 9],
+    [[null, late]],
+    [[late, null, late]],
+    [[late, ['superseded']]],
+  ]) {
+    replies = given;
+    assert.equal((await starling.write([PLAIN]))[0].until, until);
+  }
+});
+
+test("each attempt has the cluster's time, and longer to arrive", async () => {
+  [replies, requests] = [[...Array(6).fill(['refused']), ['applied']], []];
+  await new Starling(nodes, { patienceMs: 20_000, retryForMs: 60_000 }).write([MARK]);
+  const sent = requests.map(({ headers }) => Number(headers['starling-sent']));
+  assert.ok(7e12 <= sent[0] && sent[0] < sent[6] && sent[6] <= 7e12 + performance.now());
+  assert.deepEqual(
+    requests.map(({ headers }, n) => headers['starling-deadline'] - sent[n]).slice(4),
+    [20_000, 32_000, 64_000],
+  );
 });
 
 test('the rest of a short reply goes to the next node', async () => {
@@ -148,7 +182,9 @@ test('a burst of calls takes few connections', async () => {
 });
 
 async function clientOf(context, options, onRequest) {
-  const node = createServer(onRequest).listen(0, '127.0.0.1');
+  const node = createServer((request, reply) =>
+    request.url === '/readyz' ? reply.end() : onRequest(request, reply),
+  ).listen(0, '127.0.0.1');
   await once(node, 'listening');
   context.after(() => node.close().closeAllConnections());
   return new Starling([`127.0.0.1:${node.address().port}`], options);

@@ -35,26 +35,48 @@ const sockets = new WebSocketServer({
 await once(server, 'listening');
 after(() => server.close());
 
-function client(context, given) {
+function client(context, given, clusterId) {
+  context.mock.method(process, 'emitWarning', () => {});
   [clusters, applied, streams] = [given, [], []];
   const servers = Object.keys(given).map((node) => `http://127.0.0.1:${server.address().port}/${node}`);
-  const starling = new Starling(servers, { patienceMs: 60_000, retryForMs: 1000 });
+  const starling = new Starling(servers, { clusterId, patienceMs: 60_000, retryForMs: 1000 });
   context.after(() => starling.close());
   return starling;
 }
 
 const write = async (starling) => (await starling.write([{ op: 'update', id: 'car', seq: 1, lon: 0, lat: 0 }]))[0];
 
-test('it starts with the cluster of most servers', async (context) => {
-  for (let round = 0; round < 30; round++) {
-    await write(client(context, { a: 'ours', b: 'other', c: 'ours' }));
-    assert.deepEqual(applied, ['ours']);
+const next = (watch) => watch[Symbol.asyncIterator]().next();
+
+test('servers of different clusters are an error', async (context) => {
+  const starling = client(context, { a: 'ours', b: 'other', c: 'ours' });
+  const { outcome, error } = await write(starling);
+  assert.match(`${outcome} ${error}`, /^refused .*different clusters/);
+  await assert.rejects(next(starling.watch({ ids: ['car'] })), /different clusters/);
+  assert.deepEqual(applied, []);
+});
+
+test('with an id it waits for its own cluster', async (context) => {
+  const starling = client(context, { a: undefined, b: 'other' }, 'c1');
+  await write(starling);
+  clusters.a = 'c1';
+  await write(starling);
+  assert.deepEqual(applied, ['c1']);
+});
+
+test('an id is hexadecimal', () => {
+  for (const clusterId of ['0', 'production', '1'.repeat(17)]) {
+    assert.throws(() => new Starling(['127.0.0.1:1'], { clusterId }), new RegExp(clusterId));
   }
 });
 
-test('it says so if no cluster has most', async (context) => {
-  assert.match((await write(client(context, { a: 'ours', b: 'other' }))).error, /different clusters/);
-  assert.deepEqual(applied, []);
+test('it stops when a late server contradicts the only one that was up', { timeout: 60_000 }, async (context) => {
+  const starling = client(context, { a: undefined, b: 'other' });
+  const watch = starling.watch({ ids: ['car'] });
+  await once(sockets, 'connection');
+  clusters.a = 'ours';
+  await assert.rejects(next(watch), /different clusters/);
+  assert.equal((await write(starling)).outcome, 'refused');
 });
 
 test('it says why no server has answered', async (context) => {
@@ -73,13 +95,10 @@ test('it leaves a stranger alone while its own cluster is down', async (context)
   assert.deepEqual([applied, streams], [['ours'], []]);
 });
 
-test('writes and the stream go over once most servers have', { timeout: 30_000 }, async (context) => {
-  const starling = client(context, { a: 'ours', b: 'ours', c: 'ours' });
-  starling.watch({ ids: ['car'] });
-  await once(sockets, 'connection');
-  clusters = { a: 'restored', b: 'restored', c: 'restored' };
-  const moved = once(sockets, 'connection');
-  assert.equal((await write(starling)).outcome, 'applied');
-  await moved;
-  assert.deepEqual(streams, ['ours', 'restored']);
+test('it does not follow its only server to another cluster', async (context) => {
+  const starling = client(context, { a: 'ours' });
+  await write(starling);
+  clusters = { a: 'restored' };
+  await write(starling);
+  assert.deepEqual(applied, ['ours']);
 });

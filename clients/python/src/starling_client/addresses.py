@@ -1,61 +1,70 @@
-"""The addresses of a server's name, which aiohttp takes in turn for new connections."""
+"""The addresses that the given servers stand for. Each is judged by itself, so the order of DNS does not matter."""
+import asyncio
 import ipaddress
+import random
 import socket
-import ssl
-from contextvars import ContextVar
-from typing import Any
+from dataclasses import dataclass
+from typing import Sequence
 
-import aiohttp
-from aiohttp.abc import AbstractResolver
-from aiohttp.connector import Connection
 from yarl import URL
 
-replier: ContextVar[str] = ContextVar("replier", default="")
-"""The address of the current task's last reply. The error of a WebSocket's handshake has no other way to tell it."""
+
+@dataclass(frozen=True)
+class Address:
+    """One IP address of a server. Requests and TLS still use the name in the URL."""
+    url: str
+    ip: str
+
+    @property
+    def is_ipv6(self) -> bool:
+        return ":" in self.ip
+
+    def __str__(self) -> str:
+        return self.url if URL(self.url).host == self.ip else f"{self.url} at {self.ip}"
 
 
-def has_name(url: str) -> bool:
-    """Whether its host is a name, which may have several addresses."""
-    try:
-        ipaddress.ip_address(URL(url).host or "")
-    except ValueError:
-        return True
-    return False
+class Addresses:
+    def __init__(self, urls: Sequence[str]) -> None:
+        self.urls = tuple(urls)
+        self.queue: list[Address] = []
+        """In the order of their turns."""
+        self.failure = ""
+        """Why a name was last not found."""
+        self._lookups: dict[str, asyncio.Task[None] | None] = {}
+        for url in dict.fromkeys(urls):
+            try:
+                self.queue.append(Address(url, str(ipaddress.ip_address(URL(url).host or ""))))
+            except ValueError:
+                if not URL(url).host:
+                    raise ValueError(f"A server is given as HOST:PORT or a URL, not {url!r}.") from None
+                self._lookups[url] = None
+        random.shuffle(self.queue)
 
+    async def refresh(self, seconds: float) -> None:
+        """Looks the names up. An answer that takes longer counts when it comes."""
+        pending = []
+        for url, lookup in self._lookups.items():
+            if lookup is None or lookup.done():
+                lookup = self._lookups[url] = asyncio.create_task(self._look_up(url))
+            pending.append(lookup)
+        if pending:
+            await asyncio.wait(pending, timeout=seconds)
 
-async def addresses_of(url: str) -> list[Any]:
-    parsed = URL(url)
-    return await aiohttp.ThreadedResolver().resolve(parsed.raw_host or "", parsed.port or 0, socket.AF_UNSPEC)
+    def put_last(self, address: Address) -> None:
+        self.queue.sort(key=lambda each: each == address)
 
+    def close(self) -> None:
+        for lookup in filter(None, self._lookups.values()):
+            lookup.cancel()
 
-def connector(tls: ssl.SSLContext | None, only: Any = None) -> aiohttp.TCPConnector:
-    """With `only`, which is one of `addresses_of`, it connects to no other."""
-    resolver = Only(only) if only else None
-    if tls:
-        return aiohttp.TCPConnector(ssl=tls, limit=0, resolver=resolver)
-    return aiohttp.TCPConnector(limit=0, resolver=resolver)
-
-
-class Only(AbstractResolver):
-    def __init__(self, address: Any) -> None:
-        self._address = address
-
-    async def resolve(self, host: str, port: int = 0, family: int = 0) -> list[Any]:
-        return [self._address]
-
-    async def close(self) -> None:
-        pass
-
-
-class Reply(aiohttp.ClientResponse):
-    """Remembers its connection, which aiohttp gives back to the pool as soon as the body is in."""
-
-    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
-        self._carrier = connection.protocol
-        peer = connection.transport.get_extra_info("peername") if connection.transport else None
-        replier.set(peer[0] if peer else "")
-        return await super().start(connection)
-
-    def hang_up(self) -> None:
-        if self._carrier is not None:
-            self._carrier.close()
+    async def _look_up(self, url: str) -> None:
+        try:
+            answer = await asyncio.get_running_loop().getaddrinfo(
+                URL(url).raw_host, URL(url).port, type=socket.SOCK_STREAM)
+        except (OSError, UnicodeError) as failure:
+            self.failure = f"{url}: {failure}"
+            return  # It keeps the addresses that it had.
+        found = {Address(url, str(place[0])): None for *_, place in answer}
+        new = [each for each in found if each not in self.queue]
+        random.shuffle(new)
+        self.queue = new + [each for each in self.queue if each.url != url or each in found]

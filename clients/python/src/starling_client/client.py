@@ -7,9 +7,11 @@ import uuid
 from typing import Any, Iterable, Self
 from urllib.parse import quote
 
-from .messages import Filter, Mark, Member, Query, Result, StarlingError, Write, WriteResult, to_member
-from .nodes import Nodes, Unanswered
+from .messages import (
+    Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_member)
+from .nodes import Attempt, Nodes
 from .order import object_of, requests, with_release_key
+from .route import Route
 from .stream import Stream
 from .watch import Watch
 
@@ -21,13 +23,14 @@ class Starling:
     """Make one for a process, inside its event loop.
 
     :param servers: nodes or balancers, each as HOST:PORT or a URL
+    :param cluster_id: the only cluster that it may use. Without it, that is the one that it finds at its start
     :param patience: seconds of silence after which a request or the stream goes to the next server
     :param retry_for: seconds for which a call starts new attempts
     """
 
-    def __init__(self, *servers: str, token: str | None = None, tls: ssl.SSLContext | None = None,
-                 patience: float = 1, retry_for: float = 10) -> None:
-        self._nodes = Nodes(servers, token, tls, patience, retry_for)
+    def __init__(self, *servers: str, cluster_id: str | None = None, token: str | None = None,
+                 tls: ssl.SSLContext | None = None, patience: float = 1, retry_for: float = 10) -> None:
+        self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience), patience, retry_for)
         self._stream = Stream(self._nodes)
 
     async def __aenter__(self) -> Self:
@@ -38,7 +41,7 @@ class Starling:
 
     async def close(self) -> None:
         await self._stream.close()
-        await self._nodes.session.close()
+        await self._nodes.route.close()
 
     async def write(self, writes: Iterable[Write], *, live: bool = True) -> list[WriteResult]:
         """Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
@@ -95,44 +98,60 @@ class Starling:
         return result
 
     async def _read(self, path: str, body: bytes | None) -> Any:
-        async for silence in self._nodes.attempts():
+        cause = None
+        async for attempt in self._nodes.attempts():
             try:
-                reply = await self._nodes.request(path, body, silence)
+                reply = await self._nodes.request(path, body, attempt)
                 return None if reply is None else json.loads(reply)
             except Unanswered as failure:
-                cause = failure
+                cause = cause if cause and isinstance(failure, Unsent) else failure
         raise StarlingError(f"No node answered. The last was {cause}") from cause
 
     async def _settle(self, path: str, writes: list[Write]) -> list[WriteResult]:
         results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
         places, most = list(range(len(writes))), len(writes)
         while places:
-            async for silence in self._nodes.attempts():
-                url, sent, start = self._nodes.current, places[:most], time.monotonic()
-                for place, result in zip(sent, await self._attempt(path, [writes[at] for at in sent], silence)):
-                    if result["outcome"] == "refused" and results[place]["outcome"] == "unknown":
-                        result["outcome"] = "unknown"
-                    results[place] = result
+            async for attempt in self._nodes.attempts():
+                sent, start = places[:most], time.monotonic()
+                try:
+                    for place, result in zip(sent, await self._attempt(path, [writes[at] for at in sent], attempt)):
+                        results[place] = after(results[place], result)
+                except Unsent as failure:
+                    for place in places:
+                        results[place].setdefault("error", str(failure))
                 unsettled = [place for place in sent if results[place]["outcome"] in UNSETTLED]
                 places = unsettled + places[most:]
                 if not unsettled:
                     break
-                if time.monotonic() - start >= silence:
+                if time.monotonic() - start >= attempt.silence:
                     # A node says nothing until it has the whole request, which may be too large for the link.
                     most = max(len(sent) // 4, FEWEST_IN_A_REQUEST)
-                self._nodes.leave(url)
+                self._nodes.try_another(attempt)
                 await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
             else:
                 break
         return results
 
-    async def _attempt(self, path: str, writes: list[Write], silence: float) -> list[WriteResult]:
+    async def _attempt(self, path: str, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
         try:
-            reply = await self._nodes.request(path, "\n".join(map(json.dumps, writes)).encode(), silence)
+            reply = await self._nodes.request(path, "\n".join(map(json.dumps, writes)).encode(), attempt)
             lines, error = (reply or b"").split(b"\n")[:-1], "the reply was cut short"
+        except Unsent:
+            raise
         except Unanswered as failure:
             lines, error = [], str(failure)
         results: list[WriteResult] = [line for line in map(json.loads, lines) if "outcome" in line]
         for write in writes[len(results):]:
             results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
         return results
+
+
+def after(earlier: WriteResult, later: WriteResult) -> WriteResult:
+    """A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one."""
+    if earlier["outcome"] == "unknown" and later["outcome"] in UNSETTLED:
+        limits = [each.get("until", 0) for each in (earlier, later) if each["outcome"] == "unknown"]
+        later["outcome"] = "unknown"
+        later.pop("until", None)
+        if all(limits):
+            later["until"] = max(limits)
+    return later

@@ -7,6 +7,14 @@ class StarlingError(Exception):
     """A request was rejected, or no node answered in time."""
 
 
+class Unanswered(Exception):
+    """A node failed a request, which may still take effect."""
+
+
+class Unsent(Unanswered):
+    """A request did not leave the client."""
+
+
 class Filter(TypedDict, total=False):
     all: list[str]
     any: list[str]
@@ -49,7 +57,9 @@ class WriteResult(TypedDict, total=False):
     epoch: int
     seq: int
     expires: int
-    reason: Literal["absent", "filter", "holder"]
+    expired: bool
+    until: int
+    reason: Literal["absent", "filter", "holder", "forgotten"]
     error: str
     retryAfterMs: int
 

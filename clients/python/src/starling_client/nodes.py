@@ -1,139 +1,143 @@
-"""Which node a request goes to, and when it goes to the next."""
+"""Sends requests, paces their attempts, and tells a node's answer from that of some other web server."""
 import asyncio
 import math
 import random
-import ssl
 import time
-from typing import AsyncIterator, Mapping, Sequence, cast
+from dataclasses import dataclass
+from typing import AsyncIterator, Mapping
 
 import aiohttp
 from yarl import URL
 
-from .addresses import Reply, connector, has_name, replier
-from .identity import HEADER, Identity
-from .messages import StarlingError
-from .meter import Meter
+from .addresses import Address
+from .identity import HEADER
+from .messages import StarlingError, Unanswered, Unsent
+from .route import Route
+from .visit import Visit
 
 PAUSE_SECONDS = 0.05
 LONGEST_PAUSE_SECONDS = 1.0
+# A node refuses a write that took longer to reach it. That doubles with each attempt, so a slow way locks nobody out.
+FIRST_VALID_SECONDS = 1.0
+LONGEST_VALID_SECONDS = 64.0
 MOST_OPEN_REQUESTS = 100
 MOST_QUOTED_BYTES = 1000
-# Older nodes do not name their cluster in every reply, so an answer is also known by how it begins.
+# A proxy may drop the header that names the cluster, so an answer is also known by how it begins.
 ANSWERS = (b'{"id"', b'{"snapshot"')
 ABSENT = b'{"error":"there is no object '
 
 
-class Unanswered(Exception):
-    """A node failed a request, which may still take effect."""
+@dataclass
+class Attempt:
+    silence: float
+    """The seconds of silence after which it is given up."""
+    valid_seconds: float
+    visit: Visit | None = None
+    """Where it was sent."""
 
 
 class Nodes:
-    """Keeps to one node until it fails. A balancer counts as a node."""
+    """A balancer counts as a node."""
 
-    def __init__(self, servers: Sequence[str], token: str | None, tls: ssl.SSLContext | None, patience: float,
-                 retry_for: float) -> None:
-        if not servers:
-            raise ValueError("Give at least one server, as HOST:PORT or a URL.")
-        scheme = "https" if tls else "http"
-        self._urls = [server.rstrip("/") if "://" in server else f"{scheme}://{server}" for server in servers]
-        random.shuffle(self._urls)
+    def __init__(self, route: Route, patience: float, retry_for: float) -> None:
+        self.route = route
         self.patience = patience
         self.retry_for = retry_for
         self._turns = asyncio.Semaphore(MOST_OPEN_REQUESTS)
         self._answered_at = -math.inf
-        # For each server, the addresses that have turned a request away, not as nodes, since the last was served.
-        self._refusers: dict[str, set[str]] = {}
-        self.meter = Meter()
-        self.session = aiohttp.ClientSession(
-            trace_configs=[self.meter.tracing],
-            headers={"Authorization": f"Bearer {token}"} if token else None,
-            connector=connector(tls), response_class=Reply)
-        self.identity = Identity(self._urls, self.session, tls, patience)
-
-    @property
-    def current(self) -> str:
-        return self._urls[0]
+        # Since a request was last served: the addresses that have failed one, and those that refused it, not as nodes.
+        self._failed: set[Address] = set()
+        self._refusers: set[Address] = set()
 
     def __len__(self) -> int:
-        return len(self._urls)
-
-    def leave(self, url: str) -> None:
-        if url == self.current:
-            self._urls.append(self._urls.pop(0))
+        return len(self.route.addresses.queue)
 
     def on_served(self) -> None:
+        self._failed.clear()
         self._refusers.clear()
 
-    def is_final(self, url: str, status: int, headers: Mapping[str, str]) -> bool:
-        """Notes a refusal, and returns whether every server would answer the same. Only a node speaks for the rest."""
+    def leave(self, visit: Visit) -> None:
+        self._failed.add(visit.address)
+        self.route.leave(visit)
+
+    def try_another(self, attempt: Attempt) -> None:
+        """After writes that a node has failed. The only address keeps its connections, since it does answer."""
+        if attempt.visit is not None and len(self) > 1:
+            self.route.leave(attempt.visit)
+
+    def is_final(self, address: Address, status: int, headers: Mapping[str, str]) -> bool:
+        """Notes a refusal, and returns whether every address would answer the same. Only a node speaks for the rest."""
         if not 400 <= status < 500 or status in (408, 429):
             return False
-        if self.identity.is_own(headers):
+        if self.route.identity.is_own(headers):
             return True
         if status in (404, 405):
             return False  # No node is behind that address, for now.
-        if not self.identity.knows(url, replier.get()):
-            return False
-        self._refusers.setdefault(url, set()).add(replier.get())
-        return all(self.identity.are_all(each, self._refusers.get(each, set())) for each in self._urls)
+        self._refusers.add(address)
+        return all(map(self._has_refused, self.route.addresses.queue))
 
-    async def attempts(self) -> AsyncIterator[float]:
-        """Paces a request's attempts for `retry_for`, and yields for each the silence after which it is given up."""
+    def _has_refused(self, address: Address) -> bool:
+        """Servers often listen on only one of IPv4 and IPv6, which then speaks for the other."""
+        return address in self._refusers or (address in self._failed and any(
+            each.url == address.url and each.is_ipv6 != address.is_ipv6 for each in self._refusers))
+
+    async def attempts(self) -> AsyncIterator[Attempt]:
+        """Paces a request's attempts for `retry_for`."""
         deadline = math.inf
-        silence, pause = self.patience, PAUSE_SECONDS
+        silence, pause, valid = self.patience, PAUSE_SECONDS, FIRST_VALID_SECONDS
         while True:
             start = time.monotonic()
-            yield silence
+            yield Attempt(silence, max(silence, valid))
             if time.monotonic() - start >= silence:
                 silence *= 2  # The request may just be a large one.
             deadline = min(deadline, time.monotonic() + self.retry_for)  # The first may have waited long for its turn.
             if time.monotonic() >= deadline:
                 return
             await asyncio.sleep(random.uniform(0, pause))
-            pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+            pause, valid = min(2 * pause, LONGEST_PAUSE_SECONDS), min(2 * valid, LONGEST_VALID_SECONDS)
 
-    async def request(self, path: str, body: bytes | None, silence: float) -> bytes | None:
+    async def request(self, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
         """Returns the reply's body, or None if a GET finds nothing. The path must be percent-encoded.
 
         It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
         """
         queued_at = time.monotonic()
         async with self._turns:
-            if time.monotonic() - max(queued_at, self._answered_at) > self.retry_for + silence:
-                raise Unanswered(f"{self.current}: it has not answered the requests before this one")
-            content = await self._exchange(path, body, silence)
+            if time.monotonic() - max(queued_at, self._answered_at) > self.retry_for + attempt.silence:
+                raise Unsent(f"{', '.join(self.route.addresses.urls)}: no answer to the requests before this one")
+            content = await self._exchange(path, body, attempt)
             self._answered_at = time.monotonic()
             self.on_served()
             return content
 
-    async def headers(self) -> dict[str, str]:
-        if (headers := await self.identity.headers()) is None:
-            raise Unanswered(f"{', '.join(self._urls)}: {self.identity.trouble}")
-        return headers
-
-    async def _exchange(self, path: str, body: bytes | None, silence: float) -> bytes | None:
-        headers, url = await self.headers(), self.current
+    async def _exchange(self, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
+        visit = attempt.visit = await self.route.visit()
+        address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
+        headers = identity.headers
+        if path.startswith("/v1/write"):
+            headers |= self.route.clock.stamp(attempt.valid_seconds)
         try:
-            async with asyncio.timeout(silence) as timer, self.session.request(
-                    "GET" if body is None else "POST", URL(url + path, encoded=True), data=body,
-                    headers=headers) as reply:
-                self.identity.on_reply(reply.headers)
-                parts = []
-                async for part in reply.content.iter_any():
-                    parts.append(part)
-                    timer.reschedule(asyncio.get_running_loop().time() + silence)
+            with visit.session() as session:
+                async with asyncio.timeout(attempt.silence) as timer, session.request(
+                        "GET" if body is None else "POST", URL(address.url + path, encoded=True), data=body,
+                        headers=headers) as reply:
+                    self.route.on_reply(address, reply.headers, asked_at)
+                    parts = []
+                    async for part in reply.content.iter_any():
+                        parts.append(part)
+                        timer.reschedule(asyncio.get_running_loop().time() + attempt.silence)
         except (aiohttp.ClientError, OSError) as failure:
-            self.leave(url)
-            raise Unanswered(f"{url}: {str(failure) or 'no answer'}") from failure
-        content = b"".join(parts)
-        if reply.status == 200 and (HEADER in reply.headers or content.startswith(ANSWERS)):
-            return content
-        if reply.status == 404 and body is None and content.startswith(ABSENT):
-            return None
-        message = f"{url}: {reply.status} {content[:MOST_QUOTED_BYTES].decode(errors='replace').strip()}"
-        is_final = self.is_final(url, reply.status, reply.headers)
-        if not (is_final and self.identity.is_own(reply.headers)):
-            self.leave(url)
-            if has_name(url):
-                cast(Reply, reply).hang_up()  # Only a new connection goes to its next address.
+            self.leave(visit)
+            kind = Unsent if isinstance(failure, aiohttp.ClientConnectorError) else Unanswered
+            raise kind(f"{address}: {str(failure) or 'no answer'}") from failure
+        content, is_own = b"".join(parts), identity.is_own(reply.headers)
+        if is_own or HEADER not in reply.headers:
+            if reply.status == 200 and (is_own or content.startswith(ANSWERS)):
+                return content
+            if reply.status == 404 and body is None and content.startswith(ABSENT):
+                return None
+        message = f"{address}: {reply.status} {content[:MOST_QUOTED_BYTES].decode(errors='replace').strip()}"
+        is_final = self.is_final(address, reply.status, reply.headers)
+        if not (is_final and is_own):
+            self.leave(visit)
         raise StarlingError(message) if is_final else Unanswered(message)

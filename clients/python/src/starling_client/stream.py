@@ -11,8 +11,9 @@ from typing import Any
 
 import aiohttp
 
-from .messages import Query, StarlingError
-from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes, Unanswered
+from .messages import Query, StarlingError, Unsent
+from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes
+from .visit import Visit
 from .watch import Progress, Watch, WatchState
 
 FRESH_SECONDS = 0.5
@@ -80,31 +81,40 @@ class Stream:
         self._watches.clear()
 
     async def _run(self) -> None:
+        route = self._nodes.route
         while self._watches:
-            url = self._nodes.current
             try:
-                await self._follow(url, await self._nodes.headers())
-            except TimeoutError:
-                log.info("%s was not fresh for %s s", url, self._patience)
-                # If the whole cluster is slow, or a result is huge, haste would only add to the work.
-                self._patience = min(2 * self._patience, MOST_PATIENCE_SECONDS)
-            except (aiohttp.ClientError, OSError, Unanswered) as failure:
-                log.warning("%s: %s", url, failure)
-                if isinstance(failure, aiohttp.WSServerHandshakeError):
-                    self._nodes.identity.on_reply(failure.headers or {})
-                    if self._nodes.is_final(url, failure.status, failure.headers or {}):
-                        self._nodes.leave(url)
-                        return self._end_all(f"{url} rejected the stream with status {failure.status}.")
-            except Exception as failure:
-                return self._end_all(f"The stream from {url} cannot be read: {failure!r}")
+                await self._stay_at(await route.visit())
+            except Unsent as failure:
+                log.warning("%s", failure)
+                if route.identity.conflict:
+                    return self._end_all(str(failure))
             for state in self._watches.values():
                 state.on_unregistered()
-            self._nodes.leave(url)
             await asyncio.sleep(random.uniform(0, self._pause))
             self._pause = min(2 * self._pause, LONGEST_PAUSE_SECONDS)
 
-    async def _follow(self, url: str, headers: dict[str, str]) -> None:
-        loop, meter, cluster = asyncio.get_running_loop(), self._nodes.meter, self._nodes.identity.cluster
+    async def _stay_at(self, visit: Visit) -> None:
+        address, asked_at = visit.address, time.monotonic()
+        try:
+            with visit.session() as session:
+                await self._follow(visit, session)
+        except TimeoutError:
+            log.info("%s was not fresh for %s s", address, self._patience)
+            # If the whole cluster is slow, or a result is huge, haste would only add to the work.
+            self._patience = min(2 * self._patience, MOST_PATIENCE_SECONDS)
+        except (aiohttp.ClientError, OSError, Unsent) as failure:
+            log.warning("%s: %s", address, failure)
+            if isinstance(failure, aiohttp.WSServerHandshakeError):
+                self._nodes.route.on_reply(address, failure.headers or {}, asked_at)
+                if self._nodes.is_final(address, failure.status, failure.headers or {}):
+                    self._end_all(f"{address} rejected the stream with status {failure.status}.")
+        except Exception as failure:
+            self._end_all(f"The stream from {address} cannot be read: {failure!r}")
+        self._nodes.leave(visit)
+
+    async def _follow(self, visit: Visit, session: aiohttp.ClientSession) -> None:
+        loop, route, meter, address = asyncio.get_running_loop(), self._nodes.route, visit.meter, visit.address
         deadline, is_long = loop.time() + self._patience, False
 
         def leave_at(when: float) -> None:
@@ -127,8 +137,8 @@ class Stream:
                     leave_at(loop.time() + self._patience)
 
         async with asyncio.timeout_at(deadline) as timer:
-            socket = await self._nodes.session.ws_connect(
-                f"{url}/v1/watch?reports=true", max_msg_size=0, headers=headers)
+            socket = await session.ws_connect(
+                f"{address.url}/v1/watch?reports=true", max_msg_size=0, headers=route.identity.headers)
             self._nodes.on_served()
             self._progress, self._ping_times, lines = Progress(), {}, 0
             self._outbox = {name: state.line for name, state in self._watches.items()}
@@ -136,8 +146,7 @@ class Stream:
             helpers = [asyncio.create_task(self._send(socket)), asyncio.create_task(wait_out_long_lines())]
             try:
                 while (message := await socket.receive()).type is aiohttp.WSMsgType.TEXT:
-                    if cluster != self._nodes.identity.cluster:
-                        return log.info("%s is of the cluster that the client has left", url)
+                    route.check_cluster()
                     lines += 1
                     line = json.loads(message.data)
                     if is_long and self._is_first_result(line):
@@ -149,14 +158,14 @@ class Stream:
                         if self._on_progress(line):
                             put_off()
                     elif line.get("noRoom") and self._may_search():
-                        return log.info("%s: %s", url, line["error"])
+                        return log.info("%s: %s", address, line["error"])
                     elif "query" in line:
                         if self._on_query_line(line):
                             put_off()
                     elif "leaving" in line or "error" in line:
                         if NO_ROOM.search(line.get("error", "")):
-                            self._on_no_room(f"{url}: {line['error']}")
-                        return log.info("%s: %s", url, line.get("error", "the node is leaving"))
+                            self._on_no_room(f"{address}: {line['error']}")
+                        return log.info("%s: %s", address, line.get("error", "the node is leaving"))
             finally:
                 for helper in helpers:
                     helper.cancel()

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** How a call to one address has failed, and the words for it. */
 record Failure(String address, Status status) {
     private static final Pattern NO_ROOM = Pattern.compile("(its|their) limit of \\d+ (bytes|MiB)");
-    private static final int MOST_QUOTED_CHARS = 200;
+    private static final int MOST_QUOTED_CHARS = 300;
 
     /** Whether the token was turned away, which no later attempt would change. */
     static boolean isDenial(Status status) {

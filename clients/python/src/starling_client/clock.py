@@ -1,0 +1,23 @@
+"""Stamps writes with the cluster's time, so that a node can tell how long one was on its way, as in a balancer."""
+import time
+from typing import Mapping
+
+
+class ClusterClock:
+    """The cluster's time as replies have told it, plus what has passed here since."""
+
+    def __init__(self) -> None:
+        self._ahead_ms: float | None = None
+
+    def on_reply(self, headers: Mapping[str, str], asked_at: float) -> None:
+        """The node read its clock at some moment between the request and now."""
+        if (told := headers.get("Starling-Time", "")).isdecimal():
+            least, most = int(told) - 1000 * time.monotonic(), int(told) - 1000 * asked_at
+            self._ahead_ms = least if self._ahead_ms is None else min(max(self._ahead_ms, least), most)
+
+    def stamp(self, valid_seconds: float) -> dict[str, str]:
+        """The headers of an attempt that leaves now."""
+        if self._ahead_ms is None:
+            return {}
+        sent = int(1000 * time.monotonic() + self._ahead_ms)
+        return {"Starling-Sent": str(sent), "Starling-Deadline": str(sent + int(1000 * valid_seconds))}

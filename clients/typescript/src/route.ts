@@ -1,0 +1,124 @@
+// Which address the client is at, and when it goes to the next.
+import { setMaxListeners } from 'node:events';
+import { Addresses, shuffled, type Address } from './addresses.js';
+import { ClusterClock } from './clock.js';
+import { CLUSTER_HEADER, Identity } from './identity.js';
+import { Unanswered, Unsent } from './messages.js';
+import { Visit, type Reply } from './visit.js';
+
+/** At the start, the first answer waits this long for the other addresses, which may be down. */
+const GRACE_MS = 500;
+const LONG_SURVEY_MS = 4000;
+const SURVEY_EVERY_MS = 1000;
+/** A failover waits this long for DNS, and then goes on with the addresses that it has. */
+const LOOKUP_MS = 50;
+
+/** Asks all addresses for their cluster at the start. Then it keeps to one until that fails. */
+export class Route {
+  readonly addresses: Addresses;
+  readonly identity: Identity;
+  readonly clock = new ClusterClock();
+  readonly #credentials: Record<string, string>;
+  #patienceMs: number;
+  #visit: Visit | undefined;
+  #survey: Promise<void> | undefined;
+  #surveyedAt = -Infinity;
+  #hasStarted = false;
+  #failure = '';
+
+  constructor(
+    servers: readonly string[],
+    clusterId: string | undefined,
+    token: string | undefined,
+    patienceMs: number,
+  ) {
+    this.addresses = new Addresses(servers);
+    this.identity = new Identity(clusterId);
+    this.#credentials = Object.fromEntries(
+      new Headers(token?.trim() ? { Authorization: `Bearer ${token.trim()}` } : {}),
+    );
+    this.#patienceMs = patienceMs;
+  }
+
+  get headers(): Record<string, string> {
+    return { ...this.#credentials, ...this.identity.headers };
+  }
+
+  /** Where the next request goes. */
+  async visit(): Promise<Visit> {
+    if (!this.#hasStarted || this.identity.conflict) await this.#beginSurvey();
+    else if (!this.#visit) await this.addresses.refresh(LOOKUP_MS);
+    if (!this.#hasStarted) throw new Unsent(this.#failure);
+    if (!this.checkCluster()) throw new Unsent(this.identity.conflict);
+    return (this.#visit ??= new Visit(this.addresses.queue[0]!));
+  }
+
+  /** False if the addresses are of different clusters. Those that were silent at the start are asked on. */
+  checkCluster(): boolean {
+    const isDue = performance.now() - this.#surveyedAt >= SURVEY_EVERY_MS;
+    if (this.identity.cluster && !this.identity.isCertain && isDue) void this.#beginSurvey();
+    return !this.identity.conflict;
+  }
+
+  onReply(address: Address, reply: Reply): void {
+    this.identity.onReply(address, reply.headers);
+    if (this.#hasStarted) this.identity.settle(this.addresses.queue);
+    if (this.identity.isOwn(reply.headers)) this.clock.onReply(reply);
+  }
+
+  leave(visit: Visit): void {
+    if (visit !== this.#visit) return;
+    this.#visit = undefined;
+    this.addresses.putLast((each) => each === visit.address);
+    visit.finish();
+  }
+
+  #beginSurvey(): Promise<void> {
+    return (this.#survey ??= this.#askAll().finally(() => (this.#survey = undefined)));
+  }
+
+  async #askAll(): Promise<void> {
+    await this.addresses.refresh(this.#patienceMs);
+    const [answered, abort] = [new Set<Address>(), new AbortController()];
+    setMaxListeners(0, abort.signal);
+    const timers = [setTimeout(() => abort.abort(), this.#patienceMs)];
+    this.#failure = '';
+    await Promise.all(
+      this.addresses.queue.map(async (address) => {
+        const reply = await this.#ask(address, abort.signal);
+        if (reply) answered.add(address);
+        if (reply && this.identity.isOwn(reply.headers)) {
+          timers.push(setTimeout(() => abort.abort(), this.identity.isCertain ? 0 : GRACE_MS));
+        }
+      }),
+    );
+    timers.forEach(clearTimeout);
+    // The servers may just be far away.
+    if (answered.size === 0 && abort.signal.aborted && this.#patienceMs <= LONG_SURVEY_MS) this.#patienceMs *= 2;
+    this.identity.settle(this.addresses.queue);
+    if (!this.#hasStarted) {
+      this.addresses.queue = shuffled(this.addresses.queue);
+      this.addresses.putLast((each) => !answered.has(each));
+    }
+    this.#hasStarted ||= answered.size > 0;
+    this.#surveyedAt = performance.now();
+  }
+
+  /** The answer may be a proxy's, which passes on only the paths under /v1. */
+  async #ask(address: Address, signal: AbortSignal): Promise<Reply | undefined> {
+    const visit = new Visit(address);
+    try {
+      const reply = await visit.exchange('/readyz', this.#credentials, undefined, signal);
+      if (!(CLUSTER_HEADER in reply.headers) && reply.status >= 500)
+        throw new Unanswered(`${address}: status ${reply.status}`);
+      this.onReply(address, reply);
+      return reply;
+    } catch (failure) {
+      // A closed or silent port, such as a name's IPv6 one, must not hide what is wrong at the address that is open.
+      if (!this.#failure || !(failure instanceof Unsent || signal.aborted)) this.#failure = (failure as Error).message;
+      return undefined;
+    } finally {
+      visit.finish();
+    }
+  }
+}
