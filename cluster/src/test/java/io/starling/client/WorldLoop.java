@@ -2,9 +2,12 @@ package io.starling.client;
 
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
+import io.grpc.Status;
 import io.starling.cluster.sim.World;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -48,7 +51,12 @@ public final class WorldLoop extends Loop {
     }
 
     @Override
-    ManagedChannel channelTo(String gateway, int turn) {
+    void lookUp(String server, BiConsumer<List<String>, Status> whenDone) {
+        execute(() -> whenDone.accept(List.of(server), Status.OK));
+    }
+
+    @Override
+    ManagedChannel channelTo(String gateway) {
         return channels.apply(gateway);
     }
 
