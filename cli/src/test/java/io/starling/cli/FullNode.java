@@ -7,6 +7,8 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
@@ -15,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Stands in for a node that has no memory for one id, and applies all other writes. */
 final class FullNode extends StarlingGrpc.StarlingImplBase implements AutoCloseable {
@@ -39,31 +42,44 @@ final class FullNode extends StarlingGrpc.StarlingImplBase implements AutoClosea
 
     @Override
     public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> replies) {
+        return answerEach(replies, request -> {
+            var reply = WriteReply.newBuilder().setNumber(request.getNumber()).setRetryAfterMs(1000);
+            for (Write write : request.getWritesList()) {
+                boolean fits = !write.getId().equals(refused);
+                reply.addOutcomes(fits ? Outcome.APPLIED : Outcome.REFUSED).addSnapshots(fits ? 1 : 0);
+                if (fits) {
+                    applied.add(write.getId());
+                }
+            }
+            return reply.build();
+        });
+    }
+
+    @Override
+    public StreamObserver<VouchRequest> vouch(StreamObserver<VouchReply> replies) {
+        return answerEach(
+                replies, request -> VouchReply.newBuilder().setSnapshot(1).build());
+    }
+
+    @Override
+    public void close() {
+        server.shutdownNow();
+    }
+
+    private static <Q, A> StreamObserver<Q> answerEach(StreamObserver<A> replies, Function<Q, A> toReply) {
         return new StreamObserver<>() {
             @Override
-            public void onNext(WriteRequest request) {
-                var reply =
-                        WriteReply.newBuilder().setNumber(request.getNumber()).setRetryAfterMs(1000);
-                for (Write write : request.getWritesList()) {
-                    boolean fits = !write.getId().equals(refused);
-                    reply.addOutcomes(fits ? Outcome.APPLIED : Outcome.REFUSED).addSnapshots(fits ? 1 : 0);
-                    if (fits) {
-                        applied.add(write.getId());
-                    }
-                }
-                replies.onNext(reply.build());
+            public void onNext(Q request) {
+                replies.onNext(toReply.apply(request));
             }
 
             @Override
             public void onError(Throwable cause) {}
 
             @Override
-            public void onCompleted() {}
+            public void onCompleted() {
+                replies.onCompleted();
+            }
         };
-    }
-
-    @Override
-    public void close() {
-        server.shutdownNow();
     }
 }

@@ -20,7 +20,6 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class Holes {
     private final Batches batches;
-    private final Lag lag;
 
     /** The markers that a fetch has shown ahead of the polls. Only they are kept, since a record may yet be deleted. */
     private final Map<TopicPartition, RangeSet<Long>> markers = new HashMap<>();
@@ -28,9 +27,8 @@ final class Holes {
     /** Where each partition's last poll ended. Offsets that are read again may have been given anew. */
     private final Map<TopicPartition, Long> polled = new HashMap<>();
 
-    Holes(Batches batches, Lag lag) {
+    Holes(Batches batches) {
         this.batches = batches;
-        this.lag = lag;
     }
 
     /** For each partition that has one, the first such offset from the given one on. */
@@ -48,9 +46,6 @@ final class Holes {
             open.put(partition, holes);
         });
         open.values().removeIf(RangeSet::isEmpty);
-        if (open.isEmpty() || !lag.isOwnBehind(open.keySet(), System.nanoTime())) {
-            return deleted; // They are too young to be compacted, and to ask would delay every transaction's records.
-        }
         while (!open.isEmpty()) {
             batches.from(Maps.transformValues(open, Holes::first)).forEach((partition, stored) -> {
                 RangeSet<Long> holes = open.getOrDefault(partition, TreeRangeSet.create());

@@ -1,10 +1,11 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.api.v1.Outcome;
 import io.starling.cli.ingest.BadRecords.Rejected;
 import io.starling.cli.ingest.Leaders.Detour;
 import io.starling.client.StarlingClient;
-import io.starling.model.BadInput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,11 +16,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.logging.Logger;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 
 /**
  * Keeps a bounded number of records on their way to the cluster, and calls a batch done only once it and all before it
@@ -39,7 +41,6 @@ public final class Ingest {
     private static final Duration SHORT_POLL = Duration.ofMillis(10);
 
     private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
-    private static final Duration BROKERS_PATIENCE = Duration.ofSeconds(20);
 
     private final Reader reader;
     private final BadRecords badRecords;
@@ -59,18 +60,59 @@ public final class Ingest {
     /**
      * Returns what came of it, in words.
      *
-     * @param client must retry for {@link #RETRY_FOR}, stop at a failure, and tell the cluster while the lag is behind
+     * @param client must retry for {@link #RETRY_FOR}, and stop at a failure
+     * @param live whether the topics are sources, for which results wait
      */
     public static String run(
-            KafkaOptions kafka, StarlingClient client, Lag lag, boolean untilCaughtUp, BooleanSupplier stopped)
+            Preflight found, StarlingClient client, boolean live, boolean untilCaughtUp, BooleanSupplier stopped)
             throws IOException {
+        List<String> topics = found.kafka().topics;
+        Map<String, String> sources = Maps.toMap(topics, found::sourceOf);
+        var lag = new Lag();
+        if (live) {
+            client.sources()
+                    .report(() -> sources.entrySet().stream()
+                            .flatMap(each -> lag.of(each.getKey(), each.getValue(), System.nanoTime()).stream())
+                            .toList());
+        }
+        var calls = new ClusterCalls(stopped);
+        var bookmarks = new Bookmarks(client.sources(), found::sourceOf, calls);
+        Tally tally = readUntil(
+                found,
+                client,
+                lag,
+                bookmarks,
+                reader -> stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()),
+                () -> {
+                    if (live && !stopped.getAsBoolean()) {
+                        sources.values()
+                                .forEach(source ->
+                                        calls.await(() -> client.sources().end(source)));
+                    }
+                });
+        bookmarks.awaitSaved();
+        if (live && stopped.getAsBoolean()) {
+            System.err.println("Results are stale while no process reads " + String.join(" and ", sources.values())
+                    + ". If none is to, run `starling sources --retire NAME`.");
+        }
+        return tally.inWords();
+    }
+
+    /** @param onCommitted runs after the last commit, while the lag is still kept up to date */
+    private static Tally readUntil(
+            Preflight found,
+            StarlingClient client,
+            Lag lag,
+            Bookmarks bookmarks,
+            Predicate<Reader> enough,
+            Runnable onCommitted)
+            throws IOException {
+        KafkaOptions kafka = found.kafka();
         var leaders = new Leaders(lag);
         try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders, lag);
                 BrokerLinks links = kafka.links()) {
-            lag.onFirstQuestion(System.nanoTime());
             canvass.start();
-            var holes = new Holes(new Batches(links, leaders), lag);
-            var ends = new LogEnds(links, leaders);
+            var holes = new Holes(new Batches(links, leaders));
             var tally = new Tally();
             // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
             for (boolean first = true; ; first = false) {
@@ -78,59 +120,47 @@ public final class Ingest {
                 KafkaOptions route = detour == null ? kafka : kafka.through(detour.brokers());
                 var keys = new PollBudget();
                 var values = new PollBudget();
-                try (Consumer<byte[], byte[]> consumer = route.consumer(keys, values);
-                        Producer<byte[], byte[]> producer = route.producer();
+                try (Producer<byte[], byte[]> producer = route.producer();
                         Topics topics = route.topics();
-                        Survey survey = new Survey(route::topics, lag)) {
-                    if (first) {
-                        checkTopics(kafka, consumer, producer);
-                    }
-                    var partitions = new Partitions(topics, kafka.group, kafka.start(), lag);
-                    Scout.Sink sink = records -> applyAhead(records, client, tally);
-                    var growth = new Growth(route.scoutSources(), ends::await, partitions, sink, System::nanoTime);
-                    var reader = new Reader(consumer, List.of(keys, values), survey, partitions, holes, growth);
+                        Survey survey = new Survey(route::topics, lag);
+                        var reader = new Reader(
+                                route.consumer(keys, values, found.brokers()),
+                                List.of(keys, values),
+                                survey,
+                                new Partitions(topics, kafka.group, kafka.start(), lag, bookmarks),
+                                holes,
+                                bookmarks)) {
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
-                    growth.whileWaiting(ingest::finishSettled);
                     survey.start();
                     reader.subscribe(kafka.topics, ingest::finishAll);
-                    BooleanSupplier enough = () ->
-                            stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd());
                     if (ingest.runUntil(enough, () -> !Objects.equals(detour, leaders.detour()))) {
-                        return tally.inWords();
+                        onCommitted.run();
+                        return tally;
                     }
+                } catch (UnreleasedInstanceIdException taken) {
+                    if (first) {
+                        throw taken;
+                    }
+                    LOG.warning("Waiting for the group to miss this process's last consumer: " + taken.getMessage());
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
                 }
             }
         } catch (KafkaException failure) {
-            Throwable cause = failure.getCause();
-            String why = cause == null ? "" : ": " + cause.getMessage();
-            throw new IllegalStateException("Kafka at " + kafka.brokers + ": " + failure.getMessage() + why, failure);
+            throw kafka.inWords(failure);
         }
-    }
-
-    private static void checkTopics(KafkaOptions kafka, Consumer<?, ?> consumer, Producer<?, ?> producer) {
-        for (String topic : kafka.topics) {
-            if (consumer.partitionsFor(topic, BROKERS_PATIENCE).isEmpty()) {
-                throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));
-            }
-        }
-        producer.partitionsFor(kafka.badTopic); // A missing topic must not wait for the first bad record to show.
     }
 
     /** Returns false if it must go on at other brokers. */
-    private boolean runUntil(BooleanSupplier enough, BooleanSupplier rerouted) {
-        try {
-            while (!enough.getAsBoolean()) {
-                if (rerouted.getAsBoolean()) {
-                    reader.finishAndLeave();
-                    return false;
-                }
-                turn();
+    private boolean runUntil(Predicate<Reader> enough, BooleanSupplier rerouted) {
+        while (!enough.test(reader)) {
+            if (rerouted.getAsBoolean()) {
+                reader.finishBriefly();
+                return false;
             }
-            reader.finishAndCommit();
-            return true;
-        } finally {
-            reader.end();
+            turn();
         }
+        reader.finishAndCommit();
+        return true;
     }
 
     private void turn() {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
-import java.util.function.Supplier;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -26,12 +25,15 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that say which brokers and topics to use. */
 public final class KafkaOptions {
+    private static final int FETCHED_BYTES = 64 << 20;
+
     @Option(names = "--kafka", paramLabel = "HOST:PORT", required = true, description = "One or more brokers.")
     String brokers = "";
 
@@ -68,38 +70,27 @@ public final class KafkaOptions {
         return other;
     }
 
+    IllegalStateException inWords(KafkaException failure) {
+        Throwable cause = failure.getCause();
+        String why = cause == null ? "" : ": " + cause.getMessage();
+        return new IllegalStateException("Kafka at " + brokers + ": " + failure.getMessage() + why, failure);
+    }
+
     BrokerLinks links() throws IOException {
         return new BrokerLinks(settings());
     }
 
-    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values) throws IOException {
+    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values, int brokerCount) throws IOException {
         if (topics.contains(badTopic)) {
             throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);
         }
-        Map<String, Object> settings = consumerSettings();
+        Map<String, Object> settings = settings();
         settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none"); // Or it would skip deleted records unseen.
         // A killed process keeps its partitions for this long. Under the newer protocol only the broker may set it.
         if (!"consumer".equalsIgnoreCase(String.valueOf(settings.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG)))) {
             settings.putIfAbsent(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         }
         settings.put(ConsumerConfig.GROUP_ID_CONFIG, group);
-        return new KafkaConsumer<>(settings, keys, values);
-    }
-
-    Supplier<Scout.Source> scoutSources() throws IOException {
-        Map<String, Object> settings = consumerSettings();
-        settings.keySet().removeIf(name -> name.startsWith("group."));
-        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest"); // The group's consumer stops at a gap.
-        settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10); // A fetch that waits holds up the broker's next one.
-        return () -> {
-            var keys = new PollBudget();
-            var values = new PollBudget();
-            return new Scout.Source(new KafkaConsumer<>(settings, keys, values), List.of(keys, values));
-        };
-    }
-
-    private Map<String, Object> consumerSettings() throws IOException {
-        Map<String, Object> settings = settings();
         settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation());
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         settings.putIfAbsent(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
@@ -107,7 +98,9 @@ public final class KafkaOptions {
         settings.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
         // An added partition waits for this long, and results are stale meanwhile.
         settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
-        return settings;
+        // The consumer holds an answer from every broker at once, and this limit is for each.
+        settings.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCHED_BYTES / Math.max(2, brokerCount));
+        return new KafkaConsumer<>(settings, keys, values);
     }
 
     Topics topics() throws IOException {

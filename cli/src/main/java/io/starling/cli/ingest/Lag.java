@@ -1,9 +1,14 @@
 package io.starling.cli.ingest;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.client.SourceLag;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,16 +20,11 @@ import org.jspecify.annotations.Nullable;
  * Knows for each partition the last moment at which it had no record that is not done by now. That takes only its end
  * offsets and this process's clock, and no producer's. Any thread may call.
  */
-public final class Lag {
-    /** It leaves time, within 500 ms, for the word to reach a subscriber. */
-    static final long OWN_NANOS = MILLISECONDS.toNanos(300);
-
-    /** Another process's work shows only in its commits. It speaks for itself unless it is dead or frozen. */
-    static final long OTHERS_NANOS = MILLISECONDS.toNanos(1_500);
-
+final class Lag {
     /** Half a round trip only estimates a question's way to the brokers, so no more than this is believed. */
     private static final long LONGEST_WAY_NANOS = MILLISECONDS.toNanos(50);
 
+    private static final long UNKNOWN_NANOS = DAYS.toNanos(365);
     private static final int MOST_ENDS = 100;
 
     private record End(long offset, int epoch, long atNanos) {}
@@ -108,21 +108,50 @@ public final class Lag {
     }
 
     private final Map<TopicPartition, Partition> partitions = new HashMap<>();
-    private boolean listed;
-    private @Nullable Long firstAskedNanos;
 
-    /** Also true while the brokers do not say which partitions there are, who leads them, or where they end. */
-    public synchronized boolean isBehind(long nowNanos) {
-        if (!listed) {
-            return firstAskedNanos != null && nowNanos - firstAskedNanos >= OTHERS_NANOS;
+    /** Those that any broker knows. */
+    private Set<TopicPartition> led = Set.of();
+
+    private @Nullable Long listedNanos;
+
+    /**
+     * What this process can vouch for in a topic. Another's partitions are judged by its commits, which come late. So they
+     * have a lag of their own, which matters only while they are quiet and have no reader.
+     */
+    synchronized List<SourceLag> of(String topic, String source, long nowNanos) {
+        int width = Stream.concat(partitions.keySet().stream(), led.stream())
+                .filter(each -> each.topic().equals(topic))
+                .mapToInt(each -> each.partition() + 1)
+                .max()
+                .orElse(0);
+        if (width == 0 && listedNanos != null) {
+            // A topic that was deleted holds nothing.
+            return List.of(new SourceLag(source, toLag(nowNanos - listedNanos), 1, List.of(0), true));
         }
-        return partitions.values().stream()
-                .anyMatch(each -> each.lagNanos(nowNanos) >= (each.own ? OWN_NANOS : OTHERS_NANOS));
+        List<SourceLag> lags = new ArrayList<>();
+        for (boolean own : new boolean[] {true, false}) {
+            List<Integer> known = new ArrayList<>();
+            long lagNanos = 0;
+            for (Map.Entry<TopicPartition, Partition> each : partitions.entrySet()) {
+                Partition partition = each.getValue();
+                if (partition.own == own
+                        && each.getKey().topic().equals(topic)
+                        && partition.lagNanos(nowNanos) < UNKNOWN_NANOS / 2) {
+                    known.add(each.getKey().partition());
+                    lagNanos = Math.max(lagNanos, partition.lagNanos(nowNanos));
+                }
+            }
+            if (!known.isEmpty()) {
+                lags.add(new SourceLag(source, toLag(lagNanos), width, known, true));
+            }
+        }
+        return lags.isEmpty()
+                ? List.of(SourceLag.of(source, Duration.ZERO, Math.max(1, width), List.of()))
+                : List.copyOf(lags);
     }
 
-    /** Whether one of these may have a record that is not done and older than {@link #OWN_NANOS}. */
-    synchronized boolean isOwnBehind(Set<TopicPartition> own, long nowNanos) {
-        return own.stream().map(partitions::get).anyMatch(each -> each == null || each.lagNanos(nowNanos) >= OWN_NANOS);
+    private static Duration toLag(long nanos) {
+        return Duration.ofNanos(Math.max(0, nanos));
     }
 
     /** Whether the group has done all that the partitions held when they were first looked at. */
@@ -130,18 +159,14 @@ public final class Lag {
         return partitions.values().stream().allMatch(each -> each.everConfirmed && each.done >= each.firstEnd);
     }
 
-    synchronized void onFirstQuestion(long nowNanos) {
-        firstAskedNanos = nowNanos;
-    }
-
-    /** Takes all partitions of the topics. One that this process reads is behind until it is known not to be. */
-    synchronized void track(Set<TopicPartition> all, long nowNanos) {
-        listed = true;
+    /** Takes all partitions of the topics. Each is behind until it is known not to be. */
+    synchronized void track(Set<TopicPartition> all, long askedNanos) {
+        listedNanos = askedNanos;
         partitions.keySet().retainAll(all);
         for (TopicPartition partition : all) {
             partitions.computeIfAbsent(partition, unknown -> {
                 var added = new Partition();
-                added.caughtUpNanos = nowNanos - OWN_NANOS;
+                added.caughtUpNanos = askedNanos - UNKNOWN_NANOS;
                 added.confirmedNanos = added.caughtUpNanos;
                 return added;
             });
@@ -154,6 +179,7 @@ public final class Lag {
 
     /** Takes all partitions that any broker knows. One that is not tracked may hold records, so nothing is confirmed. */
     synchronized void onLeaders(Map<TopicPartition, Leader> leaders) {
+        led = Set.copyOf(leaders.keySet());
         boolean allTracked = partitions.keySet().containsAll(leaders.keySet());
         partitions.forEach((name, partition) -> {
             Leader leader = leaders.get(name);

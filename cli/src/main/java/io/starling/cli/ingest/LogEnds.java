@@ -4,10 +4,8 @@ import io.starling.cli.ingest.Leaders.Term;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -36,19 +34,6 @@ final class LogEnds {
                         leader,
                         toQuestion(terms),
                         answer -> lag.onEnds(toEnds(answer), askedNanos, System.nanoTime())));
-    }
-
-    /** @throws TimeoutException unless the brokers give them all */
-    Map<TopicPartition, Long> await(Set<TopicPartition> wanted) {
-        Map<TopicPartition, Long> found = new HashMap<>();
-        links.askAll(
-                leaders.byLeader(wanted::contains),
-                LogEnds::toQuestion,
-                (terms, answer) -> toEnds(answer).forEach((partition, end) -> found.put(partition, end.offset())));
-        if (!found.keySet().containsAll(wanted)) {
-            throw links.backOff("They do not say where " + wanted + " end");
-        }
-        return Map.copyOf(found);
     }
 
     /**

@@ -2,8 +2,10 @@ package io.starling.cli.ingest;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.starling.cli.ingest.Bookmarks.Bookmark;
 import io.starling.cli.ingest.Topics.Layout;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -14,6 +16,8 @@ import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -29,13 +33,12 @@ final class Partitions {
 
     private static final String EPOCH = " leader-epoch:";
     private static final String FIRST_WIDTH = " first-partitions:";
-    private static final String FIRST_END = " first-end:";
-    private static final String AT_OLDEST = " at-oldest";
 
     private final Topics topics;
     private final String group;
     private final @Nullable OffsetSpec start;
     private final Lag lag;
+    private final Bookmarks bookmarks;
     private final Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
 
     /** The id that each topic had when it was first seen. */
@@ -47,58 +50,19 @@ final class Partitions {
      */
     private final Map<String, Integer> firstWidths = new HashMap<>();
 
-    /**
-     * Where each partition ended when the group began with it, or when another program had set its offset. What
-     * compaction deletes below that is taken to have been missing then. The commits pass it on.
-     */
-    private final Map<TopicPartition, Long> firstEnds = new HashMap<>();
-
-    /**
-     * The oldest offset of each partition that the group has begun, until a record of it is done. A group that waits
-     * there for its {@link Growth} has yet to start, so it follows what retention leaves. The commits pass it on.
-     */
-    private final Map<TopicPartition, Long> firstOldest = new HashMap<>();
-
-    private final Set<TopicPartition> knownToBeCompacted = new HashSet<>();
-
-    private final Widths widths = new Widths();
+    private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
 
     /** @param start where a partition without a committed offset starts, or null if that is an error */
-    Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag) {
+    Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag, Bookmarks bookmarks) {
         this.topics = topics;
         this.group = group;
         this.start = start;
         this.lag = lag;
+        this.bookmarks = bookmarks;
     }
 
     Map<TopicPartition, OffsetAndMetadata> done() {
         return Map.copyOf(done);
-    }
-
-    Widths widths() {
-        return widths;
-    }
-
-    /** For each of these, whoever reads it, an offset below which no record is still to be sent. */
-    Map<TopicPartition, Long> doneByGroup(Set<TopicPartition> wanted, Layout layout) {
-        Map<TopicPartition, OffsetAndMetadata> committed =
-                done.keySet().containsAll(wanted) ? Map.of() : topics.committed();
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        Set<TopicPartition> fresh = new HashSet<>();
-        for (TopicPartition partition : wanted) {
-            OffsetAndMetadata known = done.getOrDefault(partition, committed.get(partition));
-            if (isReadFromStart(partition, known, layout)) {
-                offsets.put(partition, 0L);
-            } else if (known == null) {
-                fresh.add(partition);
-            } else {
-                offsets.put(partition, known.offset());
-            }
-        }
-        if (!fresh.isEmpty()) {
-            offsets.putAll(startsOf(fresh));
-        }
-        return offsets;
     }
 
     private boolean isReadFromStart(TopicPartition partition, @Nullable OffsetAndMetadata known, Layout layout) {
@@ -120,11 +84,15 @@ final class Partitions {
                         each.metadata()
                                 + FIRST_WIDTH
                                 + firstWidths.get(each.metadata())
-                                + widths.inWords(each.metadata())
-                                + (firstEnd(partition) > each.offset() ? FIRST_END + firstEnd(partition) : "")
-                                + (waitsAtOldest(partition, each) ? AT_OLDEST : "")
+                                + backlog(partition).inWords(each.offset())
                                 + each.leaderEpoch().map(epoch -> EPOCH + epoch).orElse(""))));
         return commits;
+    }
+
+    Map<TopicPartition, Bookmark> toBookmarks() {
+        return Map.copyOf(Maps.transformValues(
+                done,
+                each -> new Bookmark(each.metadata(), firstWidths.getOrDefault(each.metadata(), 0), each.offset())));
     }
 
     static Optional<Integer> epochOf(OffsetAndMetadata offset) {
@@ -137,7 +105,7 @@ final class Partitions {
     }
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> next) {
-        firstOldest.keySet().removeAll(next.keySet());
+        next.keySet().forEach(partition -> backlog(partition).oldest = -1);
         next.forEach((partition, offset) -> done.computeIfPresent(
                 partition,
                 (same, before) -> new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), before.metadata())));
@@ -153,21 +121,19 @@ final class Partitions {
 
     /** Whether each of these has an offset in the topic that has its name now. */
     boolean arePlaced(Set<TopicPartition> assigned, Layout layout) {
-        return widths.knows(layout)
-                && assigned.stream()
-                        .allMatch(partition -> done.containsKey(partition)
-                                && (!layout.ids().containsKey(partition.topic())
-                                        || !layout.isOfAnotherTopic(partition, done.get(partition))));
+        return assigned.stream()
+                .allMatch(partition -> done.containsKey(partition)
+                        && (!layout.ids().containsKey(partition.topic())
+                                || !layout.isOfAnotherTopic(partition, done.get(partition))));
     }
 
     /** Finds where each of these goes on. No record may be under way. */
     void place(Set<TopicPartition> assigned, Layout layout) {
         Set<TopicPartition> existing = Sets.intersection(assigned, layout.partitions());
-        Map<TopicPartition, OffsetAndMetadata> committed =
-                done.keySet().containsAll(existing) && widths.knows(layout) ? Map.of() : topics.committed();
+        Set<TopicPartition> taken = Set.copyOf(Sets.difference(existing, done.keySet()));
+        Map<TopicPartition, OffsetAndMetadata> committed = taken.isEmpty() ? Map.of() : committedOrSaved(taken);
         learnFirstWidths(layout, committed);
-        widths.learn(layout, committed);
-        learnFirstEnds(Sets.difference(existing, done.keySet()), committed, layout);
+        learnBacklogs(taken, committed);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
             String id = layout.ids().get(partition.topic());
@@ -176,7 +142,7 @@ final class Partitions {
             if (isReadFromStart(partition, known, layout)) {
                 String why = firstWidth == 0 ? " is of a topic that was made again" : " was added";
                 LOG.warning(partition + why + ", and is read from its start.");
-                firstEnds.remove(partition);
+                backlogs.remove(partition);
                 done.put(partition, new OffsetAndMetadata(0, id));
             } else if (known == null) {
                 fresh.add(partition);
@@ -195,51 +161,97 @@ final class Partitions {
         publish();
     }
 
-    private void learnFirstEnds(
-            Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed, Layout layout) {
-        firstOldest.keySet().removeAll(taken);
+    /** Where Kafka has no offset for one of these, the cluster's copy takes its place. */
+    private Map<TopicPartition, OffsetAndMetadata> committedOrSaved(Set<TopicPartition> taken) {
+        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(topics.committed());
+        committed.values().removeIf(Objects::isNull);
+        Set<TopicPartition> lacking = Set.copyOf(Sets.difference(taken, committed.keySet()));
+        for (String topic :
+                lacking.stream().map(TopicPartition::topic).distinct().toList()) {
+            bookmarks
+                    .recall(topic)
+                    .forEach((partition, saved) -> committed.putIfAbsent(
+                            partition,
+                            new OffsetAndMetadata(saved.offset(), saved.topicId() + FIRST_WIDTH + saved.firstWidth())));
+        }
+        Set<TopicPartition> lost = Sets.intersection(lacking, committed.keySet());
+        if (!lost.isEmpty()) {
+            LOG.warning(
+                    "Kafka has lost the group's offsets in " + lost + ". Going on from the cluster's copy of them.");
+        }
+        return committed;
+    }
+
+    private void learnBacklogs(Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed) {
         Set<TopicPartition> begun = new HashSet<>();
         for (TopicPartition partition : taken) {
             OffsetAndMetadata commit = committed.get(partition);
             if (commit == null || !Layout.namesItsTopic(commit)) {
                 begun.add(partition);
             } else {
-                firstEnds.put(partition, numberAfter(FIRST_END, commit).orElse(0L));
-                if (commit.metadata().contains(AT_OLDEST)) {
-                    firstOldest.put(partition, commit.offset());
-                }
+                backlogs.put(partition, Backlog.of(commit));
             }
         }
-        firstEnds.putAll(topics.offsets(begun, OffsetSpec.latest()));
-        begun.removeIf(partition -> !widths.isInDoubt(partition.topic(), layout));
-        firstOldest.putAll(topics.offsets(begun, OffsetSpec.earliest()));
+        topics.offsets(begun, OffsetSpec.latest())
+                .forEach((partition, end) ->
+                        backlogs.put(partition, new Backlog(end, committed.containsKey(partition))));
+        topics.offsets(begun, OffsetSpec.earliest()).forEach((partition, oldest) -> backlog(partition).oldest = oldest);
     }
 
-    private boolean waitsAtOldest(TopicPartition partition, OffsetAndMetadata at) {
-        return firstOldest.getOrDefault(partition, -1L) == at.offset() && at.offset() < firstEnd(partition);
-    }
-
-    private long firstEnd(TopicPartition partition) {
-        return firstEnds.getOrDefault(partition, 0L);
+    private Backlog backlog(TopicPartition partition) {
+        return backlogs.computeIfAbsent(partition, none -> new Backlog(0, false));
     }
 
     /** The first offset from this one on at which {@link #onCompacted} has something to do. */
     long firstToCheck(TopicPartition partition, long offset) {
-        return knownToBeCompacted.contains(partition) ? Math.max(offset, firstEnd(partition)) : offset;
+        Backlog backlog = backlog(partition);
+        return backlog.warned ? Math.max(offset, backlog.end) : offset;
     }
 
-    /** @throws IllegalStateException if that record came after the group had begun */
-    void onCompacted(TopicPartition partition, long offset) {
-        if (offset >= firstEnd(partition)) {
-            throw gap(
-                    partition,
+    /**
+     * Returns the offset from which further gaps in the same poll matter.
+     *
+     * @throws Gap if that record came after the group had begun
+     */
+    long onCompacted(TopicPartition partition, long offset) {
+        Backlog backlog = backlog(partition);
+        if (offset >= backlog.end) {
+            throw new Gap(
                     "Kafka's compaction has deleted records of %s unread, first at offset %d"
                             .formatted(partition, offset),
-                    "--to-offset " + Objects.requireNonNull(done.get(partition)).offset());
+                    reset(
+                            partition,
+                            "--to-offset "
+                                    + Objects.requireNonNull(done.get(partition))
+                                            .offset()));
         }
-        knownToBeCompacted.add(partition);
-        LOG.warning(partition + " is compacted below offset " + firstEnd(partition)
-                + ", so tags and removals may be missing.");
+        if (backlog.accepted) {
+            backlog.warned = true;
+            LOG.warning(
+                    partition + " is compacted below offset " + backlog.end + ", so tags and removals may be missing.");
+        } else {
+            backlog.tagsNeededBelow = Collections.max(
+                    topics.offsets(Set.of(partition), OffsetSpec.latest()).values());
+        }
+        return backlog.end;
+    }
+
+    /** @throws Gap if one of these may have taken the place of a record with tags */
+    void checkTags(ConsumerRecords<byte[], byte[]> records) {
+        for (TopicPartition partition : records.partitions()) {
+            long below = backlog(partition).tagsNeededBelow;
+            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
+                if (record.offset() >= below) {
+                    break;
+                }
+                if (PolledBatch.leavesTags(record)) {
+                    throw new Gap(
+                            "Kafka's compaction has deleted records of %s unread, and the update at offset %d has no tags"
+                                    .formatted(partition, record.offset()),
+                            "--group %s --topic %s --reset-offsets --to-earliest".formatted(group, partition.topic()));
+                }
+            }
+        }
     }
 
     private void learnFirstWidths(Layout layout, Map<TopicPartition, OffsetAndMetadata> committed) {
@@ -261,7 +273,7 @@ final class Partitions {
     /**
      * Goes back in a log that was cut short, since its offsets are given to other records.
      *
-     * @throws IllegalStateException if records were deleted unread
+     * @throws Gap if records were deleted unread
      */
     void onOutOfRange(OffsetOutOfRangeException failure) {
         Map<TopicPartition, Long> refused = Maps.filterEntries(
@@ -272,19 +284,19 @@ final class Partitions {
                 failure instanceof LogTruncationException cut ? cut.divergentOffsets() : Map.of();
         topics.offsets(Set.copyOf(refused.keySet()), OffsetSpec.earliest()).forEach((partition, oldest) -> {
             OffsetAndMetadata before = Objects.requireNonNull(done.get(partition));
-            if (before.offset() < oldest && oldest <= firstEnd(partition) && waitsAtOldest(partition, before)) {
+            Backlog backlog = backlog(partition);
+            if (before.offset() < oldest && oldest <= backlog.end && backlog.waitsAt(before.offset())) {
                 LOG.warning("Kafka has deleted the oldest records of " + partition
                         + " before the group did any, so it starts at " + oldest + ".");
-                firstOldest.put(partition, oldest);
+                backlog.oldest = oldest;
                 done.put(partition, new OffsetAndMetadata(oldest, before.metadata()));
                 return;
             }
             if (before.offset() < oldest) {
-                throw gap(
-                        partition,
+                throw new Gap(
                         "Kafka has deleted the records %d to %d of %s unread"
                                 .formatted(before.offset(), oldest - 1, partition),
-                        "--to-earliest");
+                        reset(partition, "--to-earliest"));
             }
             long offset =
                     divergent.containsKey(partition) ? divergent.get(partition).offset() : oldest;
@@ -294,12 +306,9 @@ final class Partitions {
         publish();
     }
 
-    private IllegalStateException gap(TopicPartition partition, String what, String reset) {
-        return new IllegalStateException(("%s, so tags and removals may be"
-                        + " missing. To go on without them, stop the group's processes and run `kafka-consumer-groups.sh"
-                        + " --bootstrap-server BROKER --group %s --topic %s:%d --reset-offsets %s --execute`."
-                        + " Then have the producers send their objects' tags and removals again.")
-                .formatted(what, group, partition.topic(), partition.partition(), reset));
+    private String reset(TopicPartition partition, String where) {
+        return "--group %s --topic %s:%d --reset-offsets %s"
+                .formatted(group, partition.topic(), partition.partition(), where);
     }
 
     private Map<TopicPartition, Long> startsOf(Set<TopicPartition> fresh) {

@@ -9,14 +9,12 @@ import io.starling.client.WriteResults;
 import io.starling.model.BadInput;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -89,19 +87,11 @@ final class PolledBatch {
         return rejected;
     }
 
-    static boolean isRemoval(ConsumerRecord<byte[], byte[]> record) {
-        return is(record, "remove", write -> write.getOp() == Write.Op.REMOVE);
-    }
-
-    static boolean hasTags(ConsumerRecord<byte[], byte[]> record) {
-        return is(record, "tags", Write::hasTags);
-    }
-
-    /** Only a record that has the word, or an escape that could spell it, is worth parsing. */
-    private static boolean is(ConsumerRecord<byte[], byte[]> record, String word, Predicate<Write> test) {
-        String text = record.value() == null ? "" : new String(record.value(), StandardCharsets.ISO_8859_1);
+    /** Whether it is an update that says nothing of its object's tags. */
+    static boolean leavesTags(ConsumerRecord<byte[], byte[]> record) {
         try {
-            return (text.contains(word) || text.contains("\\u")) && test.test(toWrite(record));
+            Write write = toWrite(record);
+            return write.getOp() == Write.Op.UPDATE && !write.hasTags();
         } catch (BadInput setAsideInItsTurn) {
             return false;
         }

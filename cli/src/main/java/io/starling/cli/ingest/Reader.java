@@ -19,14 +19,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.InvalidOffsetException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each partition's records in order and without a gap, and commits what is done. One thread uses it. */
-final class Reader implements ConsumerRebalanceListener {
+final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     private static final Logger LOG = Logger.getLogger(Reader.class.getName());
 
     private static final Duration COMMIT_EVERY = Duration.ofMillis(100);
@@ -39,7 +39,7 @@ final class Reader implements ConsumerRebalanceListener {
     private final Survey survey;
     private final Partitions partitions;
     private final Holes holes;
-    private final Growth growth;
+    private final Bookmarks bookmarks;
 
     /** In each partition, the offset after those that were given out. */
     private final Map<TopicPartition, Long> given = new HashMap<>();
@@ -63,13 +63,13 @@ final class Reader implements ConsumerRebalanceListener {
             Survey survey,
             Partitions partitions,
             Holes holes,
-            Growth growth) {
+            Bookmarks bookmarks) {
         this.consumer = consumer;
         this.budgets = budgets;
         this.survey = survey;
         this.partitions = partitions;
         this.holes = holes;
-        this.growth = growth;
+        this.bookmarks = bookmarks;
     }
 
     /** @param finishAll returns once every record that was given out is done */
@@ -87,20 +87,19 @@ final class Reader implements ConsumerRebalanceListener {
             records = consumer.poll(patience);
         } catch (InvalidOffsetException failure) {
             invalid = failure;
+        } catch (RetriableException failure) {
+            onWait(failure);
         }
         try {
             layout = survey.layout();
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
                 stopAtDeleted(records);
-                if (growth.clear(records, layout)) {
-                    records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
-                    return records;
-                }
+                records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
+                return records;
             }
             goBack(invalid);
         } catch (RetriableException failure) {
-            ahead = true;
-            LOG.warning("Waiting for the brokers: " + failure.getMessage());
+            onWait(failure);
         }
         return ConsumerRecords.empty();
     }
@@ -118,19 +117,23 @@ final class Reader implements ConsumerRebalanceListener {
     void finishAndCommit() {
         finishAll.run();
         commit(LAST_PATIENCE);
+        bookmarks.save(partitions.toBookmarks());
     }
 
     /** Waits only briefly for the brokers, since the group's coordinator may be the one that is cut off. */
-    void finishAndLeave() {
+    void finishBriefly() {
         handOver(LEAVING_PATIENCE);
-        end();
-        consumer.close(CloseOptions.timeout(LEAVING_PATIENCE));
     }
 
-    /** The consumer is about to be closed, perhaps after a failure, and must commit nothing then. */
-    void end() {
-        ended = true;
-        growth.close();
+    /** A group that does not learn of it misses this process after a while, so no failure here matters. */
+    @Override
+    public void close() {
+        ended = true; // It may follow a failure, and must commit nothing then.
+        try {
+            consumer.close(CloseOptions.timeout(LEAVING_PATIENCE));
+        } catch (KafkaException failure) {
+            LOG.info("The brokers have not confirmed that this consumer left its group: " + failure.getMessage());
+        }
     }
 
     @Override
@@ -156,11 +159,16 @@ final class Reader implements ConsumerRebalanceListener {
         LOG.info("Reading " + own);
     }
 
+    private void onWait(RetriableException failure) {
+        ahead = true;
+        LOG.warning("Waiting for the brokers: " + failure.getMessage());
+    }
+
     private void handOver(Duration patience) {
         finishAll.run();
         try {
             commit(patience);
-        } catch (TimeoutException deletedOrAway) {
+        } catch (RetriableException deletedOrAway) {
             LOG.info("The brokers took no commit, so the next reader will repeat some records.");
         }
     }
@@ -170,17 +178,20 @@ final class Reader implements ConsumerRebalanceListener {
         partitions.forget(gone);
     }
 
-    private void stopAtDeleted(ConsumerRecords<?, ?> records) {
-        Map<TopicPartition, Long> deleted;
-        do {
-            Map<TopicPartition, Long> from = new HashMap<>(given);
-            from.replaceAll(partitions::firstToCheck);
-            deleted = holes.firstDeleted(records, from);
-            if (!deleted.isEmpty()) {
-                handOver(HANDOVER_PATIENCE); // The next run stops too.
-                deleted.forEach(partitions::onCompacted);
-            }
-        } while (!deleted.isEmpty());
+    private void stopAtDeleted(ConsumerRecords<byte[], byte[]> records) {
+        Map<TopicPartition, Long> from = new HashMap<>(given);
+        from.replaceAll(partitions::firstToCheck);
+        try {
+            Map<TopicPartition, Long> deleted;
+            do {
+                deleted = holes.firstDeleted(records, from);
+                deleted.forEach((partition, offset) -> from.put(partition, partitions.onCompacted(partition, offset)));
+            } while (!deleted.isEmpty());
+            partitions.checkTags(records);
+        } catch (Gap gap) {
+            handOver(HANDOVER_PATIENCE); // The next run stops too.
+            throw gap;
+        }
     }
 
     /** Sets the consumer to the first record that is not done, in each partition. */
@@ -201,6 +212,9 @@ final class Reader implements ConsumerRebalanceListener {
     private void commitSoon() {
         if (System.nanoTime() - committedNanos >= COMMIT_EVERY.toNanos()) {
             committedNanos = System.nanoTime();
+            if (bookmarks.isDue()) {
+                bookmarks.save(partitions.toBookmarks());
+            }
             if (!committed.equals(committable())) {
                 committed = committable();
                 consumer.commitAsync(committed, (offsets, failure) -> {

@@ -72,7 +72,7 @@ final class Survey implements AutoCloseable {
             if (askedNanos - known.askedNanos >= 0) {
                 long tripNanos = Math.min(now - askedNanos, MOST_TRIP_NANOS);
                 known = new Known(layout, askedNanos, askedNanos + 2 * tripNanos + LAYOUT_HOLDS_NANOS);
-                lag.track(layout.partitions(), now);
+                lag.track(layout.partitions(), askedNanos);
             }
             return known.layout;
         }

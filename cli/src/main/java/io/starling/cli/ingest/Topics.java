@@ -101,6 +101,15 @@ class Topics implements AutoCloseable {
                 .nodes());
     }
 
+    /** Waits for as long as Kafka's clients do by default, so that it outlasts a silent broker. So does the next. */
+    String clusterId() {
+        return await(admin.describeCluster().clusterId());
+    }
+
+    int brokerCount() {
+        return await(admin.describeCluster().nodes()).size();
+    }
+
     /** The group's offsets, of which some may be null. */
     Map<TopicPartition, OffsetAndMetadata> committed() {
         return await(admin.listConsumerGroupOffsets(group, new ListConsumerGroupOffsetsOptions().timeoutMs(PATIENCE_MS))

@@ -1,27 +1,27 @@
 package io.starling.cli.remote;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.Status;
+import io.starling.cli.ingest.ClusterCalls;
 import io.starling.cli.ingest.Ingest;
 import io.starling.cli.ingest.KafkaOptions;
-import io.starling.cli.ingest.Lag;
+import io.starling.cli.ingest.Preflight;
 import io.starling.client.StarlingClient;
-import io.starling.client.StarlingException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
-import java.util.logging.Logger;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "ingest", description = "Writes the positions in Kafka topics to the cluster, until it is stopped.")
 public final class IngestCommand implements Callable<Integer> {
-    private static final Logger LOG = Logger.getLogger(IngestCommand.class.getName());
     private static final Duration TIME_TO_STOP = Duration.ofSeconds(10);
-    private static final Set<Status.Code> PASSING = Set.of(Status.Code.UNAVAILABLE, Status.Code.DEADLINE_EXCEEDED);
+    private static final Duration USUAL_START = Duration.ofMillis(1500);
 
     @Mixin
     KafkaOptions kafka = new KafkaOptions();
@@ -48,34 +48,30 @@ public final class IngestCommand implements Callable<Integer> {
             }
         }));
         try {
-            var lag = new Lag();
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
-            var client = StarlingClient.connect(
-                    server.forJob(!notLive).retryFor(Ingest.RETRY_FOR).behind(() -> lag.isBehind(System.nanoTime())));
-            if (awaitCluster(client)) {
-                System.out.println(Ingest.run(kafka, client, lag, untilCaughtUp, () -> stopped));
-            }
+            var client = StarlingClient.connect(server.forJob(!notLive).retryFor(Ingest.RETRY_FOR));
+            new ClusterCalls(() -> stopped).await(client::status);
+            System.out.println(Ingest.run(checkBrokers(), client, !notLive, untilCaughtUp, () -> stopped));
         } finally {
             ended.countDown();
         }
         return 0;
     }
 
-    /** Returns false if it was stopped meanwhile. */
-    private boolean awaitCluster(StarlingClient client) {
-        long deadline = System.nanoTime() + Ingest.RETRY_FOR.toNanos();
-        while (!stopped) {
-            try {
-                ServerOptions.await(client.status());
-                return true;
-            } catch (StarlingException failure) {
-                if (!PASSING.contains(failure.code()) || System.nanoTime() - deadline >= 0) {
-                    throw failure;
-                }
-                LOG.warning("Waiting for the cluster: " + failure.getMessage());
-                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
-            }
+    /** A source is named after its Kafka cluster. So while the brokers are slow to answer, it is behind without a name. */
+    private Preflight checkBrokers() throws IOException {
+        var check = new FutureTask<>(() -> Preflight.check(kafka));
+        var thread = new Thread(check, "preflight");
+        thread.start();
+        Uninterruptibles.joinUninterruptibly(thread, USUAL_START);
+        try (var unused = check.isDone() || notLive
+                ? null
+                : StarlingClient.connect(server.forJob(true).behind(() -> true))) {
+            return Uninterruptibles.getUninterruptibly(check);
+        } catch (ExecutionException failure) {
+            Throwable cause = Objects.requireNonNull(failure.getCause());
+            Throwables.throwIfUnchecked(cause);
+            throw (IOException) cause;
         }
-        return false;
     }
 }

@@ -18,7 +18,7 @@ class HolesTest {
     private static final TopicPartition FIXES = new TopicPartition("fixes", 0);
 
     private final List<Batch> log = new ArrayList<>();
-    private final Holes holes = new Holes(new Stored(), new Lag());
+    private final Holes holes = new Holes(new Stored());
     private int fetches;
 
     HolesTest() {

@@ -2,6 +2,9 @@ package io.starling.cli.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.client.SourceLag;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,23 +30,21 @@ class LagTest {
     @Test
     void isBehindFromItsStartUntilItHasDoneWhatWasThereAMomentAgo() {
         lag.onOwn(Map.of(FIXES, 0L));
-        assertThat(lag.isBehind(0)).isTrue();
+        assertThat(lagMsAt(0)).isEmpty();
         lag.onEnds(endAt(1000), 0, 0);
         lag.onEnds(endAt(1010), 900 * MILLI, 900 * MILLI);
         lag.onEnds(endAt(1020), 1000 * MILLI, 1000 * MILLI);
 
         lag.onOwn(Map.of(FIXES, 1000L));
-        assertThat(lag.isBehind(1000 * MILLI)).isTrue();
+        assertThat(lagMsAt(1000)).containsExactly(1000L);
         lag.onOwn(Map.of(FIXES, 1010L));
-        assertThat(lag.isBehind(1000 * MILLI)).isFalse();
+        assertThat(lagMsAt(1000)).containsExactly(100L);
     }
 
     @Test
     void isBehindWhileTheBrokersAreSilentFromItsStart() {
-        var starting = new Lag();
-        starting.onFirstQuestion(0);
-        assertThat(starting.isBehind(Lag.OTHERS_NANOS - 1)).isFalse();
-        assertThat(starting.isBehind(Lag.OTHERS_NANOS)).isTrue();
+        assertThat(new Lag().of("fixes", "source", 0))
+                .containsExactly(SourceLag.of("source", Duration.ZERO, 1, List.of()));
     }
 
     @Test
@@ -51,22 +52,19 @@ class LagTest {
         lag.onOwn(Map.of(FIXES, 7L));
         lag.onEnds(endAt(7), 5000 * MILLI, 5000 * MILLI);
 
-        assertThat(lag.isBehind(5100 * MILLI)).isFalse();
-        assertThat(lag.isBehind(5000 * MILLI + Lag.OWN_NANOS)).isTrue();
+        assertThat(lagMsAt(5100)).containsExactly(100L);
+        assertThat(lagMsAt(5600)).containsExactly(600L);
     }
 
     @Test
     void aQuestionsWayToDistantBrokersIsNoLagUpToABound() {
         lag.onOwn(Map.of(FIXES, 7L));
         lag.onEnds(endAt(7), 1000 * MILLI, 1200 * MILLI);
-        assertThat(lag.isBehind(1349 * MILLI)).isFalse();
-        assertThat(lag.isBehind(1350 * MILLI)).isTrue();
+        assertThat(lagMsAt(1350)).containsExactly(300L);
 
         lag.onEnds(endAt(7), 2000 * MILLI, 2020 * MILLI);
         lag.onEnds(endAt(7), 3000 * MILLI, 3200 * MILLI);
-        assertThat(lag.isBehind(3310 * MILLI))
-                .as("a slow answer is no longer way")
-                .isTrue();
+        assertThat(lagMsAt(3310)).as("a slow answer is no longer way").containsExactly(300L);
     }
 
     @Test
@@ -75,18 +73,44 @@ class LagTest {
         lag.onEnds(endAt(7), 1000 * MILLI, 1000 * MILLI);
         lag.onEnds(endAt(6), 500 * MILLI, 1010 * MILLI);
 
-        assertThat(lag.isBehind(1200 * MILLI)).isFalse();
+        assertThat(lagMsAt(1200)).containsExactly(200L);
     }
 
     @Test
     void anotherProcessIsJudgedByItsCommits() {
         lag.onEnds(endAt(7), 0, 0);
         lag.onCommitted(Map.of(FIXES, 6L));
-        assertThat(lag.isBehind(1000 * MILLI)).isFalse();
-        assertThat(lag.isBehind(Lag.OTHERS_NANOS)).isTrue();
+        assertThat(lagMsAt(0)).isEmpty();
         assertThat(lag.hasReachedFirstEnds()).isFalse();
 
         lag.onCommitted(Map.of(FIXES, 7L));
         assertThat(lag.hasReachedFirstEnds()).isTrue();
+        assertThat(lagMsAt(100)).containsExactly(100L);
+    }
+
+    @Test
+    void anAddedPartitionCountsAtOnceAndAnothersLagIsNotThatOfItsOwn() {
+        var added = new TopicPartition("fixes", 1);
+        var leader = new Lag.Leader(0, 1_000_000 * MILLI, false);
+        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onEnds(endAt(7), 900 * MILLI, 900 * MILLI);
+        var own = new SourceLag("source", Duration.ofMillis(100), 2, List.of(0), true);
+
+        lag.onLeaders(Map.of(FIXES, leader, added, leader));
+        assertThat(lag.of("fixes", "source", 1000 * MILLI)).containsExactly(own);
+
+        lag.track(Set.of(FIXES, added), 0);
+        lag.onLeaders(Map.of(FIXES, leader, added, leader));
+        lag.onEnds(Map.of(added, endAt(0).get(FIXES)), 0, 0);
+        assertThat(lag.of("fixes", "source", 1000 * MILLI))
+                .containsExactly(own, new SourceLag("source", Duration.ofSeconds(1), 2, List.of(1), true));
+    }
+
+    /** Empty if it cannot vouch for the partition. */
+    private List<Long> lagMsAt(long nowMs) {
+        return lag.of("fixes", "source", nowMs * MILLI).stream()
+                .filter(each -> each.reads().contains(0))
+                .map(each -> each.lag().toMillis())
+                .toList();
     }
 }

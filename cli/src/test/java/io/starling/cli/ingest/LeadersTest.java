@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cli.ingest.Leaders.Detour;
 import io.starling.cli.ingest.Leaders.Term;
 import io.starling.cli.ingest.Leaders.View;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Two brokers, of which the first leads a partition whose 7 records are done. */
 class LeadersTest {
     private static final TopicPartition FIXES = new TopicPartition("fixes", 0);
+    private static final Duration STEP = Duration.ofMillis(300);
     private static final Uuid ID = new Uuid(1, 1);
     private static final Map<TopicPartition, Term> OLD = Map.of(FIXES, new Term(ID, 0, 1, List.of(1, 2)));
     private static final Map<TopicPartition, Term> NEW = Map.of(FIXES, new Term(ID, 1, 2, List.of(2)));
@@ -30,27 +32,27 @@ class LeadersTest {
         lag.track(Set.of(FIXES), 0);
         lag.onOwn(Map.of(FIXES, 7L));
         pass(0, List.of(OLD, OLD));
-        assertThat(lag.isBehind(now)).isFalse();
+        assertThat(isBehind()).isFalse();
     }
 
     @Test
     void theEndsOfAReplacedLeaderDoNotCount() {
         pass(0, List.of(OLD, NEW));
-        assertThat(lag.isBehind(now)).isTrue();
+        assertThat(isBehind()).isTrue();
         assertThat(lag.hasReachedFirstEnds()).isFalse();
 
         pass(1, List.of(OLD, NEW));
-        assertThat(lag.isBehind(now)).isFalse();
+        assertThat(isBehind()).isFalse();
         assertThat(lag.hasReachedFirstEnds()).isTrue();
     }
 
     @Test
     void aLeaderIsInDoubtWhileAReplicaThatCouldSucceedItIsSilent() {
         pass(0, List.of(OLD));
-        assertThat(lag.isBehind(now)).isTrue();
+        assertThat(isBehind()).isTrue();
 
         pass(0, List.of(Map.of(FIXES, new Term(ID, 0, 1, List.of(1)))));
-        assertThat(lag.isBehind(now)).isFalse();
+        assertThat(isBehind()).isFalse();
     }
 
     @Test
@@ -58,20 +60,20 @@ class LeadersTest {
         pass(0, List.of(OLD));
         lag.onReplicated(FIXES, 7, 0);
         lag.onReplicated(FIXES, 8, 1);
-        assertThat(lag.isBehind(now)).as("an earlier one, or a successor's").isTrue();
+        assertThat(isBehind()).as("an earlier one, or a successor's").isTrue();
 
         lag.onReplicated(FIXES, 8, 0);
-        assertThat(lag.isBehind(now)).isFalse();
+        assertThat(isBehind()).isFalse();
     }
 
     @Test
     void isBehindWhileOnlyAnotherBrokerKnowsOfAPartitionOrTopic() {
         Term term = OLD.get(FIXES);
         pass(0, List.of(OLD, Map.of(FIXES, term, new TopicPartition("fixes", 1), term)));
-        assertThat(lag.isBehind(now)).isTrue();
+        assertThat(isBehind()).isTrue();
 
         pass(0, List.of(OLD, Map.of(FIXES, new Term(new Uuid(2, 2), 0, 2, List.of(2)))));
-        assertThat(lag.isBehind(now)).isTrue();
+        assertThat(isBehind()).isTrue();
     }
 
     @Test
@@ -87,9 +89,16 @@ class LeadersTest {
         }
     }
 
-    /** After as long as a lag may be, the end comes with this epoch, and these views come from brokers 1 and up. */
+    /** Whether some partition has no watermark that is later than the last step. */
+    private boolean isBehind() {
+        return lag.of("fixes", "source", now).stream()
+                .noneMatch(each ->
+                        each.reads().size() == each.parts() && each.lag().compareTo(STEP) < 0);
+    }
+
+    /** A step later, the end comes with this epoch, and these views come from brokers 1 and up. */
     private void pass(int epoch, List<Map<TopicPartition, Term>> views) {
-        now += Lag.OWN_NANOS;
+        now += STEP.toNanos();
         lag.onEnds(Map.of(FIXES, new ListOffsetsResultInfo(7, -1, Optional.of(epoch))), now, now);
         for (int id = 1; id <= views.size(); id++) {
             leaders.onView(new View(new Node(id, "broker-" + id, 9092), List.of(), views.get(id - 1), now));

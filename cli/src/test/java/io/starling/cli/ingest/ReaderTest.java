@@ -1,18 +1,23 @@
 package io.starling.cli.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.google.common.collect.Maps;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -23,14 +28,21 @@ class ReaderTest {
     private static final TopicPartition GIVEN_UP = new TopicPartition("fixes", 1);
 
     private final Lag lag = new Lag();
+    private final Bookmarks bookmarks = new Bookmarks(null, null, null) {
+        @Override
+        Map<TopicPartition, Bookmark> recall(String topic) {
+            return Map.of();
+        }
+
+        @Override
+        void save(Map<TopicPartition, Bookmark> present) {}
+    };
+    private final Partitions partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag, bookmarks);
 
     @Test
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
         var consumer = new MockConsumer<byte[], byte[]>("none");
-        var partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag);
-        var growth = new Growth(null, all -> Maps.toMap(all, any -> 0L), partitions, null, () -> 0);
-        var reader = new Reader(
-                consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null, lag), growth);
+        var reader = readerOf(consumer);
         reader.subscribe(List.of("fixes"), () -> {});
         consumer.rebalance(List.of(KEPT, GIVEN_UP));
         reader.poll(Duration.ZERO);
@@ -40,6 +52,22 @@ class ReaderTest {
         reader.poll(Duration.ZERO);
 
         assertThat(partitions.done()).containsOnlyKeys(KEPT);
+    }
+
+    @Test
+    void aConsumerThatCannotReachItsCoordinatorIsLeftWithoutAnError() throws Exception {
+        var consumer = new MockConsumer<byte[], byte[]>("none") {
+            @Override
+            public synchronized void close(CloseOptions options) {
+                throw new KafkaException("Failed to close kafka consumer", new TimeoutException());
+            }
+        };
+
+        assertThatNoException().isThrownBy(readerOf(consumer)::close);
+    }
+
+    private Reader readerOf(MockConsumer<byte[], byte[]> consumer) throws IOException {
+        return new Reader(consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null), bookmarks);
     }
 
     private static final class Brokers extends Topics {

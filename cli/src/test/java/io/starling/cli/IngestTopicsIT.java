@@ -1,0 +1,127 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.client.Queries;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code ingest} while its topic is made again or gets partitions. */
+class IngestTopicsIT extends WithKafka {
+    @Test
+    void readsATopicThatWasMadeAgainWhole() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        Process running = starling.start(ingest);
+        until(running, () -> committed() == 100);
+
+        signal("STOP", running);
+        admin.deleteTopics(List.of("fixes")).all().get();
+        createTopic(1);
+        sendCars(0, 300);
+        signal("CONT", running);
+        until(running, () -> committed() == 300);
+
+        assertThat(count()).isEqualTo(400);
+    }
+
+    @Test
+    void commitsNoLeadersEpochWhereItWouldHideANewTopicsLeaders() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        starling.run(ingest + " --until-caught-up");
+
+        OffsetAndMetadata commit = admin.listConsumerGroupOffsets("starling")
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(FIXES);
+        assertThat(commit.leaderEpoch()).isEmpty();
+        assertThat(commit.metadata()).endsWith(" leader-epoch:0");
+    }
+
+    @Test
+    @Timeout(120) // Kafka's consumer would look for it after five minutes.
+    void readsAnAddedPartitionSoon() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        Process running = starling.start(ingest);
+        until(running, () -> committed() == 100);
+
+        addPartition(1);
+        sendCars(1, 100);
+        until(running, () -> committed() == 200);
+
+        assertThat(count()).isEqualTo(200);
+    }
+
+    @Test
+    void readsAnAddedPartitionWholeThoughANewGroupStartsAtTheEnd() throws Exception {
+        upWithTopic(1);
+        Files.writeString(
+                folder.resolve("client.properties"), "# Café\nauto.offset.reset=latest", StandardCharsets.ISO_8859_1);
+        sendCars(0, 100);
+        starling.run(ingest + " --until-caught-up");
+        assertThat(count()).isZero();
+
+        addPartition(1);
+        sendCars(1, 100);
+        starling.run(ingest + " --until-caught-up");
+        assertThat(count()).isEqualTo(100);
+
+        Process running = starling.start(ingest);
+        sendCars(0, 100);
+        until(running, () -> committed() == 300);
+        signal("STOP", running);
+        addPartition(2);
+        sendCars(2, 100);
+        signal("CONT", running);
+        until(running, () -> committed() == 400);
+        assertThat(count()).isEqualTo(300);
+    }
+
+    @Test
+    void keepsTheTagsOfKeysThatMoveWhenAPartitionIsAdded() throws Exception {
+        upWithTopic(2);
+        starling.run(ingest + " --until-caught-up");
+        addPartition(2);
+        // Whichever partition is read first, it has later reports of objects whose earlier ones are in another.
+        try (var producer = producer()) {
+            for (int from = 0; from < 3; from++) {
+                for (int to = 0; to < 3; to++) {
+                    String id = "van-" + from + "-" + to;
+                    producer.send(new ProducerRecord<>("fixes", from, id, update(id, 1, ",\"tags\":[\"busy\"]")))
+                            .get();
+                    producer.send(new ProducerRecord<>("fixes", to, id, update(id, 2, "")))
+                            .get();
+                }
+            }
+        }
+
+        starling.run(ingest + " --until-caught-up");
+
+        assertThat(client.query(Queries.circle(10, 50, 10).build()).join().getMembersList())
+                .hasSize(9)
+                .allMatch(van -> van.getSeq() == 2 && van.getTagsList().equals(List.of("busy")));
+    }
+
+    @Test
+    void readsAMirrorWholeAlsoWhereNoOffsetWasCopied() throws Exception {
+        upWithTopic(2);
+        Files.writeString(folder.resolve("client.properties"), "auto.offset.reset=latest");
+        sendCars(0, 100);
+        sendCars(1, 100);
+        var copied = new OffsetAndMetadata(60, "topic-id:" + Uuid.randomUuid() + " first-partitions:2 leader-epoch:7");
+        admin.alterConsumerGroupOffsets("starling", Map.of(FIXES, copied)).all().get();
+
+        starling.run(ingest + " --until-caught-up");
+
+        assertThat(count()).isEqualTo(200);
+    }
+}
