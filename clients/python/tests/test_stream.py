@@ -2,6 +2,7 @@
 import asyncio
 import json
 import unittest
+from unittest import mock
 
 from aiohttp import test_utils, web
 from starling_client import Starling, StarlingError
@@ -159,3 +160,25 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(StarlingError, "closed"):
             starling.watch(SMALL)
         await closing
+
+    async def test_a_watch_rests_after_its_loop_and_comes_back_when_it_is_used(self):
+        async def on_line(line, socket, _):
+            if line["op"] != "ping":
+                ops.append(line["op"])
+            if line["op"] == "watch":
+                await socket.send_json(result_of(line))
+
+        async def follow():
+            async for _ in watch:
+                pass
+
+        self.enterContext(mock.patch("starling_client.watch.REST_AFTER_SECONDS", 0))
+        ops = []
+        watch = (await self.connect(on_line, patience=60)).watch(SMALL)
+        async for _ in watch:
+            break
+        await until(lambda: ops == ["watch", "unwatch"])
+        following = asyncio.create_task(follow())
+        await until(lambda: len(ops) == 3)
+        following.cancel()
+        await until(lambda: ops == ["watch", "unwatch"] * 2)

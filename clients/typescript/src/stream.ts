@@ -41,6 +41,7 @@ export class Stream {
   #searchTimes: number[] = [];
   #socket: WebSocket | undefined;
   #running = false;
+  #closings = 0;
   #names = 0;
   #tokens = 0;
   #patienceMs: number;
@@ -52,19 +53,24 @@ export class Stream {
   }
 
   watch(query: Query, moves: boolean): Watch {
-    const state = new WatchState(String(++this.#names), moves, (changed) => this.#publish(changed));
+    const closings = this.#closings;
+    const state = new WatchState(String(++this.#names), moves, (changed) => {
+      changed.closed ||= this.#closings > closings; // It may have been resting when the client was closed.
+      this.#publish(changed);
+    });
     state.replace(query);
     if (!this.#running) void this.#run();
     return state;
   }
 
   close(): void {
+    this.#closings++;
     for (const state of this.#watches.values()) state.close();
     this.#socket?.terminate();
   }
 
   #publish(state: WatchState): void {
-    if (!state.closed) {
+    if (!state.closed && !state.resting) {
       this.#watches.set(state.name, state);
       this.#send(state.line);
     } else if (this.#watches.delete(state.name)) {

@@ -3,6 +3,8 @@ import { StarlingError, toMember } from './messages.js';
 import type { Member, Query, Result, SentResult } from './messages.js';
 
 const MOST_LINE_BYTES = 16 << 20;
+/** A watch whose last loop has ended rests, unless it is used again within this time. */
+const REST_AFTER_MS = 2000;
 
 /** A progress line. What it covers is fresh until `freshUntil` on the clock of `performance.now()`. */
 export interface Progress {
@@ -11,7 +13,10 @@ export interface Progress {
   lagging: ReadonlySet<string>;
 }
 
-/** A standing query, which outlasts the loss of nodes until it is closed. */
+/**
+ * A standing query, which outlasts the loss of nodes until it is closed.
+ * One that is dropped after a loop over it costs the cluster nothing: it rests until it is used again.
+ */
 export interface Watch extends AsyncIterable<Result> {
   /** The newest result, judged stale or fresh at this moment. Undefined before the first. */
   readonly result: Result | undefined;
@@ -31,6 +36,7 @@ export class WatchState implements Watch {
   hasRun = false;
   answered = false;
   closed = false;
+  resting = false;
   readonly #moves: boolean;
   readonly #publish: (state: WatchState) => void;
   readonly #members = new Map<string, Member>();
@@ -41,6 +47,9 @@ export class WatchState implements Watch {
   #freshUntil = -Infinity;
   #shown: Result | undefined;
   #error: string | undefined;
+  #query: Query | undefined;
+  #loops = 0;
+  #restTimer: NodeJS.Timeout | undefined;
 
   constructor(name: string, moves: boolean, publish: (state: WatchState) => void) {
     this.name = name;
@@ -50,6 +59,8 @@ export class WatchState implements Watch {
 
   get result(): Result | undefined {
     if (this.#error !== undefined) throw new StarlingError(this.#error);
+    clearTimeout(this.#restTimer);
+    if (this.resting) this.replace(this.#query!);
     return this.#show();
   }
 
@@ -71,10 +82,21 @@ export class WatchState implements Watch {
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Result> {
     let told: Result | undefined;
-    for (let result = this.result; !this.closed; result = this.result) {
-      if (result && (result.objects !== told?.objects || result.stale !== told.stale)) yield (told = result);
-      else await this.#change(result?.stale === false);
+    this.#loops++;
+    try {
+      for (let result = this.result; !this.closed; result = this.result) {
+        if (result && (result.objects !== told?.objects || result.stale !== told.stale)) yield (told = result);
+        else await this.#change(result?.stale === false);
+      }
+    } finally {
+      if (--this.#loops === 0 && !this.closed) this.#restTimer = setTimeout(() => this.#rest(), REST_AFTER_MS).unref();
     }
+  }
+
+  #rest(): void {
+    this.resting = true;
+    this.onUnregistered();
+    this.#publish(this);
   }
 
   replace(query: Query): void {
@@ -87,7 +109,8 @@ export class WatchState implements Watch {
     if (bytes >= MOST_LINE_BYTES) {
       throw new StarlingError(`The query has ${bytes} bytes, and the limit is ${MOST_LINE_BYTES}.`);
     }
-    this.line = line;
+    clearTimeout(this.#restTimer);
+    [this.#query, this.line, this.resting] = [query, line, false];
     this.isArea = changes;
     this.version++;
     this.hasRun = false;

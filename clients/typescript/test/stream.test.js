@@ -151,3 +151,18 @@ test('a result that nobody has read stays in a failover', async (context) => {
   await until(() => node.streams === 2);
   assert.deepEqual(watch.result, { snapshot: 1, stale: true, objects: [], count: 0 });
 });
+
+test('a watch rests after its loop, and comes back when it is used', async (context) => {
+  const ops = [];
+  const node = await connect(context, { patienceMs: 60_000 }, (line, send) => {
+    if (line.op !== 'ping') ops.push(`${line.op} ${line.query}`);
+    if (line.op === 'watch') send(resultOf(line));
+  });
+  const [kept, dropped] = [node.starling.watch(SMALL), node.starling.watch(SMALL)];
+  for (const watch of [kept, dropped]) for await (const { snapshot } of watch) if (snapshot) break;
+  assert.ok(kept.result);
+  await until(() => ops.length > 2);
+  assert.equal(dropped.result.stale, true);
+  await until(() => ops.length > 3);
+  assert.deepEqual(ops, ['watch 1', 'watch 2', 'unwatch 2', 'watch 2']);
+});

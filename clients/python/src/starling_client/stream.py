@@ -55,8 +55,6 @@ class Stream:
             raise StarlingError("The client is closed.")
         state = WatchState(next(self._names), query, moves)
         self._publish(state)
-        if self._task is None or self._task.done():
-            self._task = asyncio.create_task(self._run())
         return Watch(state, self._publish)
 
     async def close(self) -> None:
@@ -67,9 +65,13 @@ class Stream:
             await asyncio.wait([self._task])
 
     def _publish(self, state: WatchState) -> None:
-        if not state.closed:
+        if self._closed:
+            state.end(state.error)
+        if not (state.closed or state.resting):
             self._watches[state.name] = state
             self._outbox[state.name] = state.line
+            if self._task is None or self._task.done():
+                self._task = asyncio.create_task(self._run())
         elif self._watches.pop(state.name, None):
             self._awaited.discard(state.name)
             self._outbox[state.name] = json.dumps({"op": "unwatch", "query": state.name})

@@ -10,6 +10,8 @@ from typing import Any, AsyncIterator, Callable, Self
 from .messages import Member, Query, Result, StarlingError, to_member
 
 MOST_LINE_BYTES = 16 << 20
+# A watch whose last loop has ended rests, unless it is used again within this time.
+REST_AFTER_SECONDS = 2.0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,6 +30,7 @@ class WatchState:
         self.version = 0
         self.answered = False
         self.closed = False
+        self.resting = False
         self.error: str | None = None
         self.changed = asyncio.Event()
         self._moves = moves
@@ -45,7 +48,7 @@ class WatchState:
                            "changes": changes, **query})
         if len(line) >= MOST_LINE_BYTES:
             raise StarlingError(f"The query has {len(line)} bytes, and the limit is {MOST_LINE_BYTES}.")
-        self.line = line
+        self.query, self.line, self.resting = query, line, False
         self.is_area = changes
         self.version += 1
         self.has_run = False
@@ -111,36 +114,64 @@ class WatchState:
 
 
 class Watch:
-    """A standing query, which outlasts the loss of nodes. Close it, or use it in a `with`."""
+    """A standing query, which outlasts the loss of nodes. Close it, or use it in a `with`.
+
+    One that is dropped after a loop over it costs the cluster nothing: it rests until it is used again.
+    """
 
     def __init__(self, state: WatchState, publish: Callable[[WatchState], None]) -> None:
         self._state = state
         self._publish = publish
+        self._loops = 0
+        self._rest_timer: asyncio.TimerHandle | None = None
 
     @property
     def result(self) -> Result | None:
         """The newest result, judged stale or fresh at this moment. None before the first."""
+        self._use()
         return self._state.result()
 
     async def __aiter__(self) -> AsyncIterator[Result]:
         """Yields after each change, and on turning stale or fresh. A slow reader gets the newest, not a backlog."""
         told = None
+        self._loops += 1
+        try:
+            while result := await self._next_after(told):
+                yield (told := result)
+        finally:
+            self._loops -= 1
+            if not self._loops and not self._state.closed:
+                self._rest_timer = asyncio.get_running_loop().call_later(REST_AFTER_SECONDS, self._rest)
+
+    async def _next_after(self, told: Result | None) -> Result | None:
+        """None once it is closed."""
         while True:
             result = self.result
             if self._state.closed:
-                return
+                return None
             if result and (told is None or result.objects is not told.objects or result.stale != told.stale):
-                told = result
-                yield result
-                continue
+                return result
             self._state.changed.clear()
             fresh_seconds = self._state.fresh_until - time.monotonic() if result and not result.stale else None
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(fresh_seconds):
                     await self._state.changed.wait()
 
+    def _rest(self) -> None:
+        self._state.resting = True
+        self._state.on_unregistered()
+        self._publish(self._state)
+
+    def _use(self) -> None:
+        if self._rest_timer is not None:
+            self._rest_timer.cancel()
+        if self._state.resting:
+            self._state.ask(self._state.query)
+            self._publish(self._state)
+
     def replace(self, query: Query) -> None:
         """Moves or changes the query. The old result stays, as stale, until the new one comes."""
+        self._use()
         self._state.ask(query)
         self._publish(self._state)
 
