@@ -72,6 +72,14 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         await self.starling.release("py-car", "claimed", "a")
         self.assertEqual((await self.starling.get("py-car"))["marks"], [])
 
+    async def test_outcomes_tell_what_did_not_take_effect(self):
+        first = update("py-late", 2, 14, 14)
+        _, other, late, old = await self.starling.write([
+            first, {**first, "lon": 15}, update("py-late", 1, 14, 14, tags=["busy"]),
+            update("py-old", 1, 14, 14, fixTime=1_790_000_000_000, ttlSeconds=1)], live=False)
+        self.assertEqual([other["outcome"], late["outcome"], old.get("expired")], ["superseded", "superseded", True])
+        self.assertEqual((await self.starling.get("py-late"))["tags"], ["busy"])
+
     async def test_bad_input_names_its_cause(self):
         results = await self.starling.write([update("py-nan", 1, float("nan"), 0), update("py-good", 1, 13, 13)])
         self.assertEqual([result["outcome"] == "invalid" for result in results], [True, False])

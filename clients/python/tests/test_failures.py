@@ -81,46 +81,26 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.outcomes(marks), ["applied", "applied", "conflict"])
         self.assertIn(self.bodies, ([("a", 3), ("b", 2)], [("b", 3), ("a", 2)]))
 
-    async def test_a_write_waits_for_those_that_it_does_not_make_needless(self):
-        self.replies = [None, ["refused"], ["applied"], ["applied"] * 3, ["applied"], ["applied"]]
-        self.assertEqual(await self.outcomes([MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK]), ["applied"] * 6)
-        self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED], [PLAIN], [MARK]])
+    async def test_a_mark_goes_alone_and_in_its_turn(self):
+        self.replies = [None, ["refused"], ["applied"], ["applied"] * 4, ["applied"], ["applied"]]
+        self.assertEqual(await self.outcomes([MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK, REMOVAL]), ["applied"] * 7)
+        self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED, PLAIN], [MARK], [REMOVAL]])
 
-    async def test_reports_that_take_turns_to_have_tags_need_few_requests(self):
-        for turns, needed in ((TURNS, 12), ([TAGGED, PLAIN] * 500, 12), (TURNS[:500] * 2, 13)):
-            self.replies, self.sent = [["applied"] * 1000] * 600, []
-            await self.outcomes(turns + [MARK, TAGGED])
-            self.assertEqual(len(self.sent), needed)
-            self.assertEqual([request[-1] for request in self.sent[-4:]], [*turns[-2:], MARK, TAGGED])
-            self.assertEqual(sum(map(len, self.sent)), 1002)
-
-    async def test_late_tags_overtake_no_newer_report_even_in_a_long_row(self):
-        self.replies = [["applied"] * 1000] * 600
-        await self.outcomes(TURNS + [TAGGED])
-        self.assertEqual(self.sent[-1][-2:], [TURNS[-1], TAGGED])
-
-    async def test_reports_that_take_turns_with_removals_need_few_requests(self):
-        self.replies = [["applied"] * 1000] * 1000
-        await self.outcomes(FLAPS)
-        self.assertEqual(len(self.sent), 12)
-        self.assertEqual([request[-1] for request in self.sent[-3:]], FLAPS[-3:])
-        self.assertEqual(sum(map(len, self.sent)), len(FLAPS))
-
-    async def test_a_removal_overtakes_no_newer_report_and_no_mark(self):
-        for writes in ([*FLAPS, REMOVAL], [*FLAPS, MARK, {**REMOVAL, "seq": 2000}]):
-            self.replies = [["applied"] * 1000] * 1000
+    async def test_reports_and_removals_of_any_mix_share_a_request_in_their_order(self):
+        for writes in (TURNS + [TAGGED], TURNS[:500] * 2, [*FLAPS, {**TAGGED, "seq": 3000}, REMOVAL]):
+            self.replies, self.sent = [["applied"] * 1001], []
             await self.outcomes(writes)
-            self.assertEqual([request[-1] for request in self.sent[-2:]], writes[-2:])
-
-    async def test_nor_a_report_that_has_gone_ahead_itself(self):
-        self.replies, late = [["applied"] * 1000] * 1000, {**REMOVAL, "seq": 2000}
-        await self.outcomes([*FLAPS, {**TAGGED, "seq": 3000}, late])
-        self.assertEqual(self.sent[-1], [late])
+            self.assertEqual(self.sent, [writes])
 
     async def test_no_write_is_sent_behind_one_that_failed(self):
         self.replies = [None]
-        self.assertEqual(await self.outcomes([TAGGED, PLAIN]), ["unknown", "refused"])
-        self.assertNotIn(PLAIN, sum(self.sent, []))
+        self.assertEqual(await self.outcomes([TAGGED, MARK, PLAIN]), ["unknown", "refused", "refused"])
+        self.assertEqual(self.sent, [[TAGGED]] * len(self.sent))
+
+    async def test_a_speed_or_heading_that_is_no_number_is_left_out(self):
+        self.replies = [["applied"]]
+        await self.outcomes([{**PLAIN, "speed": float("nan"), "heading": float("inf")}])
+        self.assertEqual(self.sent, [[PLAIN]])
 
     async def test_a_release_keeps_one_key_through_its_retries(self):
         self.replies = [None, ["applied"], ["applied"]]

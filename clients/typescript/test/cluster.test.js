@@ -87,3 +87,18 @@ test('bad input names its cause', limit, async () => {
   await assert.rejects(first(starling.watch(bad)), /lat must be/);
   await assert.rejects(first(new Starling(servers, { token: 'not-the-right-token' }).watch(bad)), /401/);
 });
+
+test('outcomes tell what did not take effect', async () => {
+  const report = { op: 'update', id: 'ts-late', seq: 2, lon: 24, lat: 24 };
+  const [, other, late, old] = await starling.write(
+    [
+      report,
+      { ...report, lon: 25 },
+      { ...report, seq: 1, tags: ['busy'] },
+      { ...report, id: 'ts-old', fixTime: 1_790_000_000_000, ttlSeconds: 1 },
+    ],
+    { live: false },
+  );
+  assert.deepEqual([other.outcome, late.outcome, old.expired], ['superseded', 'superseded', true]);
+  assert.deepEqual((await starling.get('ts-late')).tags, ['busy']);
+});

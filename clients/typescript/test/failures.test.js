@@ -86,74 +86,33 @@ test('the rest of a short reply goes to the next node', async () => {
   assert.notEqual(requests[0].path, requests[1].path);
 });
 
-test('a write waits for those that it does not make needless', async () => {
-  [replies, requests] = [[null, ['refused'], ['applied'], Array(3).fill('applied'), ['applied'], ['applied']], []];
-  assert.deepEqual(await outcomes(MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK), Array(6).fill('applied'));
+test('a mark goes alone and in its turn', async () => {
+  [replies, requests] = [[null, ['refused'], ['applied'], Array(4).fill('applied'), ['applied'], ['applied']], []];
+  assert.deepEqual(await outcomes(MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK, REMOVAL), Array(7).fill('applied'));
   assert.deepEqual(
     requests.map(({ writes }) => writes),
-    [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED], [PLAIN], [MARK]],
+    [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED, PLAIN], [MARK], [REMOVAL]],
   );
 });
 
-test('reports that take turns to have tags need few requests', async () => {
-  const repeated = (writes, times) => Array(times).fill(writes).flat();
-  for (const [turns, needed] of [
-    [TURNS, 12],
-    [repeated([TAGGED, PLAIN], 500), 12],
-    [repeated(TURNS.slice(0, 500), 2), 13],
-  ]) {
-    [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
-    await outcomes(...turns, MARK, TAGGED);
-    assert.equal(requests.length, needed);
-    assert.deepEqual(
-      requests.slice(-4).map(({ writes }) => writes.at(-1)),
-      [...turns.slice(-2), MARK, TAGGED],
-    );
-    assert.equal(requests.flatMap(({ writes }) => writes).length, 1002);
-  }
-});
-
-test('late tags overtake no newer report, even in a long row', async () => {
-  [replies, requests] = [Array(600).fill(Array(1000).fill('applied')), []];
-  await outcomes(...TURNS, TAGGED);
-  assert.deepEqual(requests.at(-1).writes.slice(-2), [TURNS.at(-1), TAGGED]);
-});
-
-test('reports that take turns with removals need few requests', async () => {
-  [replies, requests] = [Array(1000).fill(Array(1000).fill('applied')), []];
-  await outcomes(...FLAPS);
-  assert.equal(requests.length, 12);
-  assert.deepEqual(
-    requests.slice(-3).map(({ writes }) => writes.at(-1)),
-    FLAPS.slice(-3),
-  );
-  assert.equal(requests.flatMap(({ writes }) => writes).length, FLAPS.length);
-});
-
-test('a removal overtakes no newer report that has gone ahead itself', async () => {
-  [replies, requests] = [Array(1000).fill(Array(1000).fill('applied')), []];
-  const late = { ...REMOVAL, seq: 2000 };
-  await outcomes(...FLAPS, { ...TAGGED, seq: 3000 }, late);
-  assert.deepEqual(requests.at(-1).writes, [late]);
-});
-
-test('a removal overtakes no newer report and no mark', async () => {
+test('reports and removals of any mix share a request, in their order', async () => {
   for (const all of [
-    [...FLAPS, REMOVAL],
-    [...FLAPS, MARK, { ...REMOVAL, seq: 2000 }],
+    [...TURNS, TAGGED],
+    [...TURNS, ...TURNS],
+    [...FLAPS, { ...TAGGED, seq: 3000 }, REMOVAL],
   ]) {
-    [replies, requests] = [Array(1000).fill(Array(1000).fill('applied')), []];
+    [replies, requests] = [[Array(all.length).fill('applied')], []];
     await outcomes(...all);
     assert.deepEqual(
-      requests.slice(-2).map(({ writes }) => writes.at(-1)),
-      all.slice(-2),
+      requests.map(({ writes }) => writes),
+      [all],
     );
   }
 });
 
 test('no write is sent behind one that failed', async () => {
   [replies, requests] = [[null], []];
-  assert.deepEqual(await outcomes(TAGGED, PLAIN), ['unknown', 'refused']);
+  assert.deepEqual(await outcomes(TAGGED, MARK, PLAIN), ['unknown', 'refused', 'refused']);
   assert.ok(requests.flatMap(({ writes }) => writes).every(({ tags }) => tags));
 });
 

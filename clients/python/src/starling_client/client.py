@@ -8,7 +8,7 @@ from typing import Any, Iterable, Self
 from urllib.parse import quote
 
 from .messages import (
-    Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_member)
+    Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_line, to_member)
 from .nodes import Attempt, Nodes
 from .order import object_of, requests, with_release_key
 from .route import Route
@@ -134,7 +134,7 @@ class Starling:
 
     async def _attempt(self, path: str, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
         try:
-            reply = await self._nodes.request(path, "\n".join(map(json.dumps, writes)).encode(), attempt)
+            reply = await self._nodes.request(path, "\n".join(map(to_line, writes)).encode(), attempt)
             lines, error = (reply or b"").split(b"\n")[:-1], "the reply was cut short"
         except Unsent:
             raise

@@ -1,4 +1,6 @@
 """What goes to a node and what comes back. docs/api.md gives each field's meaning."""
+import json
+import math
 from dataclasses import dataclass
 from typing import Any, Literal, NotRequired, Required, Sequence, TypedDict, cast
 
@@ -116,6 +118,15 @@ class Result:
     stale: bool
     objects: Sequence[Member]
     count: int
+
+
+def to_line(write: Write) -> str:
+    """A speed or heading of NaN, as a device or pandas gives for a missing one, counts as absent."""
+    fields = dict(write)
+    for name in ("speed", "heading"):
+        if isinstance(value := fields.get(name), float) and not math.isfinite(value):
+            del fields[name]
+    return json.dumps(fields)
 
 
 def to_member(fields: dict[str, Any], snapshot: int) -> Member:

@@ -2,11 +2,7 @@ package io.starling.client;
 
 import io.starling.api.v1.WriteRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BinaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,9 +50,6 @@ final class Batch {
 
     final List<Run> runs = new ArrayList<>(4);
 
-    /** By the hash of an id, the highest version of the writes that wait for it and may be overtaken. */
-    private @Nullable Map<Long, long[]> overtaken;
-
     private int size;
     private int bytes;
     private long oldestNanos = Long.MAX_VALUE;
@@ -79,17 +72,6 @@ final class Batch {
         size += to - from;
         bytes += submission.start(to) - submission.start(from);
         oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
-    }
-
-    /** Lets newer writes of this one's object join, although this one waits. */
-    void allowOvertaking(Submission submission, int index) {
-        overtaken = overtaken == null ? new HashMap<>() : overtaken;
-        overtaken.merge(submission.idHash(index), submission.version(index), BinaryOperator.maxBy(Arrays::compare));
-    }
-
-    boolean wouldOvertakeNewer(Submission submission, int index) {
-        long[] highest = overtaken == null ? null : overtaken.get(submission.idHash(index));
-        return highest != null && Arrays.compare(submission.version(index), highest) <= 0;
     }
 
     int size() {
@@ -136,10 +118,12 @@ final class Batch {
         }
     }
 
-    Slices encode(long requestNumber) {
+    Slices encode(long requestNumber, long sentMillis, long deadlineMillis) {
         Slices request = Slices.of(WriteRequest.newBuilder()
                 .setNumber(requestNumber)
                 .setBriefReply(true)
+                .setSent(sentMillis)
+                .setDeadline(deadlineMillis)
                 .build()
                 .toByteArray());
         for (Run run : runs) {

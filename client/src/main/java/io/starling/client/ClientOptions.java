@@ -91,7 +91,7 @@ public final class ClientOptions {
 
     /**
      * For a job that is run again after a failure, such as a file's load. Once a write ends as refused or unknown, no
-     * other is sent, since a later report would supersede it for good, tags and all. In return, a write's wait for
+     * other is sent, so that none overtakes it. In return, a write's wait for
      * earlier ones to its object does not count towards {@link #retryFor}, nor does its wait for a link on which others
      * get through.
      */

@@ -16,19 +16,13 @@ final class Holders {
     /** The most writes that are claimed at once. */
     static final int TOGETHER = 128;
 
-    /**
-     * Past this, a write that waits lets newer removals or reports with tags go first, if they make it needless. Or
-     * writes of kinds that take turns would each cost a round trip.
-     */
-    private static final int LONG_CHAIN_WAITS = 50;
-
-    private static final int HASH_SHIFT = NUMBER_BITS + Precedence.BITS;
+    private static final int HASH_SHIFT = NUMBER_BITS + 1;
     private static final int LEAST_SLOTS = 8 * TOGETHER;
 
     /** Kept so that the compiler cannot drop the reads that make it. */
     long fetched;
 
-    /** A hash, the precedence of its last write in a batch, and that batch's number; or 0. Probing is linear. */
+    /** A hash, whether further writes to it must wait, and its batch's number; or 0. Probing is linear. */
     private long[] slots = new long[LEAST_SLOTS];
 
     private int used;
@@ -44,29 +38,19 @@ final class Holders {
     Batch claim(Submission submission, int index, Batch batch) {
         makeRoom(1, batch);
         long idHash = submission.idHash(index);
-        int precedence = submission.precedence(index);
+        boolean alone = submission.goesAlone(index);
         int at = find(idHash);
         if (slots[at] == 0) {
             used++;
         } else {
             Batch holder = batches.get((int) slots[at] & ((1 << NUMBER_BITS) - 1));
-            int earlier = (int) (slots[at] >>> NUMBER_BITS) & Precedence.MASK;
-            if (holder != null
-                    && (holder != batch
-                            || !Precedence.mayFollow(precedence, earlier)
-                            || batch.wouldOvertakeNewer(submission, index))) {
-                if (holder == batch
-                        && earlier != Precedence.ALONE
-                        && precedence <= earlier
-                        && submission.waits >= LONG_CHAIN_WAITS) {
-                    batch.allowOvertaking(submission, index);
-                } else {
-                    slots[at] = slot(idHash, Precedence.ALONE, holder.number); // All after it wait too.
-                }
+            boolean closed = (slots[at] >>> NUMBER_BITS & 1) != 0;
+            if (holder != null && (holder != batch || alone || closed)) {
+                slots[at] = slot(idHash, true, holder.number); // All after it wait too.
                 return holder;
             }
         }
-        slots[at] = slot(idHash, precedence, numberOf(batch));
+        slots[at] = slot(idHash, alone, numberOf(batch));
         return null;
     }
 
@@ -81,7 +65,7 @@ final class Holders {
             if (slots[at] != 0) {
                 return index;
             }
-            slots[at] = slot(idHash, submission.precedence(index), number);
+            slots[at] = slot(idHash, submission.goesAlone(index), number);
             used++;
         }
         return to;
@@ -140,13 +124,13 @@ final class Holders {
                 int at = find(submission.idHash(index));
                 used += slots[at] == 0 ? 1 : 0;
                 // A write may wait for this object already, and must not be overtaken.
-                slots[at] = slot(submission.idHash(index), Precedence.ALONE, number);
+                slots[at] = slot(submission.idHash(index), true, number);
             });
         }
     }
 
-    private static long slot(long idHash, int precedence, int number) {
-        return idHash << HASH_SHIFT | (long) precedence << NUMBER_BITS | number;
+    private static long slot(long idHash, boolean closed, int number) {
+        return idHash << HASH_SHIFT | (closed ? 1L : 0) << NUMBER_BITS | number;
     }
 
     private int find(long idHash) {

@@ -1,7 +1,5 @@
 package io.starling.client;
 
-import io.starling.api.Fields;
-import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import java.util.BitSet;
 import java.util.function.Consumer;
@@ -27,9 +25,6 @@ final class Submission {
     private final int[] starts;
     private final long[] idHashes;
     int unsettled;
-
-    /** How often its writes have had to wait again, after the wait for an earlier request. */
-    int waits;
 
     /** It reads the first so many writes of the page, until {@link #release}. */
     Submission(WritePage page, int size, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
@@ -65,26 +60,12 @@ final class Submission {
      * befall one large request in a hundred.
      */
     long idHash(int index) {
-        return idHashes[index] >>> Precedence.BITS;
+        return idHashes[index] >>> 1;
     }
 
-    int precedence(int index) {
-        return (int) idHashes[index] & Precedence.MASK;
-    }
-
-    /** Decodes a write's epoch and sequence number, which compare as arrays do. */
-    long[] version(int index) {
-        long[] version = new long[2];
-        var fields = new Fields(encoded, starts[index], starts[index + 1]);
-        fields.next();
-        for (fields.open(encoded, fields.start(), fields.end()); fields.next(); ) {
-            if (fields.number() == Write.EPOCH_FIELD_NUMBER) {
-                version[0] = fields.value();
-            } else if (fields.number() == Write.SEQ_FIELD_NUMBER) {
-                version[1] = fields.value();
-            }
-        }
-        return version;
+    /** Whether no other write to its object may share its request. */
+    boolean goesAlone(int index) {
+        return (idHashes[index] & WritePage.ALONE) != 0;
     }
 
     int start(int index) {

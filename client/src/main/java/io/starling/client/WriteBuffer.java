@@ -98,8 +98,8 @@ public final class WriteBuffer {
     public WriteBuffer add(Write write) {
         begin(0);
         int start = end;
-        putMessage(withReleaseKey(write));
-        page.idHashes[size - 1] = Precedence.of(write);
+        putMessage(withReleaseKey(withoutUnknownMotion(write)));
+        page.idHashes[size - 1] = goesAlone(write) ? WritePage.ALONE : 0;
         for (fields.open(bytes, start, end); fields.next(); ) {
             if (fields.number() == Write.ID_FIELD_NUMBER) {
                 page.idHashes[size - 1] |= hash(bytes, fields.start(), fields.end());
@@ -140,12 +140,13 @@ public final class WriteBuffer {
         return putVarint(Write.EPOCH_FIELD_NUMBER, WIRETYPE_VARINT, epoch);
     }
 
+    /** NaN counts as absent, for the heading too. */
     public WriteBuffer speed(double metersPerSecond) {
-        return putDouble(Write.SPEED_FIELD_NUMBER, metersPerSecond);
+        return Double.isFinite(metersPerSecond) ? putDouble(Write.SPEED_FIELD_NUMBER, metersPerSecond) : this;
     }
 
     public WriteBuffer heading(double degrees) {
-        return putDouble(Write.HEADING_FIELD_NUMBER, degrees);
+        return Double.isFinite(degrees) ? putDouble(Write.HEADING_FIELD_NUMBER, degrees) : this;
     }
 
     public WriteBuffer ttlSeconds(double seconds) {
@@ -160,7 +161,6 @@ public final class WriteBuffer {
     public WriteBuffer tags(Tags tags) {
         putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, tags.getSerializedSize());
         putMessage(tags);
-        page.idHashes[size - 1] |= Precedence.TAGGED;
         return garbledUnless(Inputs.isText(tags.getValuesList()));
     }
 
@@ -177,6 +177,29 @@ public final class WriteBuffer {
             garbled.set(size - 1);
         }
         return this;
+    }
+
+    private static boolean goesAlone(Write write) {
+        return switch (write.getOp()) {
+            case UPDATE, REMOVE, FORGET -> false;
+            case RESTORE -> !write.getStored().hasKey();
+            default -> true;
+        };
+    }
+
+    /** A device that does not know its speed or heading may say NaN, which must not cost the fix. */
+    private static Write withoutUnknownMotion(Write write) {
+        if (Double.isFinite(write.getSpeed()) && Double.isFinite(write.getHeading())) {
+            return write;
+        }
+        Write.Builder known = write.toBuilder();
+        if (!Double.isFinite(write.getSpeed())) {
+            known.clearSpeed();
+        }
+        if (!Double.isFinite(write.getHeading())) {
+            known.clearHeading();
+        }
+        return known.build();
     }
 
     private static Write withReleaseKey(Write write) {
@@ -276,13 +299,13 @@ public final class WriteBuffer {
         return (bits & HIGH_BITS) == 0;
     }
 
-    /** It leaves room for a precedence, which is plain until one is set. */
+    /** It leaves the bit {@link WritePage#ALONE} clear. */
     private static long hash(byte[] id, int from, int to) {
         long hash = (long) to - from;
         for (int at = from; at < to; at += Long.BYTES) {
             hash = ((Long.rotateLeft(hash, 29) * 0xC2B2AE3D27D4EB4FL) ^ word(id, at, from, to)) * 0x9E3779B97F4A7C15L;
         }
-        return (hash >>> Holders.NUMBER_BITS) & ~Precedence.MASK;
+        return (hash >>> Holders.NUMBER_BITS) & ~WritePage.ALONE;
     }
 
     /** Eight bytes of an id. The last word overlaps the one before it, unless the id is shorter than one. */

@@ -6,6 +6,7 @@ import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write stream to each gateway, and the choice among them. A request is taken to another gateway once the others have
  * long answered later ones. An empty request serves as a heartbeat: it tells a gateway that waits for the cluster from
- * one that is gone, and no write goes to a gateway that has never replied.
+ * one that is gone, and no write goes to a gateway that has never replied. Its reply also tells the cluster's time.
  */
 final class WriteLinks {
     private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
@@ -33,6 +34,12 @@ final class WriteLinks {
 
     /** A gateway answers every request well within this, if only with "unknown". */
     private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
+
+    /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
+    private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
+
+    private static final byte[] HEARTBEAT =
+            WriteRequest.newBuilder().setSent(0).build().toByteArray();
 
     private static final int MAX_UNANSWERED = 256;
 
@@ -95,6 +102,8 @@ final class WriteLinks {
     private final Backoff backoff;
     private final Probation probation;
     private final Allowance repeats = new Allowance();
+    private final ClusterClock clock = new ClusterClock();
+    private final boolean live;
 
     /** The newest request that some gateway has carried out. */
     private final Front done;
@@ -116,6 +125,7 @@ final class WriteLinks {
         probation = new Probation(loop);
         done = new Front(loop);
         behindLinks = options.behind == null ? null : new BehindLinks(loop, directory, options.behind);
+        live = options.live;
         hasteNanos = options.live ? options.retryFor.toNanos() - ALONE_NANOS : 0;
     }
 
@@ -186,7 +196,9 @@ final class WriteLinks {
     private final class WriteLink extends Link {
         final Map<Long, Request> unanswered = new LinkedHashMap<>();
         private long newestNumber;
+        private long unansweredBytes;
         private boolean beating;
+        private long beatNanos;
         private long owedSinceNanos;
 
         WriteLink(String gateway) {
@@ -201,14 +213,23 @@ final class WriteLinks {
             expectReply(now);
             newestNumber = ++lastNumber;
             unanswered.put(newestNumber, new Request(newestNumber, now, batch, answeredBytes));
+            unansweredBytes += batch.bytes();
             repeats.earn(REPEATS_PER_WRITE * batch.size());
-            send(batch.encode(newestNumber));
+            long sent = clock.millisAt(now);
+            send(batch.encode(newestNumber, sent, sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI));
+        }
+
+        /** A request may have to wait for the uplink, by its own size or behind a large one. */
+        private long validNanos(Batch batch) {
+            long first = !live ? REPLY_NANOS : unansweredBytes >= LARGE_BYTES ? PATIENCE_NANOS : FIRST_VALID_NANOS;
+            return Math.min(REPLY_NANOS, first << Math.min(batch.failures, 5));
         }
 
         void beat(long now) {
             expectReply(now);
             beating = true;
-            send(new Slices());
+            beatNanos = now;
+            send(Slices.of(HEARTBEAT));
         }
 
         /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
@@ -269,6 +290,8 @@ final class WriteLinks {
             }
             unanswered.remove(reply.getNumber());
             answeredBytes += request == null ? 0 : request.bytes;
+            unansweredBytes -= request == null ? 0 : request.bytes;
+            clock.onReply(reply.getTime(), request == null ? beatNanos : request.sentNanos, loop.now());
             beating &= request != null;
             if (batch != null) {
                 onReply(batch, reply);

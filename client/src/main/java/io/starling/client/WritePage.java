@@ -6,13 +6,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The memory of a {@link WriteBuffer}, which it lends to its submissions in place of a copy. */
 final class WritePage {
+    /** For a write that has no version, and so would come out of order if only it were refused and sent again. */
+    static final long ALONE = 1;
+
     /** The writes as fields of a {@link WriteRequest}. */
     byte[] bytes;
 
     /** Where each write starts, and then where the last ends. */
     int[] starts;
 
-    /** For each write, the hash of its id above its {@link Precedence}. */
+    /** For each write, the hash of its id above the bit {@link #ALONE}. */
     long[] idHashes;
 
     /** How many submissions still read it. Writes may be appended meanwhile, but none changed. */

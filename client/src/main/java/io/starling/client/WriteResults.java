@@ -3,12 +3,13 @@ package io.starling.client;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What became of a list of writes, by their positions in it. See {@link WriteResult} for the meanings. */
 public final class WriteResults {
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
     private final int size;
 
     /** Unless 0, every write was applied at this snapshot, and the lists are empty. */
@@ -16,7 +17,10 @@ public final class WriteResults {
 
     private Outcome[] outcomes = {};
     private long[] snapshots = {};
-    private final BitSet everUnknown = new BitSet(0);
+
+    /** The last snapshot at which any attempt may apply: 0 if none was unknown, and else at most {@link #NO_LIMIT}. */
+    private long[] until = {};
+
     private @Nullable WriteDetail @Nullable [] details;
 
     WriteResults(int size) {
@@ -39,7 +43,7 @@ public final class WriteResults {
 
     /** Whether an attempt ended as unknown. A write that then ends as superseded may have been visible meanwhile. */
     public boolean wasUnknown(int index) {
-        return everUnknown.get(index);
+        return index < until.length && until[index] != 0;
     }
 
     public WriteResult get(int index) {
@@ -52,11 +56,15 @@ public final class WriteResults {
                 detail.getSeq(),
                 detail.getError(),
                 detail.getExpires(),
-                detail.getReason());
+                detail.getReason(),
+                detail.getExpired(),
+                outcome(index) == Outcome.UNKNOWN && until[index] != NO_LIMIT ? until[index] : 0);
     }
 
-    void markUnknown(int index) {
-        everUnknown.set(index);
+    /** Takes the last snapshot at which that attempt may apply, or 0 if none is known. */
+    void markUnknown(int index, long attemptUntil) {
+        until = until.length < size ? new long[size] : until;
+        until[index] = Math.max(until[index], attemptUntil == 0 ? NO_LIMIT : attemptUntil);
     }
 
     void setApplied(int from, int to, long snapshot) {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Batches writes and tries them until each has an outcome.
  *
  * <p>One batch at a time holds an object, through all its retries, and later writes to that object wait. That keeps an
- * object's writes in order even when the first is refused, and lets any batch go whole to any gateway. {@link Precedence}
- * says which of them may share a batch. Every queue here is bounded by {@link #memory}.
+ * object's writes in order even when the first is refused, and lets any batch go whole to any gateway. Reports and
+ * removals of one object may share a batch, since their versions order them, but a mark goes alone. Every queue here is bounded by {@link #memory}.
  */
 final class Writer implements WriteLinks.Listener {
     /** So many writes wait for company only while others have just gone. */
@@ -172,16 +172,15 @@ final class Writer implements WriteLinks.Listener {
         }
     }
 
-    /** Returns false if the write has to wait for an earlier one. */
-    private boolean admit(Submission submission, int index) {
+    private void admit(Submission submission, int index) {
         if (submission.length(index) > Batch.MAX_BYTES) {
             String cause = "The write has " + submission.length(index) + " bytes, and the limit is " + Batch.MAX_BYTES;
             settle(submission, index, Outcome.INVALID, 0, error(cause));
-            return true;
+            return;
         }
         if (submission.garbled.get(index)) {
             settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
-            return true;
+            return;
         }
         Batch holder = holders.claim(submission, index, filling);
         if (holder == null) {
@@ -195,7 +194,6 @@ final class Writer implements WriteLinks.Listener {
             }
             holder.waiting.add(submission, index);
         }
-        return holder == null;
     }
 
     private void seal() {
@@ -276,8 +274,11 @@ final class Writer implements WriteLinks.Listener {
                     detail = reply.getDetails(details++);
                 }
                 switch (outcome) {
-                    case REFUSED, UNKNOWN, UNRECOGNIZED ->
-                        fail(run.submission, index, outcome != Outcome.REFUSED, retry, failure);
+                    case REFUSED -> fail(run.submission, index, retry, failure);
+                    case UNKNOWN, UNRECOGNIZED -> {
+                        run.submission.results.markUnknown(index, reply.getUntil());
+                        fail(run.submission, index, retry, failure);
+                    }
                     default -> {
                         progressNanos = loop.now();
                         settle(run.submission, index, outcome, reply.getSnapshots(position), detail);
@@ -303,7 +304,10 @@ final class Writer implements WriteLinks.Listener {
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         excuseWait(retry);
         WriteDetail failure = error(reason);
-        batch.forEach((submission, index) -> fail(submission, index, true, retry, failure));
+        batch.forEach((submission, index) -> {
+            submission.results.markUnknown(index, 0);
+            fail(submission, index, retry, failure);
+        });
         conclude(batch, retry);
     }
 
@@ -335,10 +339,7 @@ final class Writer implements WriteLinks.Listener {
         return retry;
     }
 
-    private void fail(Submission submission, int index, boolean unknown, Batch retry, WriteDetail cause) {
-        if (unknown) {
-            submission.results.markUnknown(index);
-        }
+    private void fail(Submission submission, int index, Batch retry, WriteDetail cause) {
         if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
             retry.add(submission, index);
         } else {
@@ -373,7 +374,7 @@ final class Writer implements WriteLinks.Listener {
             resting.add(retry);
         }
         if (batch.waiting != null) {
-            batch.waiting.forEach((submission, index) -> submission.waits += admit(submission, index) ? 0 : 1);
+            batch.waiting.forEach(this::admit);
         }
         seal();
     }

@@ -92,10 +92,7 @@ class OrderTest extends TwoGateways {
 
         write(options(first), writes);
 
-        assertThat(requests).hasSizeLessThan(10);
-        assertThat(requests.get(requests.size() - 1))
-                .endsWith(plain("van", 3000))
-                .noneMatch(Write::hasTags);
+        assertThat(requests).containsExactly(writes);
     }
 
     @Test
@@ -104,10 +101,7 @@ class OrderTest extends TwoGateways {
 
         write(options(first), flaps());
 
-        assertThat(requests).hasSizeLessThan(10);
-        assertThat(requests.get(requests.size() - 1))
-                .endsWith(plain("van", 2999))
-                .noneMatch(write -> write.getOp() == Write.Op.REMOVE);
+        assertThat(requests).containsExactly(flaps());
     }
 
     @Test
@@ -135,7 +129,7 @@ class OrderTest extends TwoGateways {
 
             assertThat(requests.stream().flatMap(List::stream).filter(tail::contains))
                     .containsExactlyElementsOf(tail);
-            assertThat(requests).noneMatch(request -> request.containsAll(tail));
+            assertThat(requests).noneMatch(request -> request.contains(claim) && request.size() > 1);
         }
     }
 
@@ -179,8 +173,8 @@ class OrderTest extends TwoGateways {
     void aJobSendsNothingAfterAWriteThatItGaveUp() {
         answer(Outcome.REFUSED, Outcome.APPLIED);
 
-        WriteResults results = write(
-                options(first).retryFor(Duration.ZERO).stopAtFailure(true), List.of(tagged("car", 1), plain("car", 2)));
+        WriteResults results =
+                write(options(first).retryFor(Duration.ZERO).stopAtFailure(true), List.of(tagged("car", 1), RELEASE));
 
         assertThat(requests).containsExactly(List.of(tagged("car", 1)));
         assertThat(results.get(1).error()).isEqualTo("An earlier write failed: scripted");
@@ -288,17 +282,20 @@ class OrderTest extends TwoGateways {
         private final Map<String, String> claims = new TreeMap<>();
         private long seq;
         private long clearedAt;
+        private long taggedAt;
         private List<String> tags = List.of();
 
         void apply(Write write) {
             if (write.hasMark()) {
                 claims.putIfAbsent(write.getMark().getKey(), seq + " " + clearedAt + " " + tags + " " + claims.size());
-            } else if (write.getSeq() > seq) {
-                seq = write.getSeq();
-                clearedAt = write.getOp() == Write.Op.REMOVE ? seq : clearedAt;
-                tags = write.hasTags() || write.getOp() == Write.Op.REMOVE
-                        ? write.getTags().getValuesList()
-                        : tags;
+                return;
+            }
+            boolean removes = write.getOp() == Write.Op.REMOVE;
+            seq = Math.max(seq, write.getSeq());
+            clearedAt = Math.max(clearedAt, removes ? write.getSeq() : 0);
+            if ((removes || write.hasTags()) && write.getSeq() > taggedAt) {
+                taggedAt = write.getSeq();
+                tags = write.getTags().getValuesList();
             }
         }
 

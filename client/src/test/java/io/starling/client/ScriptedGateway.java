@@ -42,6 +42,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** A gRPC server that says what the test tells it to. */
@@ -55,6 +56,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
     volatile String requiredToken = "";
+    volatile LongSupplier clockMillis = () -> 0;
 
     /** Takes everything and says nothing, as a paused process does. */
     volatile boolean silent;
@@ -179,7 +181,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
             if (request.getWritesCount() > 0) {
                 onWrite.accept(request, replies);
             } else if (!silent && !frozen.contains(replies)) {
-                replies.onNext(WriteReply.getDefaultInstance());
+                replies.onNext(WriteReply.newBuilder()
+                        .setTime(request.hasSent() ? clockMillis.getAsLong() : 0)
+                        .build());
             }
         });
     }

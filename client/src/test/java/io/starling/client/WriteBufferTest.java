@@ -46,7 +46,8 @@ class WriteBufferTest {
                 }
             }
             assertThat(submission.size()).isEqualTo(expected.size());
-            assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList()).isEqualTo(chosen);
+            assertThat(WriteRequest.parseFrom(batch.encode(1, 0, 0)).getWritesList())
+                    .isEqualTo(chosen);
         }
     }
 
@@ -68,7 +69,7 @@ class WriteBufferTest {
                 Submission settled = List.copyOf(open.keySet()).get(random.nextInt(2));
                 var batch = new Batch(0);
                 batch.add(settled, 0, settled.size());
-                assertThat(WriteRequest.parseFrom(batch.encode(1)).getWritesList())
+                assertThat(WriteRequest.parseFrom(batch.encode(1, 0, 0)).getWritesList())
                         .isEqualTo(open.remove(settled));
                 settled.release();
             }
