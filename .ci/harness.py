@@ -9,7 +9,9 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
-from typing import IO, Callable, Iterator
+from typing import IO, Callable, Iterator, TypeVar
+
+Found = TypeVar("Found")
 
 PATIENCE_SECONDS = 300
 QUERY = json.dumps({"nearest": {"lon": 30, "lat": 50, "k": 1}})
@@ -89,12 +91,13 @@ class Cluster:
         return all(self.call(port, "/v1/query", QUERY)[0] == 200 for port in ports)
 
 
-def until(what: str, holds: Callable[[], object]) -> None:
+def until(what: str, holds: Callable[[], Found]) -> Found:
     end = time.monotonic() + PATIENCE_SECONDS
-    while not holds():
+    while not (found := holds()):
         assert time.monotonic() < end, f"Gave up waiting until {what}"
         time.sleep(0.2)
     print(f"ok: {what}", flush=True)
+    return found
 
 
 @contextlib.contextmanager

@@ -122,9 +122,10 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
             await until(lambda: new.result)
 
     async def test_the_patience_comes_back_though_some_watch_always_waits(self):
-        state = {"speaks": False, "pongs": 0}
+        state = {"speaks": False, "pings": 0, "pongs": 0}
 
         async def on_line(line, socket, _):
+            state["pings"] += line["op"] == "ping"
             if state["speaks"] and line["op"] == "ping":
                 rider.replace(SMALL)
                 await socket.send_json(progress_of(line))
@@ -137,9 +138,10 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         state["speaks"] = True
         rider.replace(SMALL)
         await until(lambda: state["pongs"] >= 5)
-        state["speaks"], streams, start = False, self.streams, asyncio.get_running_loop().time()
+        state["speaks"], state["pings"], streams = False, 0, self.streams
         await until(lambda: self.streams > streams)
-        self.assertLess(asyncio.get_running_loop().time() - start, 2.5, "the patience had grown to 3.2 s")
+        # The client pings every 100 ms for as long as it waits. A stall of the machine adds no pings.
+        self.assertLess(state["pings"], 25, "the patience had grown to 3.2 s")
 
     async def test_a_result_that_nobody_has_read_stays_in_a_failover(self):
         async def on_line(line, socket, _):

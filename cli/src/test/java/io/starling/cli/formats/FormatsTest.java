@@ -28,12 +28,15 @@ import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every version opens whole what each release wrote. When this fails, mend the code: a fixture never changes. */
 @Timeout(180)
+@Execution(ExecutionMode.CONCURRENT) // Each test mostly waits for a node of its own.
 class FormatsTest {
     static final String DATA = "data.zip";
     static final String BACKUP = "fleet.backup";
