@@ -40,6 +40,7 @@ public final class FeedReader {
     private long mergeTo;
 
     private long anchorGapMicros;
+    private long discardedAt;
     private boolean reviewing;
 
     /**
@@ -60,6 +61,10 @@ public final class FeedReader {
 
     public void onView(View view) {
         inflow.onShards(view.getShardsList());
+        if (view.getDiscardedAt() > discardedAt && !regions.isEmpty()) {
+            loseAll("a wrong copy of a shard may have fed them");
+        }
+        discardedAt = view.getDiscardedAt();
     }
 
     /** The message's bytes are not needed afterwards. */

@@ -21,13 +21,15 @@ final class ImageServer {
 
     private final Env env;
     private final ShardCopies copies;
+    private final CopyChecks checks;
     private final Map<Long, Transfer> transfers = new HashMap<>();
 
     private record Transfer(long step, long snapshot, TableImage image, long abandonedNanos) {}
 
-    ImageServer(Env env, ShardCopies copies) {
+    ImageServer(Env env, ShardCopies copies, CopyChecks checks) {
         this.env = env;
         this.copies = copies;
+        this.checks = checks;
     }
 
     void onAsk(Address from, ImageAsk ask) {
@@ -38,6 +40,7 @@ final class ImageServer {
                 && ask.getAfter() == 0
                 && transfers.size() < MOST_TRANSFERS
                 && copy != null
+                && !checks.isInDoubt(copy.shard)
                 && copy.step >= ask.getLeastStep()) {
             transfer = new Transfer(copy.step, copy.snapshot, copy.table.image(), 0);
         }

@@ -50,6 +50,7 @@ final class OpenLedger {
     private final ImageFetcher imageFetcher;
     private final Upgrade upgrade;
     private final Reads reads;
+    private final CopyChecks checks;
     private final DoubleConsumer copiesGauge;
     private final DoubleConsumer tableBytesGauge;
 
@@ -73,10 +74,11 @@ final class OpenLedger {
         detours = new Detours(env);
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
-        stepper = new Stepper(env, copies, backlog, watcher, reads);
+        checks = new CopyChecks(env, copies, this::replace);
+        stepper = new Stepper(env, copies, backlog, watcher, reads, checks);
         gaps = new BatchGaps(env, copies, backlog, logged);
         checkpoints = new Checkpoints(env, lane, copies, backlog, log);
-        imageServer = new ImageServer(env, copies);
+        imageServer = new ImageServer(env, copies, checks);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, this::onOpened);
         upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
@@ -98,6 +100,7 @@ final class OpenLedger {
             case WANTED -> gaps.onWanted(from, message.getWanted());
             case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
+            case DIGEST -> checks.onDigest(from, message.getDigest());
             case LOOKUP -> reads.onLookup(from, message.getLookup());
             case FOLLOW_ORDERS -> reads.follows.onOrders(from, message.getFollowOrders());
             case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
@@ -113,9 +116,7 @@ final class OpenLedger {
             boolean listed = peers.remove(env.self().node());
             ShardCopy copy = copies.get(shard);
             if (copy == null && listed) {
-                copy = new ShardCopy(shard, new Table(shard, env.random().nextLong()), 0, 0);
-                copies.set(shard, copy);
-                onOpened(copy);
+                copy = openEmpty(shard);
                 founded |= Masks.of(shard);
             }
             if (copy != null && listed) {
@@ -203,6 +204,21 @@ final class OpenLedger {
         keepLeftovers();
     }
 
+    /** Only an image may follow a wrong copy, since this node's log may be what made it so. */
+    private void replace(ShardCopy wrong) {
+        delete(wrong, wrong.peers);
+        ShardCopy empty = openEmpty(wrong.shard);
+        empty.peers = wrong.peers;
+        empty.strand();
+    }
+
+    private ShardCopy openEmpty(int shard) {
+        var copy = new ShardCopy(shard, new Table(shard, env.random().nextLong()), 0, 0);
+        copies.set(shard, copy);
+        onOpened(copy);
+        return copy;
+    }
+
     private void keepLeftovers() {
         hasLeftovers = true;
         leftNanos = env.nanos();
@@ -240,6 +256,7 @@ final class OpenLedger {
         imageServer.tick();
         imageFetcher.tick();
         reads.tick();
+        checks.tick();
         report();
     }
 
@@ -288,6 +305,7 @@ final class OpenLedger {
             }
             report.addCopies(state);
         }
+        checks.describe(report);
         copiesGauge.accept(copies.count());
         tableBytesGauge.accept((double) copies.tableBytes());
         env.send(

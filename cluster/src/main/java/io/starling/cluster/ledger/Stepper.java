@@ -28,6 +28,7 @@ final class Stepper {
     private final StepBacklog backlog;
     private final ShardWatcher watcher;
     private final Reads reads;
+    private final CopyChecks checks;
     private final OutcomeMail outcomes;
     private final DoubleConsumer appliedRows;
     private final LongConsumer appliedStage;
@@ -47,12 +48,13 @@ final class Stepper {
 
     private record Applied(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {}
 
-    Stepper(Env env, ShardCopies copies, StepBacklog backlog, ShardWatcher watcher, Reads reads) {
+    Stepper(Env env, ShardCopies copies, StepBacklog backlog, ShardWatcher watcher, Reads reads, CopyChecks checks) {
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
         this.watcher = watcher;
         this.reads = reads;
+        this.checks = checks;
         outcomes = new OutcomeMail(env);
         appliedStage = Stage.APPLIED.meter(env);
         appliedRows = env.meters().counter("ledger_applied_rows_total", "Writes applied to this node's copies.");
@@ -155,6 +157,7 @@ final class Stepper {
             ShardCopy copy = job.copy;
             watcher.onThread(copy.shard, thread);
             for (KnownStep next : job.steps) {
+                long previous = copy.snapshot;
                 long snapshot = next.step.getSnapshot();
                 // An export from within a downtime would lack the marks that it prolongs.
                 reads.onUnchangedThrough(copy, next.step.getDownMicros() > 0 ? copy.snapshot : snapshot - 1);
@@ -165,6 +168,7 @@ final class Stepper {
                 copy.table.reach(snapshot, watcher);
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);
+                checks.onStepTaken(copy, previous);
             }
         }
 

@@ -31,7 +31,11 @@ final class Outage {
                 .toList();
         boolean out = !configuration.outage().isEmpty();
         String outage = "";
-        if (!unserved.isEmpty() && isStarting()) {
+        var differing = new DifferingCopies(configuration, roll);
+        differing.plan(change);
+        if (differing.outage().isPresent()) {
+            outage = differing.outage().get();
+        } else if (!unserved.isEmpty() && isStarting()) {
             outage = Configuration.STARTING;
         } else if (!unserved.isEmpty()) {
             outage =

@@ -70,7 +70,12 @@ final class StatusReport {
                 .of(
                         status,
                         wantedVoters,
-                        Stream.of(stalledDisks(), planner.fullness.problems(), planner.regions.problems(), complaints())
+                        Stream.of(
+                                        new DifferingCopies(configuration, roll).problems(),
+                                        stalledDisks(),
+                                        planner.fullness.problems(),
+                                        planner.regions.problems(),
+                                        complaints())
                                 .flatMap(List::stream)
                                 .toList());
         return status.addAllProblems(problems).build();

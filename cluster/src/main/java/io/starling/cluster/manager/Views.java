@@ -34,6 +34,7 @@ final class Views {
             List<Relay> relays,
             Format1End format1,
             String outage,
+            long discardedAt,
             @Nullable List<String> standsByFor,
             boolean draining) {}
 
@@ -85,6 +86,7 @@ final class Views {
                     Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
                     configuration.format1(),
                     configuration.outage(),
+                    configuration.discardedAt(),
                     member.getDuty() == NodeRecord.Duty.STANDBY ? apis : null,
                     member.getDrain() != NodeRecord.Drain.NONE);
             Versioned before = byNode.get(name);
@@ -121,6 +123,7 @@ final class Views {
                 .addAllGateways(content.gateways)
                 .addAllRelays(content.relays)
                 .setOutage(content.outage)
+                .setDiscardedAt(content.discardedAt)
                 .setDraining(content.draining);
         if (content.standsByFor != null) {
             view.addAllGatewayApis(content.standsByFor)

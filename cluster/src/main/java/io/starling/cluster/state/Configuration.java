@@ -52,6 +52,7 @@ public final class Configuration {
     private int ledgerNodes;
     private boolean solo;
     private String outage = STARTING;
+    private long discardedAt;
 
     /** Takes what {@link #whole} gave at that version. */
     public static Configuration of(Reconfiguration whole, long version) {
@@ -90,6 +91,7 @@ public final class Configuration {
                 .setCluster(cluster)
                 .setSolo(solo)
                 .setOutage(outage)
+                .setDiscardedAt(discardedAt)
                 .setLastRegion(lastRegion)
                 .setLedgerNodes(ledgerNodes)
                 .setLosses(losses)
@@ -110,6 +112,7 @@ public final class Configuration {
         cluster = change.hasCluster() ? change.getCluster() : cluster;
         solo = change.hasSolo() ? change.getSolo() : solo;
         outage = change.hasOutage() ? change.getOutage() : outage;
+        discardedAt = Math.max(discardedAt, change.getDiscardedAt());
         lastRegion = change.hasLastRegion() ? change.getLastRegion() : lastRegion;
         ledgerNodes = change.hasLedgerNodes() ? change.getLedgerNodes() : ledgerNodes;
         losses = change.hasLosses() ? change.getLosses() : losses;
@@ -263,5 +266,9 @@ public final class Configuration {
 
     public String outage() {
         return outage;
+    }
+
+    public long discardedAt() {
+        return discardedAt;
     }
 }

@@ -53,6 +53,7 @@ final class Simulation {
     private final List<Rider> riders = new ArrayList<>();
     private final List<String> log = new ArrayList<>();
     private final Moments moments;
+    private final Digests digests = new Digests();
     private final List<SpreadCheck> spreadChecks = new ArrayList<>();
     private final @Nullable LibraryRider libraryRider;
     private boolean loaded = true;
@@ -123,6 +124,7 @@ final class Simulation {
     private void observe(String sender, Envelope message) {
         spreadChecks.forEach(check -> check.observe(sender, message));
         history.steps.observe(message);
+        digests.observe(message);
     }
 
     /** Returns the number of writes. */

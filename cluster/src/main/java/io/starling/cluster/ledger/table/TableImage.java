@@ -81,6 +81,14 @@ public final class TableImage implements AutoCloseable {
         return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), clock));
     }
 
+    ObjectRecord record(int slot) {
+        return records.record(slot);
+    }
+
+    LabelSet labelSet(int number) {
+        return new LabelSet(labels[number]);
+    }
+
     public int keyRuns() {
         return keys.size();
     }

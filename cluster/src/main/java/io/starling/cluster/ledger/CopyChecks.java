@@ -1,0 +1,213 @@
+package io.starling.cluster.ledger;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.table.TableDigest;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.CopyDigest;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.LedgerReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds copies of a shard that differ, which only a bug or failing hardware can bring about. The shards take turns by
+ * snapshot time, so all copies of one digest the same step without being asked. Each sends its digest to the others, and
+ * judges only itself.
+ */
+final class CopyChecks {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyChecks.class);
+
+    /** Of three. A fourth copy is on its way to take the place of one, and may be waiting for its image. */
+    private static final int MAJORITY = 2;
+
+    private static final long TURN_MICROS = 250_000;
+
+    /** About a millisecond's work. A larger table sits out turns, so that the cost does not grow with the fleet. */
+    private static final int SLOTS_PER_TURN = 4096;
+
+    /** How long two copies that differ wait for a third, before they stop the cluster. */
+    private static final long UNDECIDED_NANOS = SECONDS.toNanos(2);
+
+    private static final long NAMED_NANOS = MINUTES.toNanos(10);
+
+    private final Env env;
+    private final ShardCopies copies;
+    private final Consumer<ShardCopy> discard;
+    private final DoubleConsumer confirmedCounter;
+    private final DoubleConsumer discardedCounter;
+    private final List<Check> checks =
+            Stream.generate(Check::new).limit(Shards.COUNT).toList();
+
+    private long discarded;
+    private long discardedAt;
+    private long discardedNanos;
+
+    /** It outlives a discarded copy, whose peers may still ask for the digest. */
+    private static final class Check {
+        final Map<String, CopyDigest> ofPeers = new HashMap<>();
+        CopyDigest own = CopyDigest.getDefaultInstance();
+
+        /** The copy whose digest is being made or awaits its verdict. */
+        @Nullable
+        ShardCopy copy;
+
+        @Nullable
+        TableDigest making;
+
+        long step;
+
+        /** Once set, only a majority clears it. */
+        boolean differs;
+
+        long differsNanos;
+    }
+
+    CopyChecks(Env env, ShardCopies copies, Consumer<ShardCopy> discard) {
+        this.env = env;
+        this.copies = copies;
+        this.discard = discard;
+        confirmedCounter = env.meters()
+                .counter("ledger_copies_confirmed_total", "Times that a copy matched the majority of its shard's.");
+        discardedCounter = env.meters()
+                .counter("ledger_copies_discarded_total", "Copies that differed from the majority of their shard's.");
+    }
+
+    /** Several threads may call it at once, each for its own shards. */
+    void onStepTaken(ShardCopy copy, long previousSnapshot) {
+        long turn = copy.snapshot / TURN_MICROS;
+        if (turn % Shards.COUNT != copy.shard || turn == previousSnapshot / TURN_MICROS) {
+            return;
+        }
+        // A power of two, so that copies of different sizes still share turns.
+        int rounds = Integer.highestOneBit(1 + copy.table.slots() / SLOTS_PER_TURN);
+        if ((turn / Shards.COUNT + copy.shard) % rounds == 0) {
+            Check check = checks.get(copy.shard);
+            stop(check);
+            check.copy = copy;
+            check.step = copy.step;
+            check.making = new TableDigest(copy.table);
+        }
+    }
+
+    void onDigest(Address from, CopyDigest digest) {
+        ShardCopy copy = copies.get(digest.getShard());
+        if (copy != null && copy.peers.contains(from.node())) {
+            Check check = checks.get(copy.shard);
+            check.ofPeers.keySet().retainAll(copy.peers);
+            check.ofPeers.put(from.node(), digest);
+            if (digest.getAsks() && digest.getStep() == check.own.getStep()) {
+                send(from.node(), check.own);
+            }
+        }
+    }
+
+    /** An image of such a copy would only give it a majority of its own making. */
+    boolean isInDoubt(int shard) {
+        return checks.get(shard).differs;
+    }
+
+    void tick() {
+        int slots = SLOTS_PER_TURN;
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Check check = checks.get(shard);
+            ShardCopy copy = check.copy;
+            if (copy == null || copy != copies.get(shard)) {
+                stop(check);
+                check.differs = false;
+            } else if (check.making != null) {
+                slots -= advance(check, copy, check.making, slots);
+            } else {
+                judge(check, copy);
+            }
+        }
+    }
+
+    void describe(LedgerReport.Builder report) {
+        long now = env.nanos();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            if (isInDoubt(shard) && now - checks.get(shard).differsNanos > UNDECIDED_NANOS) {
+                report.setDisputed(report.getDisputed() | Masks.of(shard));
+            }
+        }
+        discarded = now - discardedNanos < NAMED_NANOS ? discarded : 0;
+        report.setDiscarded(discarded).setDiscardedAt(discardedAt);
+    }
+
+    private int advance(Check check, ShardCopy copy, TableDigest making, int mostSlots) {
+        int slots = making.advance(mostSlots);
+        if (making.isWhole()) {
+            making.close();
+            check.making = null;
+            check.own = CopyDigest.newBuilder()
+                    .setShard(copy.shard)
+                    .setStep(check.step)
+                    .setDigest(making.value())
+                    .build();
+            copy.peers.forEach(peer -> send(peer, check.own));
+        }
+        return slots;
+    }
+
+    private void judge(Check check, ShardCopy copy) {
+        long own = check.own.getDigest();
+        List<Long> digests = new ArrayList<>(List.of(own));
+        List<String> unheard = new ArrayList<>();
+        for (String peer : copy.peers) {
+            CopyDigest heard = check.ofPeers.get(peer);
+            if (heard != null && heard.getStep() == check.step) {
+                digests.add(heard.getDigest());
+            } else {
+                unheard.add(peer);
+            }
+        }
+        if (Collections.frequency(digests, own) >= MAJORITY) {
+            confirmedCounter.accept(1);
+            stop(check);
+        } else if (digests.stream().anyMatch(digest -> Collections.frequency(digests, digest) >= MAJORITY)) {
+            LOG.error(
+                    "This copy of shard {} differs from those of {} at step {}, so it is replaced.",
+                    copy.shard,
+                    copy.peers,
+                    check.step);
+            discardedCounter.accept(1);
+            discarded |= Masks.of(copy.shard);
+            discardedAt = Math.max(discardedAt + 1, copy.snapshot);
+            discardedNanos = env.nanos();
+            discard.accept(copy);
+        } else if (Collections.frequency(digests, own) < digests.size()) {
+            if (!check.differs) {
+                LOG.error("The copies of shard {} differ at step {}.", copy.shard, check.step);
+                check.differs = true;
+                check.differsNanos = env.nanos();
+            }
+            unheard.forEach(
+                    peer -> send(peer, check.own.toBuilder().setAsks(true).build()));
+        }
+    }
+
+    private static void stop(Check check) {
+        if (check.making != null) {
+            check.making.close();
+        }
+        check.making = null;
+        check.copy = null;
+    }
+
+    private void send(String peer, CopyDigest digest) {
+        Mail.toLedger(env, peer, LedgerMessage.newBuilder().setDigest(digest));
+    }
+}

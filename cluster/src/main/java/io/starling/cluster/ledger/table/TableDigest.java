@@ -1,0 +1,60 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.rows.IdBytes;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/**
+ * A hash of a table as it was at one moment, worked out a slice at a time while the table goes on.
+ *
+ * <p>It covers what callers can see of each id, and not how that is stored. Right copies differ in their bytes, since each
+ * numbers its own sets of labels, and one may have loaded an earlier release's checkpoint where another replayed the log.
+ */
+public final class TableDigest implements AutoCloseable {
+    private final TableImage image;
+    private final MarkClock clock;
+    private final Int2LongOpenHashMap ofLabels = new Int2LongOpenHashMap();
+    private int slot;
+    private long digest;
+
+    /** The table must have reached its last step, so that no expired mark is left in it. */
+    public TableDigest(Table table) {
+        image = table.image();
+        clock = table.markClock;
+    }
+
+    /** Takes in so many slots at most, and returns how many it took. */
+    public int advance(int mostSlots) {
+        int count = Math.min(mostSlots, image.slots() - slot);
+        for (int end = slot + count; slot < end; slot++) {
+            ObjectRecord record = image.record(slot);
+            if (record.state() != ObjectRecord.FREE) {
+                long labels = ofLabels.computeIfAbsent(record.labels(), this::hashLabels);
+                digest += hash(record.stored().clearDerivedSpeedMicros().build(), labels + slot);
+            }
+        }
+        return count;
+    }
+
+    public boolean isWhole() {
+        return slot == image.slots();
+    }
+
+    public long value() {
+        return digest;
+    }
+
+    @Override
+    public void close() {
+        image.close();
+    }
+
+    private long hashLabels(int number) {
+        return hash(new LabelDraft(image.labelSet(number)).addTo(StoredObject.newBuilder(), clock), 0);
+    }
+
+    private static long hash(StoredObject part, long seed) {
+        byte[] bytes = part.toByteArray();
+        return IdBytes.longHash(bytes, 0, bytes.length, seed);
+    }
+}

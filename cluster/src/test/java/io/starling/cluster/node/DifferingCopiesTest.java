@@ -1,0 +1,113 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.Tags;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Envelope;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class DifferingCopiesTest {
+    private static final List<String> ALL = List.of("a", "b", "c");
+    private static final int SHARD = IdBytes.shard("car".getBytes(ISO_8859_1));
+
+    /** Every shard has had its turn by then, and the verdict its effect. */
+    private static final long CHECKED_NANOS = millis(22_000);
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+
+    @BeforeEach
+    void start() {
+        ALL.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(10_000));
+    }
+
+    @Test
+    void aCopyThatDiffersFromTwoOthersIsReplacedAndSoIsWhatItFed() {
+        String feeder = status().getShards(SHARD).getReplicas(0);
+        reportWithOtherTagsAt(Map.of(feeder, "free"));
+        assertThat(ALL).anyMatch(gateway -> queriedTag(gateway).orElseThrow().equals("free"));
+
+        world.runFor(CHECKED_NANOS);
+
+        assertThat(status().getProblemsList())
+                .singleElement()
+                .asString()
+                .contains("Node " + feeder, "shard " + SHARD, "differed");
+        assertAllShowBusy();
+        ALL.forEach(name -> world.node(name).powerLoss());
+        start();
+        assertAllShowBusy();
+    }
+
+    @Test
+    void withoutAMajorityTheClusterRefuses() {
+        reportWithOtherTagsAt(Map.of("a", "free", "b", "away"));
+
+        world.runFor(CHECKED_NANOS);
+
+        assertThat(status().getProblems(0)).contains("shard " + SHARD, "no majority");
+        assertThat(ALL)
+                .allMatch(gateway ->
+                        queriedTag(gateway).isEmpty() && storedTag(gateway).isEmpty());
+        assertThat(nodes.place("a", 2)).isEqualTo(Outcome.REFUSED);
+    }
+
+    private void reportWithOtherTagsAt(Map<String, String> tagsByNode) {
+        world.network().tap((from, to, message) -> {
+            if (!message.getLedger().hasBatches()) {
+                return message;
+            }
+            String bytes = message.toByteString()
+                    .toString(ISO_8859_1)
+                    .replace("busy", tagsByNode.getOrDefault(to.node(), "busy"));
+            return Encodings.parse(Envelope.parser(), ByteString.copyFrom(bytes, ISO_8859_1));
+        });
+        var report = Write.newBuilder()
+                .setId("car")
+                .setSeq(1)
+                .setLon(13)
+                .setLat(52)
+                .setTags(Tags.newBuilder().addValues("busy"));
+        assertThat(nodes.write("a", report.build())).isEqualTo(Outcome.APPLIED);
+    }
+
+    private void assertAllShowBusy() {
+        for (String gateway : ALL) {
+            assertThat(queriedTag(gateway)).contains("busy");
+            assertThat(storedTag(gateway)).contains("busy");
+        }
+    }
+
+    private Optional<String> queriedTag(String gateway) {
+        var query = Query.newBuilder();
+        query.getCircleBuilder().setLon(13).setLat(52).setMeters(10);
+        return nodes.<Answers>ask(reply -> nodes.ports(gateway).queries().query(query.build(), reply))
+                .map(answer -> answer.decoded().getMembers(0).getTags(0));
+    }
+
+    private Optional<String> storedTag(String gateway) {
+        return nodes.<GetReply>ask(reply -> nodes.ports(gateway).writes().get("car", reply))
+                .map(car -> car.getObject().getTags(0));
+    }
+
+    private ClusterStatus status() {
+        return nodes.status("a").orElseThrow();
+    }
+}
