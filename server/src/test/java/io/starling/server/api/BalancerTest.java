@@ -38,6 +38,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -485,6 +486,44 @@ class BalancerTest {
             assertThat(far.watchRequests.take().getOps(0).hasPing()).isTrue();
             String guess = reader.id.substring(0, 12) + "x".repeat(24);
             assertThat(node.raw(Served.rawPost("/v1/watch/" + guess, ping))).contains("404");
+        }
+    }
+
+    @Test
+    void withoutAnIdAPostThatItsSenderHasGivenUpRepeatsNothing() throws Exception {
+        String unwatch = "{\"op\":\"unwatch\",\"query\":\"%s\"}";
+        near.nodeApi = "127.0.0.1:" + gateway.port;
+        try (var reader = gateway.watch("")) {
+            String path = "/v1/watch/" + reader.id;
+            for (Served through : List.of(gateway, node)) {
+                assertThat(through.post(path, unwatch.formatted("a")).body()).contains("{\"lines\":1}");
+                assertThat(givenUp(through, path, unwatch.formatted("a"))).contains("409", "Starling-Request-Id");
+                assertThat(through.post(path, unwatch.formatted("a") + "\n" + unwatch.formatted("b"))
+                                .body())
+                        .contains("{\"lines\":2}");
+            }
+            assertThat(node.raw(Served.rawPost(path, unwatch.formatted("new")))).contains("200 OK");
+            assertThat(far.watchRequests.stream().flatMap(request -> request.getOpsList().stream()))
+                    .extracting(WatchOp::getUnwatch)
+                    .containsExactly("a", "a", "b", "a", "a", "b", "new");
+        }
+    }
+
+    @Test
+    void withoutAnIdADrainThatItsSenderHasGivenUpIsRefused() throws Exception {
+        assertThat(givenUp(gateway, "/v1/drain", "{\"node\":\"a\"}")).contains("409", "Starling-Request-Id");
+    }
+
+    /** The post waits behind a write, which is answered only once the sender has closed its side. */
+    private String givenUp(Served at, String path, String body) throws Exception {
+        var acknowledgements = new LinkedBlockingQueue<Runnable>();
+        (at == gateway ? far : near).acknowledger = acknowledgements::add;
+        String write = Served.rawPost("/v1/write", UPDATE).replace("HTTP/1.0", "HTTP/1.1");
+        try (Socket socket = at.connect()) {
+            socket.getOutputStream().write((write + Served.rawPost(path, body)).getBytes(ISO_8859_1));
+            socket.shutdownOutput();
+            acknowledgements.take().run();
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
         }
     }
 

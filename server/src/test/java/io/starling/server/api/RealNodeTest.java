@@ -119,10 +119,11 @@ class RealNodeTest {
                 "{'op':'update','id':'held','seq':1,'lon':-20,'lat':-70}",
                 mark + "'a','add':['claimed'],'key':'a','ttlSeconds':60}",
                 mark + "'b','add':['claimed'],'key':'b'}",
-                mark + "'b','drop':['claimed']}",
+                mark + "'b','drop':['claimed'],'key':'b'}",
                 mark + "'a','renew':true,'ttlSeconds':600}",
                 mark + "'a','add':['more']}",
-                mark + "'','drop':['claimed'],'key':'c'}");
+                mark + "'','drop':['claimed'],'key':'c'}",
+                mark + "'a','drop':['claimed']}");
         List<String> lines =
                 served.post("/v1/write", body.replace('\'', '"')).body().lines().toList();
 
@@ -133,6 +134,7 @@ class RealNodeTest {
         assertThat(lines.get(4)).endsWith("\"expires\":" + (snapshot + 600_000_000) + "}");
         assertThat(lines.get(5)).contains("invalid", "key is missing");
         assertThat(lines.get(6)).contains("invalid", "holder");
+        assertThat(lines.get(7)).contains("invalid", "key is missing");
         assertThat(served.get("/v1/objects/held").body()).contains("\"markHolders\":{\"claimed\":\"a\"}");
     }
 

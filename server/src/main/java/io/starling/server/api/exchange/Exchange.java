@@ -14,6 +14,7 @@ import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +62,7 @@ public final class Exchange implements Budget.Holder {
     private boolean sent;
     private boolean received;
     private boolean admitted;
+    private BooleanSupplier inputEnded = () -> false;
 
     /** @param changed runs on the event loop when the response has left, or there is room for more of the body */
     public Exchange(Connection channel, HttpRequest request, Budget budget, Workers workers, Runnable changed) {
@@ -315,6 +317,15 @@ public final class Exchange implements Budget.Holder {
 
     public boolean isReceived() {
         return received;
+    }
+
+    /** Takes what tells whether the caller has closed its side of the connection. */
+    public void followInput(BooleanSupplier ended) {
+        inputEnded = ended;
+    }
+
+    boolean hasInputEnded() {
+        return inputEnded.getAsBoolean();
     }
 
     public boolean isSent() {

@@ -180,6 +180,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         if (part instanceof HttpRequest request) {
             Exchange started = new Exchange(channel, request, budget, workers, () -> advance(context));
             exchange = started;
+            started.followInput(() -> inputEnded || (goodbye != null && goodbye.isHolding()));
             if (WebSocket.isAskedFor(request)) {
                 started.response.closeAfterwards();
                 context.pipeline().addBefore(context.name(), null, new WebSocket(started));

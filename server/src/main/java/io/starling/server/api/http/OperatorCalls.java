@@ -3,6 +3,7 @@ package io.starling.server.api.http;
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Repeats;
@@ -28,10 +29,15 @@ final class OperatorCalls {
                     .setRequestId(Repeats.idOf(exchange.request))
                     .build();
             Drains.check(request);
-            ports.admin().drain(request, exchange.reply(status -> {
+            Runnable send = () -> ports.admin().drain(request, exchange.reply(status -> {
                 Drains.checkKnown(request, status);
                 exchange.answer(output -> output.results().status(status));
             }));
+            if (request.getRequestId().isEmpty()) {
+                LateCopies.ifStillAwaited(exchange, send::run);
+            } else {
+                send.run();
+            }
         }));
     }
 }

@@ -2,24 +2,33 @@ package io.starling.server.api.watch;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
+import io.starling.api.v1.WatchOp;
 import io.starling.server.api.json.Line;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 
 /**
- * The latest posts to this node's streams that had a request id. A copy that a proxy has given up on may come after the
+ * The latest posts to this node's streams. A copy that a proxy has given up on may come after the
  * one that it sent instead, and after later posts, which it must not undo. Any thread may call.
  */
 final class Posts {
-    /** An entry takes about 128 bytes, so they have a hundredth of the heap. */
+    /** An entry takes about 128 bytes, so each kind has a hundredth of the heap. */
     private static final long MOST_POSTS = Runtime.getRuntime().maxMemory() / 100 / 128;
 
     private final ConcurrentMap<Long, Post> latest = CacheBuilder.newBuilder()
             .maximumSize(MOST_POSTS)
             .<Long, Post>build()
             .asMap();
+
+    /** Hashes of the latest lines that came without a request id. */
+    private final Set<Long> plainLines = Collections.newSetFromMap(CacheBuilder.newBuilder()
+            .maximumSize(MOST_POSTS)
+            .<Long, Boolean>build()
+            .asMap());
 
     /** What all copies of one request share. They may be read at the same time, and any may break off. */
     static final class Post {
@@ -33,6 +42,13 @@ final class Posts {
                 stream.accept(lines.subList((int) known, lines.size()));
             }
         }
+    }
+
+    /** Notes a line of a post without a request id, and returns whether the stream has had the same before. */
+    boolean repeats(String stream, WatchOp line) {
+        return !plainLines.add(Hashing.murmur3_128(stream.hashCode())
+                .hashBytes(line.toByteArray())
+                .asLong());
     }
 
     Post find(String stream, String requestId) {

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
@@ -34,6 +35,8 @@ public final class StreamOwners {
     private static final int OWNER_CHARS = 12;
     private static final Pattern ID = Pattern.compile("[0-9a-f]{12}[\\w-]{24}");
     private static final String FORWARDED = "starling-forwarded";
+    private static final String CALLER_UNCHECKED = "true";
+    private static final String CALLER_WAITS = "awaited";
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final String self;
@@ -65,14 +68,19 @@ public final class StreamOwners {
         exchange.leaveLoop();
         exchange.read(new WholeBody(exchange, lines -> {
             if (addresses.containsKey(id.substring(0, OWNER_CHARS))) {
-                exchange.run(() -> post(exchange, id, lines));
+                exchange.run(() -> post(exchange, id, lines, CALLER_UNCHECKED));
             } else {
                 admin.status(exchange.reply(status -> {
                     learn(status);
-                    post(exchange, id, lines);
+                    post(exchange, id, lines, CALLER_UNCHECKED);
                 }));
             }
         }));
+    }
+
+    /** Only the node that has forwarded such a post can see whether its caller still waits. It looks if it is refused. */
+    static boolean hasUncheckedCaller(Exchange exchange) {
+        return CALLER_UNCHECKED.equals(exchange.request.headers().get(FORWARDED));
     }
 
     private void learn(ClusterStatus status) {
@@ -83,7 +91,7 @@ public final class StreamOwners {
         addresses = known;
     }
 
-    private void post(Exchange exchange, String id, byte[] lines) throws IOException {
+    private void post(Exchange exchange, String id, byte[] lines, String caller) throws IOException {
         String address = addresses.get(id.substring(0, OWNER_CHARS));
         if (address == null) {
             throw noSuchStream();
@@ -91,7 +99,7 @@ public final class StreamOwners {
         var request = HttpRequest.newBuilder(
                         URI.create((tls == null ? "http://" : "https://") + address + WatchStream.PATH + "/" + id))
                 .timeout(PATIENCE)
-                .header(FORWARDED, "true")
+                .header(FORWARDED, caller)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
         for (String name : List.of(HttpHeaderNames.AUTHORIZATION.toString(), Repeats.REQUEST_ID)) {
             String value = exchange.request.headers().get(name);
@@ -103,6 +111,10 @@ public final class StreamOwners {
                 .whenComplete((reply, failure) -> exchange.run(() -> {
                     if (reply == null) {
                         throw Refusal.unavailable("the stream's node " + address + " does not answer; open a new one");
+                    }
+                    if (reply.statusCode() == HttpResponseStatus.CONFLICT.code() && caller.equals(CALLER_UNCHECKED)) {
+                        LateCopies.ifStillAwaited(exchange, () -> post(exchange, id, lines, CALLER_WAITS));
+                        return;
                     }
                     exchange.response
                             .status(HttpResponseStatus.valueOf(reply.statusCode()))

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.ByteBuilder;
@@ -29,6 +30,12 @@ public final class WatchBody implements Body, Lines.Taker {
     private final List<Line> lines = new ArrayList<>();
     private long count;
     private long recentBytes;
+
+    /** Whether a line may have been a late copy, and whether the body waits to learn if its caller is still there. */
+    private boolean suspected;
+
+    private boolean waiting;
+    private boolean ended;
 
     private WatchBody(Exchange exchange, WatchStream stream, boolean opening) {
         this.exchange = exchange;
@@ -56,7 +63,7 @@ public final class WatchBody implements Body, Lines.Taker {
 
     @Override
     public boolean hungry() {
-        return stream.isStarted() && (opening || stream.opened.isDone());
+        return !waiting && stream.isStarted() && (opening || stream.opened.isDone());
     }
 
     @Override
@@ -93,7 +100,14 @@ public final class WatchBody implements Body, Lines.Taker {
             stream.opened.complete(null);
             return;
         }
-        exchange.answer(output -> output.results().linesTaken(count));
+        ended = true;
+        answerIfDone();
+    }
+
+    private void answerIfDone() throws IOException {
+        if (ended && !waiting) {
+            exchange.answer(output -> output.results().linesTaken(count));
+        }
     }
 
     private void submit(int bytes, Runnable splitting) {
@@ -113,11 +127,36 @@ public final class WatchBody implements Body, Lines.Taker {
     /** Pings undo nothing, and are so many that they would crowd out the posts that do. */
     private void passOn() {
         String requestId = Repeats.idOf(exchange.request);
-        if (opening || requestId.isEmpty() || lines.stream().allMatch(WatchBody::isPing)) {
+        if (opening || lines.stream().allMatch(WatchBody::isPing)) {
             stream.submit(lines);
-        } else {
+        } else if (!requestId.isEmpty()) {
             stream.post(requestId).pass(count, lines, stream::submit);
+        } else if (noteRepeats() && !suspected) {
+            submitIfStillAwaited(List.copyOf(lines));
+        } else {
+            stream.submit(lines);
         }
+    }
+
+    private boolean noteRepeats() {
+        boolean any = false;
+        for (Line line : lines) {
+            any |= line instanceof Line.Watching watching && !isPing(line) && stream.repeats(watching.op());
+        }
+        return any;
+    }
+
+    private void submitIfStillAwaited(List<Line> held) {
+        if (StreamOwners.hasUncheckedCaller(exchange)) {
+            throw LateCopies.refusal();
+        }
+        suspected = true;
+        waiting = true;
+        LateCopies.ifStillAwaited(exchange, () -> {
+            waiting = false;
+            stream.submit(held);
+            answerIfDone();
+        });
     }
 
     private static boolean isPing(Line line) {

@@ -106,6 +106,10 @@ public final class WatchStream implements QueryPort.Subscriber {
         }
     }
 
+    boolean repeats(WatchOp line) {
+        return streams.posts.repeats(id, line);
+    }
+
     Posts.Post post(String requestId) {
         return streams.posts.find(id, requestId);
     }
