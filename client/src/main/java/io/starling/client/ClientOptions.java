@@ -1,51 +1,23 @@
 package io.starling.client;
 
+import io.starling.client.internal.transport.Addresses;
+import io.starling.client.internal.transport.Settings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** How a client connects. Each method changes these options and returns them. Leave them alone once connected. */
 public final class ClientOptions {
-    final List<String> servers;
-    boolean pinned;
-    boolean live = true;
-    boolean stopsAtFailure;
-    boolean tls;
-
-    @Nullable
-    Path trustedCertificates;
-
-    @Nullable
-    String token;
-
-    @Nullable
-    String clusterId;
-
-    Duration timeout = Duration.ofSeconds(5);
-    Duration retryFor = Duration.ofSeconds(10);
-    Duration linger = Duration.ofMillis(3);
-    int maxPendingBytes = 64 << 20;
-    int watchThreads = 1;
-    Executor executor = ForkJoinPool.commonPool();
-
-    @Nullable
-    Consumer<StreamProgress> progressListener;
-
-    @Nullable
-    BooleanSupplier behind;
-
-    Loop.Factory loops = NettyLoop::new;
+    final Settings settings = new Settings();
 
     private ClientOptions(List<String> servers) {
         require(!servers.isEmpty(), "Give at least one server, as HOST:PORT");
-        this.servers = servers.stream().map(String::strip).distinct().toList();
-        for (String server : this.servers) {
+        settings.servers = servers.stream().map(String::strip).distinct().toList();
+        for (String server : settings.servers) {
             require(
                     Addresses.isServer(server),
                     "A server is given as HOST:PORT, such as 127.0.0.1:7000 or [::1]:7000, not '" + server + "'");
@@ -70,13 +42,13 @@ public final class ClientOptions {
         require(
                 id.isBlank() || digits.matches("[0-9a-f]{1,16}"),
                 "A cluster's id has up to 16 hexadecimal digits, as 'starling status' shows it, not '" + id + "'");
-        clusterId = id.isBlank() ? null : digits;
+        settings.clusterId = id.isBlank() ? null : digits;
         return this;
     }
 
     /** Uses only the given servers, as behind a load balancer or to test one node. */
     public ClientOptions pinned(boolean pinned) {
-        this.pinned = pinned;
+        settings.pinned = pinned;
         return this;
     }
 
@@ -85,7 +57,7 @@ public final class ClientOptions {
      * the cluster takes it: its waits and refusals then make nobody's results stale.
      */
     public ClientOptions live(boolean live) {
-        this.live = live;
+        settings.live = live;
         return this;
     }
 
@@ -96,7 +68,7 @@ public final class ClientOptions {
      * get through.
      */
     public ClientOptions stopAtFailure(boolean stopsAtFailure) {
-        this.stopsAtFailure = stopsAtFailure;
+        settings.stopsAtFailure = stopsAtFailure;
         return this;
     }
 
@@ -105,33 +77,33 @@ public final class ClientOptions {
      * are stale. It is asked a hundred times a second, on the client's thread, and must not block.
      */
     public ClientOptions behind(BooleanSupplier behind) {
-        this.behind = behind;
+        settings.behind = behind;
         return this;
     }
 
     /** Connects with TLS, and trusts the authorities that the JVM trusts. */
     public ClientOptions tls() {
-        tls = true;
+        settings.tls = true;
         return this;
     }
 
     /** Connects with TLS, and trusts only the authorities in this PEM file. */
     public ClientOptions trustedCertificates(Path pemFile) {
-        trustedCertificates = pemFile;
+        settings.trustedCertificates = pemFile;
         return tls();
     }
 
     /** Sends this bearer token with every call. Blanks around it, such as a file's last newline, are dropped. */
     public ClientOptions token(String token) {
         require(token.strip().matches("[!-~]+"), "A token is printable ASCII without spaces");
-        this.token = token.strip();
+        settings.token = token.strip();
         return this;
     }
 
     /** How long a query, a lookup or an administrative call may take, failovers included. 5 s by default. */
     public ClientOptions timeout(Duration timeout) {
         require(timeout.toNanos() > 0, "The timeout must be above zero, not " + timeout);
-        this.timeout = timeout;
+        settings.timeout = timeout;
         return this;
     }
 
@@ -143,40 +115,40 @@ public final class ClientOptions {
         require(
                 !retryFor.isNegative() && retryFor.compareTo(Duration.ofMinutes(5)) <= 0,
                 "retryFor must be from zero to five minutes, not " + retryFor);
-        this.retryFor = retryFor;
+        settings.retryFor = retryFor;
         return this;
     }
 
     /** How long a write may wait for others to share its request. 3 ms by default. */
     public ClientOptions linger(Duration linger) {
         require(!linger.isNegative(), "linger must not be negative, but is " + linger);
-        this.linger = linger;
+        settings.linger = linger;
         return this;
     }
 
     /** The memory for writes without an outcome, past which writing blocks. 64 MiB by default. */
     public ClientOptions maxPendingBytes(int maxPendingBytes) {
         require(maxPendingBytes > 0, "maxPendingBytes must be above zero, not " + maxPendingBytes);
-        this.maxPendingBytes = maxPendingBytes;
+        settings.maxPendingBytes = maxPendingBytes;
         return this;
     }
 
     /** The threads that keep standing queries and call their listeners. One by default. */
     public ClientOptions watchThreads(int watchThreads) {
         require(watchThreads > 0, "watchThreads must be above zero, not " + watchThreads);
-        this.watchThreads = watchThreads;
+        settings.watchThreads = watchThreads;
         return this;
     }
 
     /** Where futures complete. The common pool by default. {@code Runnable::run} is quickest, if nothing then blocks. */
     public ClientOptions executor(Executor executor) {
-        this.executor = executor;
+        settings.executor = executor;
         return this;
     }
 
     /** Hears of every stream's progress, on the watch threads. It must not block. */
     public ClientOptions progressListener(Consumer<StreamProgress> progressListener) {
-        this.progressListener = progressListener;
+        settings.progressListener = progressListener;
         return this;
     }
 

@@ -1,9 +1,17 @@
 package io.starling.client;
 
+import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.client.internal.gateways.Backoff;
+import io.starling.client.internal.gateways.Calls;
+import io.starling.client.internal.gateways.Gateway;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Loop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -51,7 +59,7 @@ public final class Export implements AutoCloseable {
         this.calls = calls;
         this.retryUntilNanos = loop.now() + timeout.toNanos();
         this.patienceNanos = Math.max(timeout.toNanos(), LEAST_PATIENCE.toNanos());
-        calls.export(this, tried);
+        calls.withGateway(tried, this::start, this::onNotStarted);
     }
 
     /**
@@ -70,7 +78,7 @@ public final class Export implements AutoCloseable {
             End ended = event == null ? new End("the cluster", Status.DEADLINE_EXCEEDED) : (End) event;
             if (!begun && ended.isWorthRetrying && loop.now() < retryUntilNanos) {
                 TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
-                calls.export(this, tried);
+                calls.withGateway(tried, this::start, this::onNotStarted);
             } else {
                 end = ended;
             }
@@ -90,7 +98,7 @@ public final class Export implements AutoCloseable {
         });
     }
 
-    ClientCall.Listener<ExportPart> listenerFor(String gateway) {
+    private ClientCall.Listener<ExportPart> listenerFor(String gateway) {
         return new ClientCall.Listener<>() {
             @Override
             public void onMessage(ExportPart part) {
@@ -104,12 +112,17 @@ public final class Export implements AutoCloseable {
         };
     }
 
-    void onNotStarted(StarlingException failure) {
+    private void onNotStarted(StarlingException failure) {
         events.add(new End(failure, failure.code() != Status.Code.FAILED_PRECONDITION));
     }
 
-    void started(ClientCall<?, ?> call) {
-        this.call = call;
+    private void start(Gateway gateway) {
+        call = gateway.call(
+                StarlingGrpc.getExportMethod(),
+                CallOptions.DEFAULT,
+                loop.headers(),
+                ExportRequest.getDefaultInstance(),
+                listenerFor(gateway.address));
         request(PARTS_AHEAD);
     }
 

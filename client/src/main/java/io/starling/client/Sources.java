@@ -6,6 +6,11 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.Watermark;
+import io.starling.client.internal.gateways.Calls;
+import io.starling.client.internal.gateways.Directory;
+import io.starling.client.internal.sources.SourceLinks;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Loop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -51,7 +56,7 @@ public final class Sources {
             }
         };
         if (!loop.execute(add)) {
-            throw StarlingException.closed();
+            throw Failure.closed();
         }
     }
 

@@ -9,6 +9,15 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
+import io.starling.client.internal.gateways.AskLink;
+import io.starling.client.internal.gateways.Calls;
+import io.starling.client.internal.gateways.Directory;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Inputs;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.Settings;
+import io.starling.client.internal.watches.Watcher;
+import io.starling.client.internal.writes.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -31,7 +40,7 @@ import java.util.function.Consumer;
  * <p>The futures of queries, lookups and administrative calls fail with a {@link StarlingException}.
  */
 public final class StarlingClient implements AutoCloseable {
-    private final ClientOptions options;
+    private final Settings settings;
     private final List<Loop> loops = new ArrayList<>();
     private final Loop callLoop;
     private final Directory directory;
@@ -41,21 +50,21 @@ public final class StarlingClient implements AutoCloseable {
     private final List<Watcher> watchers = new ArrayList<>();
     private final AtomicBoolean closed = new AtomicBoolean();
 
-    private StarlingClient(ClientOptions options) {
-        this.options = options;
+    private StarlingClient(Settings settings) {
+        this.settings = settings;
         callLoop = newLoop("calls");
-        directory = new Directory(callLoop, options);
-        calls = new Calls(callLoop, directory, options);
+        directory = new Directory(callLoop, settings);
+        calls = new Calls(callLoop, directory, settings);
         sources = new Sources(callLoop, directory, calls);
-        writer = new Writer(newLoop("writes"), directory, options);
+        writer = new Writer(newLoop("writes"), directory, settings);
         var streamIds = new AtomicInteger();
-        for (int i = 0; i < options.watchThreads; i++) {
+        for (int i = 0; i < settings.watchThreads; i++) {
             var loop = newLoop("watch-" + i);
-            watchers.add(new Watcher(loop, directory, options, streamIds::getAndIncrement));
+            watchers.add(new Watcher(loop, directory, settings, streamIds::getAndIncrement));
         }
         directory.start(id -> loops.forEach(loop -> loop.clusterId = id));
         calls.start();
-        if (options.behind != null) {
+        if (settings.behind != null) {
             writer.start();
         }
     }
@@ -67,7 +76,7 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Returns at once, and connects in the background. To learn whether the cluster answers, call {@link #status}. */
     public static StarlingClient connect(ClientOptions options) {
-        return new StarlingClient(options);
+        return new StarlingClient(options.settings);
     }
 
     /**
@@ -78,7 +87,7 @@ public final class StarlingClient implements AutoCloseable {
      */
     public CompletableFuture<WriteResult> write(Write write) {
         var result = new CompletableFuture<WriteResult>();
-        write(List.of(write), results -> options.executor.execute(() -> result.complete(results.get(0))));
+        write(List.of(write), results -> settings.executor.execute(() -> result.complete(results.get(0))));
         return result;
     }
 
@@ -95,14 +104,14 @@ public final class StarlingClient implements AutoCloseable {
 
     /** As {@link #write(List, Consumer)}, at the least cost. The buffer is free for reuse on return. */
     public void write(WriteBuffer writes, Consumer<WriteResults> whenSettled) {
-        writer.submit(writes, whenSettled);
+        writer.submit(writes.submit(whenSettled, writer.now()));
     }
 
     /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
     public CompletableFuture<Answer> query(Query query) {
         String fault = Inputs.faultOf(query);
         if (fault != null) {
-            return CompletableFuture.failedFuture(StarlingException.invalid(fault));
+            return CompletableFuture.failedFuture(Failure.invalid(fault));
         }
         if (AskLink.takes(query)) {
             return calls.ask(query);
@@ -120,7 +129,7 @@ public final class StarlingClient implements AutoCloseable {
     /** Looks up one object. The reply has none if it is absent. */
     public CompletableFuture<GetReply> get(String id) {
         if (!Inputs.isText(id)) {
-            return CompletableFuture.failedFuture(StarlingException.invalid(Inputs.LONE_SURROGATE));
+            return CompletableFuture.failedFuture(Failure.invalid(Inputs.LONE_SURROGATE));
         }
         var request = GetRequest.newBuilder().setId(id).build();
         return calls.call(StarlingGrpc.getGetMethod(), request, StarlingClient::only);
@@ -162,7 +171,7 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Starts to read all that the cluster holds. Writes with the {@code RESTORE} operation put it back. */
     public Export export() {
-        return new Export(callLoop, calls, options.timeout);
+        return new Export(callLoop, calls, settings.timeout);
     }
 
     /** Drops the standing queries, waits for the outcomes of the writes under way, and disconnects. */
@@ -181,7 +190,7 @@ public final class StarlingClient implements AutoCloseable {
     }
 
     private Loop newLoop(String name) {
-        var loop = options.loops.make(name, options);
+        var loop = settings.loops.make(name, settings);
         loops.add(loop);
         return loop;
     }

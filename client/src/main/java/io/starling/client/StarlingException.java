@@ -9,12 +9,12 @@ public final class StarlingException extends RuntimeException {
 
     private final Status.Code code;
 
-    StarlingException(Status.Code code, String message) {
+    public StarlingException(Status.Code code, String message) {
         super(message);
         this.code = code;
     }
 
-    StarlingException(Status.Code code, String message, @Nullable Throwable cause) {
+    public StarlingException(Status.Code code, String message, @Nullable Throwable cause) {
         super(message, cause);
         this.code = code;
     }
@@ -26,13 +26,5 @@ public final class StarlingException extends RuntimeException {
      */
     public Status.Code code() {
         return code;
-    }
-
-    static StarlingException closed() {
-        return new StarlingException(Status.Code.CANCELLED, "The client is closed");
-    }
-
-    static StarlingException invalid(String cause) {
-        return new StarlingException(Status.Code.INVALID_ARGUMENT, cause);
     }
 }

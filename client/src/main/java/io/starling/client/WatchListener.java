@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import io.starling.client.internal.transport.Loop;
+
 /**
  * Hears of one standing query. Calls come one at a time on a watch thread, which other queries share, so they must not
  * block. They may call the client.

@@ -8,6 +8,8 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteRequest;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.writes.ClusterClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
 import io.starling.client.ScriptedGateway.Subscriber;
+import io.starling.client.internal.gateways.Gateway;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.starling.api.v1.Outcome;
+import io.starling.client.internal.transport.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

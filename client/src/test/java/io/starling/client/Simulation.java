@@ -3,6 +3,8 @@ package io.starling.client;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.inprocess.InProcessChannelBuilder;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.Settings;
 import java.net.UnknownHostException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,8 +36,8 @@ final class Simulation implements Loop.Factory {
     private long nanos;
 
     @Override
-    public Loop make(String name, ClientOptions options) {
-        return new SimulatedLoop(options);
+    public Loop make(String name, Settings settings) {
+        return new SimulatedLoop(settings);
     }
 
     synchronized long nanos() {
@@ -89,17 +91,17 @@ final class Simulation implements Loop.Factory {
         private final long originNanos = nanos();
         private volatile boolean ended;
 
-        SimulatedLoop(ClientOptions options) {
-            super(options);
+        SimulatedLoop(Settings settings) {
+            super(settings);
         }
 
         @Override
-        long now() {
+        public long now() {
             return nanos() - originNanos;
         }
 
         @Override
-        boolean schedule(long delayNanos, Runnable task) {
+        public boolean schedule(long delayNanos, Runnable task) {
             if (!ended) {
                 add(Math.max(0, delayNanos), task);
             }
@@ -107,7 +109,7 @@ final class Simulation implements Loop.Factory {
         }
 
         @Override
-        void lookUp(String server, BiConsumer<List<String>, Status> whenDone) {
+        public void lookUp(String server, BiConsumer<List<String>, Status> whenDone) {
             List<String> found =
                     names.getOrDefault(server, () -> List.of(server)).get();
             Status status =
@@ -116,7 +118,7 @@ final class Simulation implements Loop.Factory {
         }
 
         @Override
-        ManagedChannel channelTo(String gateway) {
+        public ManagedChannel channelTo(String gateway) {
             return InProcessChannelBuilder.forName(gateway)
                     .executor(this::execute)
                     .disableRetry()
@@ -124,13 +126,13 @@ final class Simulation implements Loop.Factory {
         }
 
         @Override
-        void shutDown(Runnable last) {
+        public void shutDown(Runnable last) {
             execute(last);
             settle();
             ended = true;
         }
 
         @Override
-        void awaitEnd() {}
+        public void awaitEnd() {}
     }
 }

@@ -13,6 +13,7 @@ import io.starling.api.v1.Result;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.client.ScriptedGateway.Subscriber;
+import io.starling.client.internal.watches.Frame;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

@@ -8,6 +8,7 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Write;
+import io.starling.client.internal.transport.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
+import io.starling.client.internal.writes.Batch;
+import io.starling.client.internal.writes.Submission;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -8,6 +8,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
+import io.starling.client.internal.transport.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,6 +3,8 @@ package io.starling.client;
 import io.grpc.Deadline;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.Settings;
 import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -11,7 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
-/** Runs one of the real client's loops in a simulated world. It is in this package because loops are not public. */
+/** Runs one of the real client's loops in a simulated world. It is in this package because a client's settings are not public. */
 public final class WorldLoop extends Loop {
     private final World world;
     private final Function<String, ManagedChannel> channels;
@@ -24,8 +26,8 @@ public final class WorldLoop extends Loop {
         }
     };
 
-    private WorldLoop(ClientOptions options, World world, Function<String, ManagedChannel> channels) {
-        super(options);
+    private WorldLoop(Settings settings, World world, Function<String, ManagedChannel> channels) {
+        super(settings);
         this.world = world;
         this.channels = channels;
         random = world.random().split();
@@ -35,46 +37,46 @@ public final class WorldLoop extends Loop {
     /** The client lasts as long as the world. Nothing may wait for it, since the world has only one thread. */
     public static StarlingClient connect(
             ClientOptions options, World world, Function<String, ManagedChannel> channels) {
-        options.loops = (name, unused) -> new WorldLoop(options, world, channels);
+        options.settings.loops = (name, settings) -> new WorldLoop(settings, world, channels);
         return StarlingClient.connect(options.executor(Runnable::run).maxPendingBytes(Integer.MAX_VALUE));
     }
 
     @Override
-    long now() {
+    public long now() {
         return world.nanos() - originNanos;
     }
 
     @Override
-    boolean schedule(long delayNanos, Runnable task) {
+    public boolean schedule(long delayNanos, Runnable task) {
         world.after(delayNanos, task);
         return true;
     }
 
     @Override
-    void lookUp(String server, BiConsumer<List<String>, Status> whenDone) {
+    public void lookUp(String server, BiConsumer<List<String>, Status> whenDone) {
         execute(() -> whenDone.accept(List.of(server), Status.OK));
     }
 
     @Override
-    ManagedChannel channelTo(String gateway) {
+    public ManagedChannel channelTo(String gateway) {
         return channels.apply(gateway);
     }
 
     @Override
-    RandomGenerator random() {
+    public RandomGenerator random() {
         return random;
     }
 
     @Override
-    Deadline deadlineAfter(long nanos) {
+    public Deadline deadlineAfter(long nanos) {
         return Deadline.after(nanos, TimeUnit.NANOSECONDS, ticker);
     }
 
     @Override
-    void shutDown(Runnable last) {
+    public void shutDown(Runnable last) {
         throw new UnsupportedOperationException("A simulated client is never closed");
     }
 
     @Override
-    void awaitEnd() {}
+    public void awaitEnd() {}
 }

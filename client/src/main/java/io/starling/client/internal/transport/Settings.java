@@ -1,0 +1,40 @@
+package io.starling.client.internal.transport;
+
+import io.starling.client.ClientOptions;
+import io.starling.client.StreamProgress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The values of a {@link ClientOptions}, which says what each means. */
+public final class Settings {
+    public List<String> servers = List.of();
+    public boolean pinned;
+    public boolean live = true;
+    public boolean stopsAtFailure;
+    public boolean tls;
+
+    public @Nullable Path trustedCertificates;
+
+    public @Nullable String token;
+
+    public @Nullable String clusterId;
+
+    public Duration timeout = Duration.ofSeconds(5);
+    public Duration retryFor = Duration.ofSeconds(10);
+    public Duration linger = Duration.ofMillis(3);
+    public int maxPendingBytes = 64 << 20;
+    public int watchThreads = 1;
+    public Executor executor = ForkJoinPool.commonPool();
+
+    public @Nullable Consumer<StreamProgress> progressListener;
+
+    public @Nullable BooleanSupplier behind;
+
+    public Loop.Factory loops = NettyLoop::new;
+}

@@ -1,0 +1,140 @@
+package io.starling.client.internal.watches;
+
+import io.starling.api.v1.Progress;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What one stream's progress has said of its queries, by their numbers. A progress may speak for any thousands of them
+ * and leave out any others, so it is kept as a set of bits, and touches no query.
+ */
+final class Coverage {
+    private static final int MOST_CLAIMS = 32;
+
+    /** All queries but those left out are exact at the snapshot. */
+    private record Claim(long snapshot, BitSet leftOut) {}
+
+    /** The newest snapshot comes first. */
+    private final List<Claim> claims = new ArrayList<>();
+
+    /** What older claims said of the queries that all the present ones leave out. */
+    private long[] older = {};
+
+    /** The queries that have a whole result, so that progress counts for them. */
+    private final BitSet counted = new BitSet();
+
+    /** Those that the gateway has called stale, and has not spoken for since. */
+    private final BitSet marked = new BitSet();
+
+    private boolean allMarked;
+
+    /** Progress counts from now on for a query that has a whole result at this snapshot. */
+    void start(int number, long snapshot) {
+        counted.set(number);
+        for (int at = 0; at < claims.size() && claims.get(at).snapshot > snapshot; at++) {
+            claims.get(at).leftOut.set(number);
+        }
+        if (number < older.length) {
+            older[number] = 0;
+        }
+    }
+
+    void stop(int number) {
+        counted.clear(number);
+    }
+
+    void setMarked(int number, boolean stale) {
+        marked.set(number, stale);
+    }
+
+    /** Numbers from the limit on are not in use. */
+    void onProgress(Progress progress, boolean stale, int limit) {
+        BitSet leftOut = BitSet.valueOf(progress.getBehind().asReadOnlyByteBuffer());
+        marked.and(leftOut);
+        for (int i = 0; i < progress.getExceptCount(); i++) {
+            if (Integer.compareUnsigned(progress.getExcept(i), limit) < 0) {
+                marked.set(progress.getExcept(i));
+            }
+        }
+        leftOut.or(marked);
+        allMarked = stale;
+        add(new Claim(progress.getSnapshot(), leftOut));
+    }
+
+    boolean isAllMarked() {
+        return allMarked;
+    }
+
+    boolean isMarked(int number) {
+        return allMarked || marked.get(number);
+    }
+
+    /** The newest snapshot at which progress has called a counted query exact, or 0. */
+    long through(int number) {
+        for (Claim claim : claims) {
+            if (!claim.leftOut.get(number)) {
+                return claim.snapshot;
+            }
+        }
+        return number < older.length ? older[number] : 0;
+    }
+
+    /** The counted queries that are marked, or for which progress has not reached the floor. */
+    BitSet doubtful(long floor) {
+        BitSet doubtful = (BitSet) counted.clone();
+        if (!allMarked) {
+            for (int at = 0; at < claims.size() && claims.get(at).snapshot >= floor && !doubtful.isEmpty(); at++) {
+                doubtful.and(claims.get(at).leftOut);
+            }
+            doubtful.or(marked);
+            doubtful.and(counted);
+        }
+        return doubtful;
+    }
+
+    /** Takes some counted queries. Returns a snapshot at which progress has called all exact but those that stay. */
+    long narrow(BitSet numbers) {
+        long snapshot = 0;
+        for (int at = 0; at < claims.size() && (at == 0 || !numbers.isEmpty()); at++) {
+            snapshot = claims.get(at).snapshot;
+            numbers.and(claims.get(at).leftOut);
+        }
+        return snapshot;
+    }
+
+    BitSet counted() {
+        return (BitSet) counted.clone();
+    }
+
+    private void add(Claim claim) {
+        int at = 0;
+        while (at < claims.size() && claims.get(at).snapshot > claim.snapshot) {
+            at++;
+        }
+        if (at < claims.size() && claims.get(at).snapshot == claim.snapshot) {
+            claims.get(at).leftOut.and(claim.leftOut);
+        } else {
+            claims.add(at, claim);
+        }
+        // A claim is kept only while it is the best for some query.
+        BitSet open = counted();
+        for (int next = 0; next < claims.size(); next++) {
+            BitSet best = (BitSet) open.clone();
+            best.andNot(claims.get(next).leftOut);
+            open.and(claims.get(next).leftOut);
+            if (next == MOST_CLAIMS) {
+                keep(best, claims.get(next).snapshot);
+            }
+            if (next > 0 && (next == MOST_CLAIMS || best.isEmpty())) {
+                claims.remove(next--);
+            }
+        }
+    }
+
+    private void keep(BitSet numbers, long snapshot) {
+        older = Arrays.copyOf(older, Math.max(older.length, numbers.length()));
+        numbers.stream().forEach(number -> older[number] = Math.max(older[number], snapshot));
+    }
+}

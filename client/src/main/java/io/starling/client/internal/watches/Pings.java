@@ -1,0 +1,45 @@
+package io.starling.client.internal.watches;
+
+/** One stream's pings, and when the newest that has been answered was sent. */
+final class Pings {
+    static final long NEVER = Long.MIN_VALUE / 2;
+
+    /** Longer than any ping counts as fresh. */
+    private final long[] sentNanos = new long[16];
+
+    private long token;
+    private long pong;
+    private long answeredNanos = NEVER;
+    private long roundTripNanos;
+
+    long next(long now) {
+        sentNanos[slot(++token)] = now;
+        return token;
+    }
+
+    /** Returns when that ping was sent, or {@link #NEVER} if it was long ago. */
+    long onPong(long answered, long now) {
+        if (answered <= 0 || answered > token || token - answered >= sentNanos.length) {
+            return NEVER;
+        }
+        if (answered > pong) {
+            pong = answered;
+            answeredNanos = sentNanos[slot(pong)];
+            roundTripNanos = now - answeredNanos;
+        }
+        return sentNanos[slot(answered)];
+    }
+
+    long answeredNanos() {
+        return answeredNanos;
+    }
+
+    /** How long the newest answered ping took, which is about how long the cluster takes to show a write. */
+    long roundTripNanos() {
+        return roundTripNanos;
+    }
+
+    private int slot(long token) {
+        return (int) (token % sentNanos.length);
+    }
+}

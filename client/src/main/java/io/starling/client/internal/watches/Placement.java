@@ -1,0 +1,147 @@
+package io.starling.client.internal.watches;
+
+import io.starling.client.internal.gateways.Front;
+import io.starling.client.internal.transport.Link;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Decides which of a watcher's streams each query is on. A query that moves keeps its result, which stays fresh for far
+ * longer than the new gateway takes to go on from it. Queries move only to a stream that is fresh, so trouble of the
+ * whole cluster moves nothing.
+ */
+final class Placement {
+    /** A gateway that stops waits 3 s for its streams. Leaving it no faster than this spares the others a rush. */
+    private static final int TICKS_TO_LEAVE = 120;
+
+    private static final int LEAST_LEAVING_PER_TICK = 16;
+    private static final int BALANCING_PER_TICK = 2;
+
+    /** Moves pause while a stream owes results to more queries than this, and a tenth of those that it has. */
+    private static final int MOST_WAITING = 256;
+
+    final Rejects rejects;
+
+    private final Watcher watcher;
+    private final List<WatchStream> streams;
+    private final Standings standings;
+    private final Queue<KeptQuery> homeless = new ArrayDeque<>();
+
+    Placement(Watcher watcher, List<WatchStream> streams, Standings standings) {
+        this.watcher = watcher;
+        this.streams = streams;
+        this.standings = standings;
+        rejects = new Rejects(watcher, this::placeElsewhere);
+    }
+
+    void add(KeptQuery query) {
+        homeless.add(query);
+    }
+
+    List<KeptQuery> homeless() {
+        return List.copyOf(homeless);
+    }
+
+    void placeHomeless(List<String> wanted, int openQueries, long now) {
+        List<WatchStream> targets = homeless.isEmpty() ? List.of() : targets(wanted, now);
+        if (targets.isEmpty()) {
+            if (homeless.size() > 2 * openQueries) {
+                homeless.removeIf(query -> query.shown.closed);
+            }
+            return;
+        }
+        // An equal share for each, so that an empty stream does not get all of a lost one's.
+        boolean many = homeless.size() > MOST_WAITING;
+        for (int turn = 0; !homeless.isEmpty(); turn++) {
+            KeptQuery query = homeless.remove();
+            if (!query.shown.closed) {
+                (many ? targets.get(turn % targets.size()) : leastLoaded(targets)).register(query);
+            }
+        }
+    }
+
+    /** Call once a tick. */
+    void balance(List<String> wanted, long now) {
+        rejects.tick(wanted, now);
+        List<WatchStream> targets = targets(wanted, now);
+        targets.removeIf(target -> !wanted.contains(target.gateway)
+                || rejects.full.holds(target.place)
+                || !target.isFresh(now)
+                || target.waiting() > MOST_WAITING + target.queries.size() / 10);
+        if (targets.isEmpty()) {
+            return;
+        }
+        WatchStream lightest = leastLoaded(targets);
+        boolean steady = !standings.probation.holds(lightest.gateway);
+        for (WatchStream stream : streams) {
+            int load = stream.queries.size();
+            if (stream.isDelivering() && wanted.contains(stream.gateway)) {
+                continue; // A large result would start again.
+            }
+            if (!wanted.contains(stream.gateway) || (steady && standings.lagNanos(stream) >= Link.SILENCE_NANOS)) {
+                stream.leavingPerTick = Math.max(stream.leavingPerTick, LEAST_LEAVING_PER_TICK + load / TICKS_TO_LEAVE);
+                move(stream, targets, stream.leavingPerTick);
+            } else {
+                stream.leavingPerTick = 0;
+                if (steady && load - load / 5 > lightest.queries.size() + 64) {
+                    move(stream, List.of(lightest), BALANCING_PER_TICK);
+                }
+            }
+        }
+    }
+
+    private boolean placeElsewhere(KeptQuery query, Set<String> tried) {
+        List<WatchStream> targets = targets(watcher.wanted(), watcher.loop.now(), tried);
+        if (!targets.isEmpty()) {
+            leastLoaded(targets).register(query);
+        }
+        return !targets.isEmpty();
+    }
+
+    private List<WatchStream> targets(List<String> wanted, long now) {
+        return targets(wanted, now, Set.of());
+    }
+
+    /** The streams that should get queries: the best kind that there is. */
+    private List<WatchStream> targets(List<String> wanted, long now, Set<String> leftOut) {
+        List<WatchStream> best = new ArrayList<>();
+        int bestScore = 0;
+        for (WatchStream stream : streams) {
+            if (!stream.speaks(now) || leftOut.contains(stream.place)) {
+                continue;
+            }
+            int score = (stream.isFresh(now) && standings.lagNanos(stream) < Front.LOST_NANOS ? 4 : 0)
+                    + (wanted.contains(stream.gateway) ? 2 : 0)
+                    + (rejects.full.holds(stream.place) ? 0 : 1);
+            if (score > bestScore) {
+                best.clear();
+                bestScore = score;
+            }
+            if (score == bestScore) {
+                best.add(stream);
+            }
+        }
+        return new ArrayList<>(standings.probation.trusted(best, stream -> stream.gateway));
+    }
+
+    private void move(WatchStream from, List<WatchStream> targets, int most) {
+        synchronized (watcher.resultLock) {
+            for (int left = Math.min(most, from.queries.size()); left > 0; left--) {
+                KeptQuery query = from.queries.get(from.queries.size() - 1);
+                from.release(query);
+                leastLoaded(targets).register(query);
+            }
+        }
+    }
+
+    private static WatchStream leastLoaded(List<WatchStream> targets) {
+        WatchStream least = targets.get(0);
+        for (WatchStream target : targets) {
+            least = target.queries.size() < least.queries.size() ? target : least;
+        }
+        return least;
+    }
+}

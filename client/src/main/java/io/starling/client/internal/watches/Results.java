@@ -1,0 +1,189 @@
+package io.starling.client.internal.watches;
+
+import io.starling.api.ChangeList;
+import io.starling.api.Members;
+import io.starling.client.internal.transport.Loop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Decides what each of a watcher's queries shows, so that a result is always whole and its snapshot never goes back.
+ * Changes are made under the result lock. The listeners hear of them in {@link #tell}, outside it.
+ */
+final class Results {
+    private final Loop loop;
+    private final Freshness freshness;
+    private List<LazyChanges> untold = new ArrayList<>();
+    private List<KeptQuery> toRecheck = new ArrayList<>();
+
+    /** Queries that nothing feeds and that are still fresh, so that only the clock can turn them stale. */
+    private final List<KeptQuery> frozen = new ArrayList<>();
+
+    Results(Loop loop, Freshness freshness) {
+        this.loop = loop;
+        this.freshness = freshness;
+    }
+
+    /**
+     * Applies a result of the frame's present group, to a query that has no untold one. Returns false if the result was
+     * staged and waits for {@link #offerStaged}.
+     */
+    boolean apply(ShownResult shown, Frame frame, int index) {
+        if (shown.fed && !frame.more[index]) {
+            show(shown, frame, index, false);
+            return true;
+        }
+        KeptQuery query = shown.query;
+        Registration registration = query.registration;
+        boolean reset = frame.changes.isReset(index);
+        if (!reset && !registration.based) {
+            throw new IllegalStateException("The first result of " + query.name() + " is a change to no result");
+        }
+        registration.based = true;
+        freeze(query);
+        Coverage coverage = registration.stream().coverage;
+        if (frame.more[index]) {
+            coverage.stop(registration.number);
+        } else {
+            coverage.start(registration.number, frame.snapshot);
+        }
+        if (registration.staged == null && !frame.more[index] && frame.snapshot >= query.shown.exactAt) {
+            show(shown, frame, index, feed(query));
+            return true;
+        }
+        if (registration.staged == null) {
+            registration.staged = reset ? new Members() : query.shown.copy();
+            registration.stagedWhole = reset;
+        }
+        registration.staged.apply(frame.changes, index);
+        registration.stagedAt = frame.more[index] ? 0 : frame.snapshot;
+        return false;
+    }
+
+    /** Shows a staged result if its time has come. Returns false while it has to wait. */
+    boolean offerStaged(KeptQuery query) {
+        Registration registration = query.registration;
+        Members staged = registration.staged;
+        if (staged == null) {
+            return true;
+        }
+        Coverage coverage = registration.stream().coverage;
+        long through = Math.max(registration.stagedAt, coverage.through(registration.number));
+        if (registration.stagedAt == 0 || through < query.shown.exactAt) {
+            query.marked |= coverage.isMarked(registration.number);
+            return false;
+        }
+        query.shown.swapWith(staged);
+        var changes = LazyChanges.since(staged, query.shown, feed(query));
+        registration.staged = null;
+        publish(query.shown, changes, through);
+        return true;
+    }
+
+    /** Cuts a result off from what fed it. It stays fresh for as long as its snapshot is. */
+    void freeze(KeptQuery query) {
+        if (query.shown.fed) {
+            query.shown.exactAt = query.through();
+            query.marked = query.isMarked();
+            query.shown.fed = false;
+            query.registration.stream().onFrozen(query);
+            if (!query.listedAsFrozen) {
+                query.listedAsFrozen = true;
+                frozen.add(query);
+            }
+        }
+    }
+
+    /** The query may have turned stale or fresh. */
+    void recheck(KeptQuery query) {
+        toRecheck.add(query);
+    }
+
+    void tick() {
+        long floor = freshness.floor(loop.now());
+        frozen.removeIf(query -> {
+            query.listedAsFrozen =
+                    !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
+            if (!query.listedAsFrozen && !query.shown.fed) {
+                query.marked |= !query.shown.closed;
+                recheck(query);
+            }
+            return !query.listedAsFrozen;
+        });
+        tell();
+    }
+
+    void tell() {
+        for (LazyChanges changes : untold) {
+            ShownResult shown = changes.after;
+            shown.untold = false;
+            if (!shown.closed) {
+                if (shown.toldStale && !shown.query.isStale()) {
+                    shown.sawFresh = true;
+                    recheck(shown.query);
+                }
+                try {
+                    shown.listener.onResult(shown.query, changes);
+                } catch (Throwable e) {
+                    Loop.onCallbackFailed(e);
+                }
+            }
+            changes.expire();
+        }
+        if (!untold.isEmpty()) {
+            // A new one, since G1 makes a store into an old array far dearer.
+            untold = new ArrayList<>(Frame.GROUP);
+        }
+        if (!toRecheck.isEmpty()) {
+            List<KeptQuery> queries = toRecheck;
+            toRecheck = new ArrayList<>();
+            long floor = freshness.floor(loop.now());
+            queries.forEach(query -> tellStaleness(query, floor));
+        }
+    }
+
+    /** Returns whether the result that follows is the first of its version. */
+    private boolean feed(KeptQuery query) {
+        Registration registration = query.registration;
+        boolean first = query.shownVersion != registration.acceptedVersion;
+        query.shownVersion = registration.acceptedVersion;
+        query.shown.fed = true;
+        registration.stream().onFed(query);
+        recheck(query);
+        return first;
+    }
+
+    /** A result that says what the query already shows, as after a failover, only moves its snapshot. */
+    private void show(ShownResult shown, Frame frame, int index, boolean first) {
+        ChangeList list = frame.changes;
+        boolean same = !first
+                && (list.isReset(index)
+                        ? shown.equalsReset(list, index, shown.query.registration.idsOnly)
+                        : list.entryCount(index) == 0);
+        if (same) {
+            shown.exactAt = Math.max(shown.exactAt, frame.snapshot);
+        } else {
+            publish(shown, LazyChanges.applying(shown, first, list, index), frame.snapshot);
+        }
+    }
+
+    private void publish(ShownResult shown, LazyChanges changes, long snapshot) {
+        shown.exactAt = Math.max(shown.exactAt, snapshot);
+        changes.snapshot = shown.exactAt;
+        shown.untold = true;
+        untold.add(changes);
+    }
+
+    private void tellStaleness(KeptQuery query, long floor) {
+        boolean stale = query.isStaleBelow(floor);
+        boolean turned = stale != query.shown.toldStale || query.shown.sawFresh;
+        query.shown.sawFresh = false;
+        if (turned && query.shownVersion > 0 && !query.shown.closed) {
+            query.shown.toldStale = stale;
+            if (query.shown.fed) {
+                query.registration.stream().onTold(query);
+            }
+            Loop.guarded(() -> query.shown.listener.onStale(query, stale));
+        }
+    }
+}

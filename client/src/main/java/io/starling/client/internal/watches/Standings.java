@@ -1,0 +1,127 @@
+package io.starling.client.internal.watches;
+
+import io.grpc.Status;
+import io.starling.client.internal.gateways.Allowance;
+import io.starling.client.internal.gateways.Front;
+import io.starling.client.internal.gateways.Probation;
+import io.starling.client.internal.transport.Link;
+import io.starling.client.internal.transport.Loop;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Compares a watcher's streams with each other, and gives up one that the others have left behind. */
+final class Standings {
+    /** Each stream pings in its own turn, and pings wait behind watches. */
+    private static final long PONG_LEEWAY_NANOS = 120 * Loop.MILLI;
+
+    /** A stream that still moves may be catching up after a pause, so it may lag by more. */
+    private static final long SLOW_NANOS = 180 * Loop.MILLI;
+
+    /** The share of the queries that may flee at once, and that is earned back in a tick. */
+    private static final double MOST_FLEEING = 0.4;
+
+    private static final double FLEEING_PER_TICK = 0.0005;
+
+    /** So few cost nothing to move. */
+    private static final int FEW_QUERIES = 1_000;
+
+    /** How long a gateway may be silent while the others speak but are not fresh either. */
+    private static final long OVERLOADED_SILENCE_NANOS = 2_500 * Loop.MILLI;
+
+    final Probation probation;
+
+    private final Watcher watcher;
+    private final Loop loop;
+    private final List<WatchStream> streams;
+    private final Front snapshots;
+    private final Front pongs;
+    private final Allowance flights = new Allowance();
+
+    Standings(Watcher watcher, List<WatchStream> streams) {
+        this.watcher = watcher;
+        this.loop = watcher.loop;
+        this.streams = streams;
+        probation = new Probation(loop);
+        snapshots = new Front(loop);
+        pongs = new Front(loop);
+    }
+
+    /** Call once a tick. */
+    void review(int queries) {
+        long now = loop.now();
+        flights.earn(FLEEING_PER_TICK * (queries + FEW_QUERIES));
+        snapshots.reach(median(stream -> stream.reached));
+        pongs.reach(median(stream -> stream.pings.answeredNanos()));
+        for (WatchStream stream : List.copyOf(streams)) {
+            if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
+                probation.impose(stream.gateway);
+            }
+            boolean leftBehind = !stream.queries.isEmpty() && isLeftBehind(stream, now);
+            if (leftBehind && stream.isDelivering()) {
+                // It lags behind a large result, which would take as long anywhere else.
+                List<KeptQuery> light = stream.lightQueries();
+                if (mayFlee(light.size(), queries)) {
+                    watcher.evacuate(stream, light);
+                }
+            } else if (hasFallenSilent(stream, now) || (leftBehind && mayFlee(stream.queries.size(), queries))) {
+                Loop.LOG.log(
+                        Level.DEBUG,
+                        "Leaving {0} with {1} queries, since it lags by {2} ms",
+                        stream.gateway,
+                        stream.queries.size(),
+                        lagNanos(stream) / Loop.MILLI);
+                stream.end(Status.DEADLINE_EXCEEDED);
+            }
+        }
+    }
+
+    /** How long ago most streams had what this one lacks. Pongs show a gateway that speaks but does not hear. */
+    long lagNanos(WatchStream stream) {
+        long lagNanos = Math.max(snapshots.lagNanos(stream.reached), pongLagNanos(stream));
+        return Math.min(lagNanos, loop.now() - stream.openedNanos);
+    }
+
+    private long pongLagNanos(WatchStream stream) {
+        return pongs.lagNanos(stream.pings.answeredNanos()) - PONG_LEEWAY_NANOS;
+    }
+
+    /** One stream may always go, since with few gateways it has more than the share. */
+    private boolean mayFlee(int fleeing, int queries) {
+        return flights.spend(fleeing, Math.max(fleeing, MOST_FLEEING * queries) + FEW_QUERIES);
+    }
+
+    /** The slower the best of the others is, the more the streams differ by chance, and the less a flight can gain. */
+    private boolean isLeftBehind(WatchStream stream, long now) {
+        long lagNanos = lagNanos(stream);
+        boolean moves = loop.awakeNanos() - stream.reachedAwakeNanos < Front.LOST_NANOS
+                && pongLagNanos(stream) < Front.LOST_NANOS;
+        return lagNanos >= (moves ? SLOW_NANOS : Front.LOST_NANOS)
+                && streams.stream()
+                        .anyMatch(other -> other != stream
+                                && other.isFresh(now)
+                                && lagNanos(other) < Front.LATE_NANOS
+                                && lagNanos >= other.pings.roundTripNanos() * 3 / 4);
+    }
+
+    private boolean hasFallenSilent(WatchStream stream, long now) {
+        long silentNanos = loop.awakeNanosSince(stream.heardNanos());
+        if (silentNanos < Link.SILENCE_NANOS || silentNanos >= Link.PATIENCE_NANOS) {
+            return silentNanos >= Link.PATIENCE_NANOS;
+        }
+        return stream.wasHeard()
+                && streams.stream()
+                        .anyMatch(other ->
+                                other.speaks(now) && (other.isFresh(now) || silentNanos >= OVERLOADED_SILENCE_NANOS));
+    }
+
+    /** What most of the streams that ever spoke have reached, or the better one of two. */
+    private long median(ToLongFunction<WatchStream> measure) {
+        long[] values = streams.stream()
+                .filter(Link::wasHeard)
+                .mapToLong(measure)
+                .sorted()
+                .toArray();
+        return values.length == 0 ? Pings.NEVER : values[values.length == 2 ? 1 : (values.length - 1) / 2];
+    }
+}

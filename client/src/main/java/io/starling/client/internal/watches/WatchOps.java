@@ -1,0 +1,68 @@
+package io.starling.client.internal.watches;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import io.starling.api.Varints;
+import io.starling.api.v1.Watch;
+import io.starling.api.v1.WatchOp;
+import io.starling.api.v1.WatchRequest;
+import io.starling.client.internal.transport.Slices;
+import java.util.Arrays;
+
+/** The next {@link WatchRequest} of a stream. Encoded requests, one after another, are one with all their operations. */
+final class WatchOps {
+    /** Two tags and two lengths, and the field {@code since}. */
+    private static final int MOST_EXTRA_BYTES = 32;
+
+    private static final int SINCE_BYTES = 1 + Long.BYTES;
+
+    private byte[] bytes = WatchRequest.newBuilder().setEager(true).build().toByteArray();
+    private int size = bytes.length;
+
+    int size() {
+        return size;
+    }
+
+    void add(WatchOp.Builder op) {
+        byte[] request = WatchRequest.newBuilder().addOps(op).build().toByteArray();
+        ensure(request.length);
+        append(request);
+    }
+
+    /** Takes an encoded {@link Watch}, and the snapshot at which the subscriber holds its result, or 0. */
+    void addWatch(byte[] watch, long since) {
+        int length = watch.length + (since == 0 ? 0 : SINCE_BYTES);
+        ensure(watch.length + MOST_EXTRA_BYTES);
+        begin(WatchRequest.OPS_FIELD_NUMBER, 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length);
+        begin(WatchOp.WATCH_FIELD_NUMBER, length);
+        append(watch);
+        if (since != 0) {
+            append(Watch.newBuilder().setSince(since).build().toByteArray());
+        }
+    }
+
+    Slices take() {
+        Slices request = Slices.of(Arrays.copyOf(bytes, size));
+        size = 0;
+        if (bytes.length > 2 * WatchStream.REQUEST_BYTES) {
+            bytes = new byte[0];
+        }
+        return request;
+    }
+
+    private void begin(int field, int length) {
+        bytes[size++] = (byte) (field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        size = Varints.put(bytes, size, length);
+    }
+
+    private void append(byte[] more) {
+        System.arraycopy(more, 0, bytes, size, more.length);
+        size += more.length;
+    }
+
+    private void ensure(int more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+        }
+    }
+}

@@ -1,0 +1,383 @@
+package io.starling.client.internal.watches;
+
+import io.grpc.Status;
+import io.starling.api.v1.Progress;
+import io.starling.api.v1.Receipt;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.WatchOp;
+import io.starling.client.StandingQuery;
+import io.starling.client.StreamProgress;
+import io.starling.client.internal.transport.Addresses;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Link;
+import io.starling.client.internal.transport.Loop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The watch protocol with one gateway: sends watches and pings, and reads frames where they lie. */
+final class WatchStream extends Link {
+    static final int REQUEST_BYTES = 256 << 10;
+
+    /** Frames come every 100 ms at most. */
+    private static final long QUIET_NANOS = 300 * Loop.MILLI;
+
+    /** Enough for a share of a lost gateway's queries, and few enough that pings do not wait long behind them. */
+    private static final int MAX_WITHOUT_RECEIPT = 16_384;
+
+    private static final int MOST_LIGHT_MEMBERS = 1_000;
+
+    /** One watch, as it was sent. */
+    record Sent(KeptQuery query, int stay, long version, boolean idsOnly, boolean based) {}
+
+    final int id;
+
+    /** Names its gateway's room for queries. That is the address, but for a further stream through a balancer. */
+    final String place;
+
+    final Pings pings = new Pings();
+    final Coverage coverage = new Coverage();
+
+    /** All that are registered here, in no order. */
+    final List<KeptQuery> queries = new ArrayList<>();
+
+    /** The newest snapshot of a progress that was not stale. */
+    long reached;
+
+    long reachedAwakeNanos;
+
+    /** How many queries leave it in one tick, or 0 while it is not being left. */
+    int leavingPerTick;
+
+    private final Watcher watcher;
+    private final Results results;
+    private final Queue<KeptQuery> unsent = new ArrayDeque<>();
+    private final Queue<Sent> withoutReceipt = new ArrayDeque<>();
+    private final Set<KeptQuery> staged = new LinkedHashSet<>();
+    private final WatchOps outgoing = new WatchOps();
+    private final Frame frame = new Frame();
+    private final Prefetcher prefetcher = new Prefetcher();
+    private final List<Runnable> rejections = new ArrayList<>();
+    private @Nullable ShownResult[] byNumber = new ShownResult[16];
+
+    /** The numbers of the queries that it feeds, and of those among them that were told that they are stale. */
+    private final BitSet fed = new BitSet();
+
+    private final BitSet toldStale = new BitSet();
+
+    private int feeding;
+    private int unreportedResults;
+    private boolean reportedStale = true;
+
+    WatchStream(Watcher watcher, Results results, int id, String gateway, String place) {
+        super(watcher.loop, gateway, StarlingGrpc.getWatchMethod());
+        this.watcher = watcher;
+        this.results = results;
+        this.id = id;
+        this.place = place;
+    }
+
+    boolean speaks(long now) {
+        return wasHeard() && now - heardNanos() < QUIET_NANOS;
+    }
+
+    /** Whether this gateway could keep a query fresh, to judge by its own pongs. */
+    boolean isFresh(long now) {
+        return !coverage.isAllMarked() && now - pings.answeredNanos() < Freshness.NANOS;
+    }
+
+    /** Those that lose little by a move. Any other may be the one whose result is on its way. */
+    List<KeptQuery> lightQueries() {
+        return queries.stream()
+                .filter(query -> query.shown.fed && query.shown.size() <= MOST_LIGHT_MEMBERS)
+                .toList();
+    }
+
+    /** How many of its queries wait for a result. */
+    int waiting() {
+        return queries.size() - feeding;
+    }
+
+    void register(KeptQuery query) {
+        query.registration.stream = this;
+        query.registration.position = queries.size();
+        queries.add(query);
+        update(query);
+    }
+
+    /** Sends the query's newest definition at the next flush that has room. */
+    void update(KeptQuery query) {
+        if (!query.registration.queued) {
+            query.registration.queued = true;
+            unsent.add(query);
+        }
+    }
+
+    /** Freezes the query's result and forgets the query. Call under the result lock. */
+    void release(KeptQuery query) {
+        Registration registration = query.registration;
+        forgetNumber(query);
+        KeptQuery last = queries.remove(queries.size() - 1);
+        if (last != query) {
+            last.registration.position = registration.position;
+            queries.set(registration.position, last);
+        }
+        if (registration.sentVersion > 0 && !hasEnded()) {
+            outgoing.add(WatchOp.newBuilder().setUnwatch(query.name()));
+            sendIfFull();
+        }
+        registration.stream = null;
+        registration.stay++;
+        registration.queued = false;
+        registration.sentVersion = 0;
+    }
+
+    void onFed(KeptQuery query) {
+        watcher.onServed(query);
+        feeding++;
+        fed.set(query.registration.number);
+        onTold(query);
+    }
+
+    void onFrozen(KeptQuery query) {
+        feeding--;
+        fed.clear(query.registration.number);
+        toldStale.clear(query.registration.number);
+    }
+
+    void onTold(KeptQuery query) {
+        toldStale.set(query.registration.number, query.shown.toldStale);
+    }
+
+    void ping() {
+        if (hasRoom() || !wasHeard()) {
+            outgoing.add(WatchOp.newBuilder().setPing(pings.next(loop.now())));
+        }
+    }
+
+    void flush() {
+        while (!unsent.isEmpty() && withoutReceipt.size() < MAX_WITHOUT_RECEIPT && hasRoom()) {
+            KeptQuery query = unsent.remove();
+            Registration registration = query.registration;
+            if (registration.stream == this) {
+                registration.queued = false;
+                if (query.askedVersion > registration.sentVersion) {
+                    Sent sent = watcher.addWatch(query, outgoing);
+                    registration.sentVersion = sent.version;
+                    withoutReceipt.add(sent);
+                    sendIfFull();
+                }
+            }
+        }
+        if (outgoing.size() > 0) {
+            send(outgoing.take());
+        }
+    }
+
+    /** Tells those who have turned stale by the clock. */
+    void tick() {
+        boolean turned = recheckTurned();
+        results.tell();
+        if (turned || reportedStale != isStale()) {
+            report();
+        }
+    }
+
+    @Override
+    protected void onReady() {
+        flush();
+    }
+
+    @Override
+    protected void onEnd(Status status) {
+        watcher.onEnd(this, status);
+        report();
+    }
+
+    @Override
+    protected void onMessage(byte[] message, int length) throws IOException {
+        frame.open(message, length);
+        synchronized (watcher.resultLock) {
+            frame.receipts.forEach(this::onReceipt);
+            if (frame.progress != null) {
+                onPong(frame.progress);
+            }
+        }
+        for (boolean last = false; !last; ) {
+            last = frame.readGroup();
+            @Nullable ShownResult[] group = prefetcher.fetch(frame, byNumber);
+            unreportedResults += group.length;
+            for (int next = 0; next < group.length; results.tell()) {
+                synchronized (watcher.resultLock) {
+                    next = apply(group, next);
+                }
+            }
+        }
+        synchronized (watcher.resultLock) {
+            if (frame.progress != null) {
+                onProgress(frame.progress);
+            }
+            staged.removeIf(results::offerStaged);
+        }
+        recheckTurned();
+        results.tell();
+        rejections.forEach(Runnable::run);
+        rejections.clear();
+        if (frame.progress != null) {
+            report();
+        }
+        if (!unsent.isEmpty()) {
+            flush();
+        }
+    }
+
+    private void onReceipt(Receipt receipt) {
+        Sent sent = withoutReceipt.remove();
+        KeptQuery query = sent.query;
+        Registration registration = query.registration;
+        if (registration.stay != sent.stay) {
+            return;
+        }
+        if (!receipt.getError().isEmpty()) {
+            if (sent.version == query.askedVersion) {
+                rejections.add(() -> onRejected(sent, receipt));
+            }
+            return;
+        }
+        int number = receipt.getNumber();
+        silence(query);
+        if (number != registration.number) {
+            forgetNumber(query);
+            if (number >= byNumber.length) {
+                byNumber = Arrays.copyOf(byNumber, 2 * number);
+            }
+            byNumber[number] = query.shown;
+            registration.number = number;
+        }
+        coverage.setMarked(number, false);
+        registration.acceptedVersion = sent.version;
+        registration.idsOnly = sent.idsOnly;
+        registration.based = sent.based;
+    }
+
+    private void onRejected(Sent sent, Receipt receipt) {
+        if (!receipt.getNoRoom()) {
+            watcher.fail(sent.query, Failure.invalid(receipt.getError()));
+        } else if (sent.query.registration.stay == sent.stay) {
+            watcher.onNoRoom(this, sent.query, receipt.getError());
+        }
+    }
+
+    /** Stops before a query that has an untold result, whose members must stay as they are. Returns where it stopped. */
+    private int apply(@Nullable ShownResult[] group, int first) {
+        for (int index = first; index < group.length; index++) {
+            ShownResult shown = group[index];
+            if (shown == null) {
+                continue; // It was dropped while its result was on its way.
+            }
+            if (shown.untold) {
+                return index;
+            }
+            if (!results.apply(shown, frame, index)) {
+                staged.add(shown.query);
+                if (frame.more[index] && shown.query.registration.stagedWhole) {
+                    onBulk();
+                }
+            }
+            if (frame.stale) {
+                coverage.setMarked(frame.numbers[index], true);
+            }
+            if (frame.stale || shown.toldStale) {
+                results.recheck(shown.query);
+            }
+        }
+        return group.length;
+    }
+
+    private void onPong(Progress progress) {
+        long pingedNanos = pings.onPong(progress.getPong(), loop.now());
+        if (pingedNanos != Pings.NEVER) {
+            watcher.freshness.onPong(progress.getSnapshot(), pingedNanos);
+        }
+    }
+
+    private void onProgress(Progress progress) {
+        boolean stale = progress.getStale() || frame.stale;
+        coverage.onProgress(progress, stale, byNumber.length);
+        if (!stale && progress.getSnapshot() > reached) {
+            reached = progress.getSnapshot();
+            reachedAwakeNanos = loop.awakeNanos();
+        }
+    }
+
+    /** Finds the queries that may differ from what they were told, and returns whether there are any. */
+    private boolean recheckTurned() {
+        BitSet turned = coverage.doubtful(watcher.freshness.floor(loop.now()));
+        turned.and(fed);
+        turned.xor(toldStale);
+        turned.stream().forEach(number -> results.recheck(numbered(number)));
+        return !turned.isEmpty();
+    }
+
+    private boolean isStale() {
+        return coverage.isAllMarked() || reached < watcher.freshness.floor(loop.now());
+    }
+
+    private void report() {
+        if (!watcher.isMonitored()) {
+            return;
+        }
+        reportedStale = isStale();
+        BitSet others = (BitSet) fed.clone();
+        List<StandingQuery> except = new ArrayList<>();
+        if (!reportedStale) {
+            toldStale.stream().forEach(number -> except.add(numbered(number)));
+            others.andNot(toldStale);
+        }
+        long snapshot = coverage.narrow(others);
+        snapshot =
+                others.stream().mapToLong(number -> numbered(number).through()).reduce(snapshot, Math::min);
+        watcher.report(new StreamProgress(
+                id, Addresses.serverOf(gateway), snapshot, reportedStale, feeding, unreportedResults, except));
+        unreportedResults = 0;
+    }
+
+    private KeptQuery numbered(int number) {
+        return Objects.requireNonNull(byNumber[number]).query;
+    }
+
+    /** Nothing that the gateway has said or says under the query's number counts for it any more. */
+    private void silence(KeptQuery query) {
+        Registration registration = query.registration;
+        results.freeze(query);
+        if (registration.number != Registration.NO_NUMBER) {
+            coverage.stop(registration.number);
+        }
+        if (registration.staged != null) {
+            registration.staged = null;
+            staged.remove(query);
+        }
+    }
+
+    private void forgetNumber(KeptQuery query) {
+        silence(query);
+        if (query.registration.number != Registration.NO_NUMBER) {
+            byNumber[query.registration.number] = null;
+            query.registration.number = Registration.NO_NUMBER;
+        }
+    }
+
+    private void sendIfFull() {
+        if (outgoing.size() >= REQUEST_BYTES) {
+            send(outgoing.take());
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.starling.client.internal.writes;
+
+import io.starling.api.v1.WriteRequest;
+import io.starling.client.internal.transport.Slices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of one attempt, which go to one gateway in one request. */
+public final class Batch {
+    static final int MAX_BYTES = 1 << 20;
+    private static final int MAX_WRITES = 4096;
+
+    /** Its name among the {@link Holders}, or 0 while it holds nothing. */
+    int number;
+
+    /** The writes that wait for its objects, in their order. */
+    @Nullable
+    Batch waiting;
+
+    /** The attempts that these writes have had. */
+    final int failures;
+
+    /** Why the last attempt failed, or empty. */
+    String reason = "";
+
+    /** The gateway that failed all of the last attempt, or empty. */
+    String failedAt = "";
+
+    /** Whether a gateway answered the last attempt. */
+    boolean failedByReply;
+
+    long notBeforeNanos;
+
+    /** Its writes' time counts from no earlier than this. */
+    long startNanos;
+
+    /** Writes that follow each other in one submission. */
+    static final class Run {
+        final Submission submission;
+        final int from;
+        int to;
+
+        Run(Submission submission, int from) {
+            this.submission = submission;
+            this.from = from;
+            to = from;
+        }
+    }
+
+    final List<Run> runs = new ArrayList<>(4);
+
+    private int size;
+    private int bytes;
+    private long oldestNanos = Long.MAX_VALUE;
+
+    public Batch(int failures) {
+        this.failures = failures;
+    }
+
+    public void add(Submission submission, int index) {
+        add(submission, index, index + 1);
+    }
+
+    public void add(Submission submission, int from, int to) {
+        Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
+        if (last == null || last.submission != submission || last.to != from) {
+            last = new Run(submission, from);
+            runs.add(last);
+        }
+        last.to = to;
+        size += to - from;
+        bytes += submission.start(to) - submission.start(from);
+        oldestNanos = Math.min(oldestNanos, submission.submittedNanos);
+    }
+
+    int size() {
+        return size;
+    }
+
+    int bytes() {
+        return bytes;
+    }
+
+    boolean isFull() {
+        return size >= MAX_WRITES || bytes >= MAX_BYTES;
+    }
+
+    /** Whether it would still not be full with these writes. */
+    boolean fits(Submission submission, int from, int to) {
+        return size + to - from < MAX_WRITES && bytes + submission.start(to) - submission.start(from) < MAX_BYTES;
+    }
+
+    /** From when its oldest write's time counts. */
+    long oldestNanos() {
+        return Math.max(oldestNanos, startNanos);
+    }
+
+    /** From when the time of a submission's writes in it counts. */
+    long sinceNanos(Submission submission) {
+        return Math.max(submission.submittedNanos, startNanos);
+    }
+
+    /** An empty batch for some of its writes, which have had so many attempts by then. */
+    Batch successor(int failures, String reason) {
+        Batch next = new Batch(failures);
+        next.reason = reason;
+        next.startNanos = startNanos;
+        return next;
+    }
+
+    /** Gives each write's submission, and its index there. */
+    void forEach(ObjIntConsumer<Submission> action) {
+        for (Run run : runs) {
+            for (int index = run.from; index < run.to; index++) {
+                action.accept(run.submission, index);
+            }
+        }
+    }
+
+    public Slices encode(long requestNumber, long sentMillis, long deadlineMillis) {
+        Slices request = Slices.of(WriteRequest.newBuilder()
+                .setNumber(requestNumber)
+                .setBriefReply(true)
+                .setSent(sentMillis)
+                .setDeadline(deadlineMillis)
+                .build()
+                .toByteArray());
+        for (Run run : runs) {
+            request.add(run.submission.encoded(), run.submission.start(run.from), run.submission.start(run.to));
+        }
+        return request;
+    }
+}

@@ -1,0 +1,84 @@
+package io.starling.client.internal.writes;
+
+import io.starling.api.v1.WriteRequest;
+import io.starling.client.WriteBuffer;
+import io.starling.client.WriteResults;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/** The writes of one call, encoded as fields of a {@link WriteRequest} so that the caller's objects can die young. */
+public final class Submission {
+    /** What a write and a call take besides the encoding, roughly. */
+    private static final int BYTES_PER_WRITE = 20;
+
+    private static final int BYTES_PER_CALL = 300;
+
+    private final WritePage page;
+    private final byte[] encoded;
+    private final int size;
+    private final long memoryBytes;
+    final Outcomes results;
+    final Consumer<WriteResults> callback;
+    final long submittedNanos;
+
+    /** As in {@link WriteBuffer}. */
+    final BitSet garbled;
+
+    private final int[] starts;
+    private final long[] idHashes;
+    int unsettled;
+
+    /** It reads the first so many writes of the page, until {@link #release}. */
+    public Submission(WritePage page, int size, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
+        page.readers.incrementAndGet();
+        this.page = page;
+        this.size = size;
+        this.garbled = garbled;
+        encoded = page.bytes;
+        starts = page.starts;
+        idHashes = page.idHashes;
+        memoryBytes = page.memoryBytes() + (long) size * BYTES_PER_WRITE + BYTES_PER_CALL;
+        this.callback = callback;
+        this.submittedNanos = submittedNanos;
+        unsettled = size;
+        results = new Outcomes(unsettled);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    byte[] encoded() {
+        return encoded;
+    }
+
+    /** Every write has its outcome, and gRPC has copied whatever was sent. */
+    public void release() {
+        page.readers.decrementAndGet();
+    }
+
+    /**
+     * Two ids with one hash are kept in order like one object's writes, which costs a round trip. At 32 bits that would
+     * befall one large request in a hundred.
+     */
+    public long idHash(int index) {
+        return idHashes[index] >>> 1;
+    }
+
+    /** Whether no other write to its object may share its request. */
+    boolean goesAlone(int index) {
+        return (idHashes[index] & WritePage.ALONE) != 0;
+    }
+
+    int start(int index) {
+        return starts[index];
+    }
+
+    int length(int index) {
+        return starts[index + 1] - starts[index];
+    }
+
+    long memoryBytes() {
+        return memoryBytes;
+    }
+}

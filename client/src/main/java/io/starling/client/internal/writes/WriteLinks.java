@@ -1,0 +1,393 @@
+package io.starling.client.internal.writes;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.starling.api.WriteHeaders;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.client.internal.gateways.Allowance;
+import io.starling.client.internal.gateways.Backoff;
+import io.starling.client.internal.gateways.Directory;
+import io.starling.client.internal.gateways.Front;
+import io.starling.client.internal.gateways.Probation;
+import io.starling.client.internal.sources.BehindLinks;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Link;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.Settings;
+import io.starling.client.internal.transport.Slices;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write stream to each gateway, and the choice among them. A request is taken to another gateway once the others have
+ * long answered later ones. An empty request serves as a heartbeat: it tells a gateway that waits for the cluster from
+ * one that is gone, and no write goes to a gateway that has never replied. Its reply also tells the cluster's time.
+ */
+final class WriteLinks {
+    private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
+
+    /** A gateway that owes a reply and has been quiet for this long gets no more work. */
+    private static final long QUIET_NANOS = 200 * Loop.MILLI;
+
+    /** A request that there is no later one to compare with waits this long, which is longer than an election. */
+    private static final long ALONE_NANOS = 250 * Loop.MILLI;
+
+    /** By then a request has gone elsewhere, so a gateway that wakes should not take it up. */
+    private static final String PATIENCE_MS = "200";
+
+    /** A gateway answers every request well within this, if only with "unknown". */
+    private static final long REPLY_NANOS = 30_000 * Loop.MILLI;
+
+    /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
+    private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
+
+    private static final byte[] HEARTBEAT =
+            WriteRequest.newBuilder().setSent(0).build().toByteArray();
+
+    private static final int MAX_UNANSWERED = 256;
+
+    /** A request this large may take long on a narrow uplink, and the heartbeat waits behind it. */
+    private static final int LARGE_BYTES = 16 << 10;
+
+    /** Once the others have answered so many times its bytes, it is not the uplink that holds a request up. */
+    private static final int WIDE_UPLINK_TIMES = 8;
+
+    /** Each write earns a share of a hasty repeat. The most that is saved covers a lost gateway's part of a burst. */
+    private static final double REPEATS_PER_WRITE = 0.05;
+
+    private static final double REPEATS_PER_TICK = 10;
+    private static final double MOST_SAVED_REPEATS = 250_000;
+
+    /** Hears what became of each batch that was sent. */
+    interface Listener {
+        /** With {@code atOnce}, the fault was this gateway's own, so a retry need not wait. */
+        void onReply(Batch batch, WriteReply reply, boolean atOnce);
+
+        void onAllApplied(Batch batch, long snapshot);
+
+        /** The batch may have been applied. */
+        void onLost(Batch batch, String reason);
+
+        /** No gateway will take writes with this token. */
+        void onDenied(String reason);
+
+        void onRoom();
+    }
+
+    /** Numbers rise in the order of sending, across all links. */
+    private static final class Request {
+        final long number;
+        final long sentNanos;
+        final int bytes;
+        final int failures;
+
+        /** The bytes of all the requests that had been answered when it was sent. */
+        final long answeredBefore;
+
+        /** Null once it has been taken elsewhere. */
+        @Nullable
+        Batch batch;
+
+        Request(long number, long sentNanos, Batch batch, long answeredBefore) {
+            this.bytes = batch.bytes();
+            this.failures = batch.failures;
+            this.answeredBefore = answeredBefore;
+            this.number = number;
+            this.sentNanos = sentNanos;
+            this.batch = batch;
+        }
+    }
+
+    private final Loop loop;
+    private final Directory directory;
+    private final Listener listener;
+    private final List<WriteLink> links = new ArrayList<>();
+    private final Backoff backoff;
+    private final Probation probation;
+    private final Allowance repeats = new Allowance();
+    private final ClusterClock clock = new ClusterClock();
+    private final boolean live;
+
+    /** The newest request that some gateway has carried out. */
+    private final Front done;
+
+    /** Until this age a write may be repeated in haste. Nobody waits for writes that are not live. */
+    private final long hasteNanos;
+
+    private final @Nullable BehindLinks behindLinks;
+    private long answeredBytes;
+    private long lastNumber;
+    private int turn;
+    private @Nullable Failure trouble;
+
+    WriteLinks(Loop loop, Directory directory, Settings settings, Listener listener) {
+        this.loop = loop;
+        this.directory = directory;
+        this.listener = listener;
+        backoff = new Backoff(loop);
+        probation = new Probation(loop);
+        done = new Front(loop);
+        behindLinks = settings.behind == null ? null : new BehindLinks(loop, directory, settings.behind);
+        live = settings.live;
+        hasteNanos = settings.live ? settings.retryFor.toNanos() - ALONE_NANOS : 0;
+    }
+
+    /** Why a write might not get sent. */
+    String trouble() {
+        Failure failure = trouble == null ? directory.failure() : trouble.orIfMoreTelling(directory.failure());
+        return Objects.requireNonNullElse(
+                directory.conflict(), failure == null ? "No gateway took it in time" : failure.message());
+    }
+
+    /** Returns false if no gateway can take the batch now. */
+    boolean send(Batch batch) {
+        long now = loop.now();
+        List<String> wanted = directory.addresses();
+        List<WriteLink> able = new ArrayList<>(links);
+        able.removeIf(link -> !link.isLive(now) || !link.hasRoom() || link.unanswered.size() >= MAX_UNANSWERED);
+        if (able.stream().anyMatch(link -> wanted.contains(link.gateway))) {
+            able.removeIf(link -> !wanted.contains(link.gateway));
+        }
+        if (able.size() > 1) {
+            able.removeIf(link -> link.gateway.equals(batch.failedAt));
+        }
+        List<WriteLink> choice = probation.trusted(able, link -> link.gateway);
+        if (choice.isEmpty()) {
+            return false;
+        }
+        // The least busy, so that a gateway that is slow or has just started gets less.
+        turn = (turn + 1) % choice.size();
+        WriteLink best = choice.get(turn);
+        for (int i = 1; i < choice.size(); i++) {
+            WriteLink link = choice.get((turn + i) % choice.size());
+            best = link.unanswered.size() < best.unanswered.size() ? link : best;
+        }
+        best.sendBatch(batch, now);
+        return true;
+    }
+
+    void tick() {
+        long now = loop.now();
+        List<String> wanted = directory.addresses();
+        repeats.earn(REPEATS_PER_TICK);
+        if (behindLinks != null) {
+            behindLinks.tick();
+        }
+        List.copyOf(links).forEach(Link::keepsToCluster);
+        for (String gateway : wanted) {
+            if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
+                var link = new WriteLink(gateway);
+                links.add(link);
+                link.start();
+                link.beat(now);
+            }
+        }
+        boolean anyLive = links.stream().anyMatch(link -> link.isLive(now) && wanted.contains(link.gateway));
+        for (WriteLink link : List.copyOf(links)) {
+            link.giveUpOverdue(now);
+            link.tick(now, anyLive, wanted.contains(link.gateway));
+        }
+    }
+
+    void close() {
+        List.copyOf(links).forEach(link -> link.end(Status.CANCELLED.withDescription("The client was closed")));
+        if (behindLinks != null) {
+            behindLinks.close();
+        }
+    }
+
+    private final class WriteLink extends Link {
+        final Map<Long, Request> unanswered = new LinkedHashMap<>();
+        private long newestNumber;
+        private long unansweredBytes;
+        private boolean beating;
+        private long beatNanos;
+        private long owedSinceNanos;
+
+        WriteLink(String gateway) {
+            super(WriteLinks.this.loop, gateway, StarlingGrpc.getWriteMethod());
+        }
+
+        boolean isLive(long now) {
+            return wasHeard() && (!owes() || now - quietSinceNanos() < QUIET_NANOS);
+        }
+
+        void sendBatch(Batch batch, long now) {
+            expectReply(now);
+            newestNumber = ++lastNumber;
+            unanswered.put(newestNumber, new Request(newestNumber, now, batch, answeredBytes));
+            unansweredBytes += batch.bytes();
+            repeats.earn(REPEATS_PER_WRITE * batch.size());
+            long sent = clock.millisAt(now);
+            send(batch.encode(newestNumber, sent, sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI));
+        }
+
+        /** A request may have to wait for the uplink, by its own size or behind a large one. */
+        private long validNanos(Batch batch) {
+            long first = !live ? REPLY_NANOS : unansweredBytes >= LARGE_BYTES ? PATIENCE_NANOS : FIRST_VALID_NANOS;
+            return Math.min(REPLY_NANOS, first << Math.min(batch.failures, 5));
+        }
+
+        void beat(long now) {
+            expectReply(now);
+            beating = true;
+            beatNanos = now;
+            send(Slices.of(HEARTBEAT));
+        }
+
+        /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
+        void giveUpOverdue(long now) {
+            for (Request request : unanswered.values()) {
+                long lagNanos = done.lagNanos(request.number);
+                boolean overdue = lagNanos >= Front.LOST_NANOS || hasWaitedAlone(request);
+                if (!overdue && lagNanos < Front.LATE_NANOS) {
+                    return;
+                }
+                probation.impose(gateway);
+                Batch batch = request.batch;
+                // Further copies of a large request would only share a narrow uplink with the first two.
+                boolean crowds = request.failures >= 2 && mayBeOnItsWay(request);
+                if (overdue && batch != null && !crowds && mayRepeat(batch, now)) {
+                    request.batch = null;
+                    batch.failedAt = gateway;
+                    listener.onLost(batch, gateway + " did not answer in time");
+                }
+            }
+        }
+
+        void tick(long now, boolean anyLive, boolean wanted) {
+            Request oldest =
+                    unanswered.isEmpty() ? null : unanswered.values().iterator().next();
+            long patience = wasHeard() && anyLive ? SILENCE_NANOS : PATIENCE_NANOS;
+            if (oldest != null && mayBeOnItsWay(oldest)) {
+                patience = PATIENCE_NANOS << Math.min(oldest.failures, 3);
+            }
+            if (oldest == null && !wanted && anyLive) {
+                end(Status.OK);
+            } else if ((owes() && loop.awakeNanosSince(quietSinceNanos()) >= patience)
+                    || (oldest != null && loop.awakeNanosSince(oldest.sentNanos) >= REPLY_NANOS)) {
+                end(Status.DEADLINE_EXCEEDED);
+            } else if (isHeartbeatDue(now)) {
+                beat(now);
+            }
+        }
+
+        @Override
+        protected Metadata headers() {
+            Metadata headers = super.headers();
+            if (hasteNanos > 0) {
+                headers.put(WriteHeaders.PATIENCE_MS, PATIENCE_MS);
+            }
+            return headers;
+        }
+
+        @Override
+        protected void onMessage(byte[] message, int length) throws IOException {
+            WriteReply reply = WriteReply.parser().parseFrom(message, 0, length);
+            Request request = unanswered.get(reply.getNumber());
+            Batch batch = request == null ? null : request.batch;
+            if (batch != null
+                    && reply.getAllAppliedAt() == 0
+                    && (reply.getOutcomesCount() != batch.size() || reply.getSnapshotsCount() != batch.size())) {
+                throw new IOException(reply.getOutcomesCount() + " outcomes for " + batch.size() + " writes");
+            }
+            unanswered.remove(reply.getNumber());
+            answeredBytes += request == null ? 0 : request.bytes;
+            unansweredBytes -= request == null ? 0 : request.bytes;
+            clock.onReply(reply.getTime(), request == null ? beatNanos : request.sentNanos, loop.now());
+            beating &= request != null;
+            if (batch != null) {
+                onReply(batch, reply);
+            }
+            listener.onRoom();
+        }
+
+        @Override
+        protected void onReady() {
+            listener.onRoom();
+        }
+
+        @Override
+        protected void onEnd(Status status) {
+            links.remove(this);
+            backoff.failed(gateway, loop.now(), 0);
+            String reason = new Failure(gateway, status).message();
+            if (!status.isOk()) {
+                trouble = new Failure(gateway, status);
+            }
+            for (Request request : unanswered.values()) {
+                if (request.batch != null) {
+                    listener.onLost(request.batch, reason);
+                }
+            }
+            if (directory.isDeniedByAll(status) && links.stream().noneMatch(Link::wasHeard)) {
+                listener.onDenied(reason);
+            }
+        }
+
+        /** A gateway that fails a whole request may be cut off, or have woken from a pause. Another is tried at once. */
+        private void onReply(Batch batch, WriteReply reply) {
+            if (reply.getAllAppliedAt() != 0) {
+                done.reach(reply.getNumber());
+                listener.onAllApplied(batch, reply.getAllAppliedAt());
+                return;
+            }
+            long now = loop.now();
+            boolean failed = reply.getOutcomesList().stream()
+                    .allMatch(outcome -> outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);
+            if (failed) {
+                probation.impose(gateway);
+                batch.failedAt = gateway;
+            } else if (reply.getSnapshotsList().stream().anyMatch(snapshot -> snapshot != 0)) {
+                done.reach(reply.getNumber());
+            }
+            listener.onReply(batch, reply, failed && batch.failures == 0 && mayRepeat(batch, now));
+        }
+
+        private boolean mayBeOnItsWay(Request request) {
+            return request.bytes >= LARGE_BYTES
+                    && answeredBytes - request.answeredBefore < (long) WIDE_UPLINK_TIMES * request.bytes;
+        }
+
+        private boolean hasWaitedAlone(Request request) {
+            return loop.awakeNanosSince(request.sentNanos) >= ALONE_NANOS
+                    && links.stream()
+                            .noneMatch(other -> other != this
+                                    && other.newestNumber > request.number
+                                    && other.unanswered.containsKey(other.newestNumber));
+        }
+
+        private boolean mayRepeat(Batch batch, long now) {
+            return now - batch.oldestNanos() < hasteNanos
+                    && links.stream()
+                            .anyMatch(other -> other != this && other.isLive(now) && !probation.holds(other.gateway))
+                    && repeats.spend(batch.size(), MOST_SAVED_REPEATS);
+        }
+
+        private boolean isHeartbeatDue(long now) {
+            return !unanswered.isEmpty() && !beating && now - quietSinceNanos() >= HEARTBEAT_NANOS;
+        }
+
+        private boolean owes() {
+            return beating || !unanswered.isEmpty();
+        }
+
+        private void expectReply(long now) {
+            if (!owes()) {
+                owedSinceNanos = now;
+            }
+        }
+
+        private long quietSinceNanos() {
+            return Math.max(heardNanos(), owedSinceNanos);
+        }
+    }
+}

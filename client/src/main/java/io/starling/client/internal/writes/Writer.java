@@ -1,0 +1,412 @@
+package io.starling.client.internal.writes;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteDetail;
+import io.starling.api.v1.WriteReply;
+import io.starling.client.internal.gateways.Backoff;
+import io.starling.client.internal.gateways.Directory;
+import io.starling.client.internal.transport.Inputs;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.NettyLoop;
+import io.starling.client.internal.transport.Settings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches writes and tries them until each has an outcome.
+ *
+ * <p>One batch at a time holds an object, through all its retries, and later writes to that object wait. That keeps an
+ * object's writes in order even when the first is refused, and lets any batch go whole to any gateway. Reports and
+ * removals of one object may share a batch, since their versions order them, but a mark goes alone. Every queue here is bounded by {@link #memory}.
+ */
+public final class Writer implements WriteLinks.Listener {
+    /** So many writes wait for company only while others have just gone. */
+    private static final int WORTH_A_REQUEST = 512;
+
+    /** A gateway asks for a wait this long when the cause will not pass by itself. */
+    private static final int LASTING_REFUSAL_MS = 1_000;
+
+    private final Loop loop;
+    private final WriteLinks links;
+    private final long lingerNanos;
+    private final long retryNanos;
+
+    /** How long a write may wait for its first attempt. */
+    private final long firstAttemptNanos;
+
+    private final boolean live;
+    private final boolean stopsAtFailure;
+    private final int maxBytes;
+    private final Semaphore memory;
+    private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean intakeDue = new AtomicBoolean();
+    private volatile boolean closing;
+
+    private final Holders holders = new Holders();
+    private final ArrayDeque<Batch> ready = new ArrayDeque<>();
+    private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
+    private Batch filling = new Batch(0);
+
+    /** When a reply last settled a write. */
+    private long progressNanos;
+
+    private boolean ticking;
+    private boolean closed;
+
+    /** Why no more writes are sent, or null. */
+    private @Nullable String stopped;
+
+    public Writer(Loop loop, Directory directory, Settings settings) {
+        this.loop = loop;
+        this.links = new WriteLinks(loop, directory, settings, this);
+        this.lingerNanos = settings.linger.toNanos();
+        this.retryNanos = settings.retryFor.toNanos();
+        this.firstAttemptNanos = Math.max(retryNanos, settings.timeout.toNanos());
+        this.live = settings.live;
+        this.stopsAtFailure = settings.stopsAtFailure;
+        this.maxBytes = settings.maxPendingBytes;
+        this.memory = new Semaphore(maxBytes, true);
+    }
+
+    /** Connects now, and not at the first write. */
+    public void start() {
+        loop.execute(this::takeIn);
+    }
+
+    /** The clock that a submission's time is on. Any thread may ask. */
+    public long now() {
+        return loop.now();
+    }
+
+    /** Any thread may call. */
+    public void submit(Submission submission) {
+        if (submission.size() == 0) {
+            submission.callback.accept(submission.results);
+            return;
+        }
+        String obstacle = reserve(submission);
+        if (obstacle == null) {
+            inbox.add(submission);
+            if (intakeDue.compareAndSet(false, true)) {
+                loop.schedule(submission.size() >= WORTH_A_REQUEST ? 0 : lingerNanos, this::takeIn);
+            }
+            return;
+        }
+        submission.release();
+        WriteDetail detail = error(obstacle);
+        for (int index = 0; index < submission.size(); index++) {
+            submission.results.set(index, Outcome.REFUSED, 0, detail);
+        }
+        submission.callback.accept(submission.results);
+    }
+
+    /** Waits until every write has its outcome, which the retry time bounds. A callback cannot wait, so it does not. */
+    public void close() {
+        closing = true;
+        boolean waits = !NettyLoop.isClientThread();
+        if (waits) {
+            memory.acquireUninterruptibly(maxBytes);
+            memory.release(maxBytes);
+        }
+        loop.shutDown(() -> {
+            closed = true;
+            takeIn();
+            links.close();
+            onDenied("The client was closed");
+        });
+    }
+
+    /** Returns why there is no room, or null once there is. */
+    private @Nullable String reserve(Submission submission) {
+        try {
+            if (!NettyLoop.isClientThread()) {
+                memory.acquire(cost(submission));
+            } else if (!memory.tryAcquire(cost(submission))) {
+                return "Writes without an outcome fill maxPendingBytes (" + maxBytes + "), and a callback cannot wait";
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return "The thread was interrupted before the write was sent";
+        }
+        if (closing) {
+            memory.release(cost(submission));
+            return "The client is closed";
+        }
+        return null;
+    }
+
+    private int cost(Submission submission) {
+        return (int) Math.min(maxBytes, submission.memoryBytes());
+    }
+
+    private void takeIn() {
+        // While writes keep coming the loop looks for them by itself, so that no caller has to wake it.
+        if (inbox.isEmpty() || closed || lingerNanos == 0) {
+            intakeDue.set(false);
+        } else {
+            loop.schedule(lingerNanos, this::takeIn);
+        }
+        if (!ticking && !closed) {
+            ticking = true;
+            loop.startTicking(Loop.TICK_NANOS, this::tick);
+            links.tick();
+        }
+        // Only what is there now, so that busy callers cannot keep the loop from its replies.
+        for (int count = inbox.size(); count > 0; count--) {
+            Submission submission = inbox.remove();
+            for (int from = 0; from < submission.size(); from += Holders.TOGETHER) {
+                admit(submission, from, Math.min(submission.size(), from + Holders.TOGETHER));
+            }
+        }
+        seal();
+        onRoom();
+    }
+
+    private void admit(Submission submission, int from, int to) {
+        boolean usual = submission.garbled.isEmpty() && filling.fits(submission, from, to);
+        int next = usual ? holders.claimWhileFree(submission, from, to, filling) : from;
+        if (next > from) {
+            filling.add(submission, from, next);
+        }
+        while (next < to) {
+            admit(submission, next++);
+        }
+    }
+
+    private void admit(Submission submission, int index) {
+        if (submission.length(index) > Batch.MAX_BYTES) {
+            String cause = "The write has " + submission.length(index) + " bytes, and the limit is " + Batch.MAX_BYTES;
+            settle(submission, index, Outcome.INVALID, 0, error(cause));
+            return;
+        }
+        if (submission.garbled.get(index)) {
+            settle(submission, index, Outcome.INVALID, 0, error(Inputs.LONE_SURROGATE));
+            return;
+        }
+        Batch holder = holders.claim(submission, index, filling);
+        if (holder == null) {
+            filling.add(submission, index);
+            if (filling.isFull()) {
+                seal();
+            }
+        } else {
+            if (holder.waiting == null) {
+                holder.waiting = new Batch(0);
+            }
+            holder.waiting.add(submission, index);
+        }
+    }
+
+    private void seal() {
+        if (filling.size() > 0) {
+            filling.startNanos = stopsAtFailure ? loop.now() : 0;
+            ready.add(filling);
+            filling = new Batch(0);
+        }
+    }
+
+    private void tick() {
+        if (closed) {
+            return;
+        }
+        links.tick();
+        long now = loop.now();
+        onRoom();
+        List<Batch> overdue = new ArrayList<>();
+        ready.forEach(this::excuseWait);
+        ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
+        overdue.forEach(batch -> giveUp(batch, now));
+        seal();
+    }
+
+    /** A job's writes share the link, so while others get through, one that had no reply has only awaited its turn. */
+    private void excuseWait(Batch batch) {
+        if (stopsAtFailure && !batch.failedByReply) {
+            batch.startNanos = Math.max(batch.startNanos, progressNanos);
+        }
+    }
+
+    private boolean isOverdue(Batch batch, long now) {
+        return now - batch.oldestNanos() >= patienceNanos(batch);
+    }
+
+    private long patienceNanos(Batch batch) {
+        return batch.failures == 0 ? firstAttemptNanos : retryNanos;
+    }
+
+    @Override
+    public void onRoom() {
+        long now = loop.now();
+        while (!resting.isEmpty() && resting.element().notBeforeNanos <= now) {
+            ready.addFirst(resting.remove());
+        }
+        while (!closed && !ready.isEmpty()) {
+            excuseWait(ready.element());
+            if (stopped != null) {
+                onDenied(stopped);
+            } else if (isOverdue(ready.element(), now)) {
+                // Writes that waited behind an earlier one to their object can be overdue before any tick has seen
+                // them.
+                giveUp(ready.remove(), now);
+            } else if (links.send(ready.element())) {
+                ready.remove();
+            } else {
+                return;
+            }
+        }
+    }
+
+    @Override
+    public void onReply(Batch batch, WriteReply reply, boolean atOnce) {
+        Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
+        retry.failedByReply = true;
+        if (wouldCrowdOut(reply)) {
+            retry.notBeforeNanos += retryNanos;
+        }
+        WriteDetail failure = error(reply.getReason());
+        int details = 0;
+        int position = 0;
+        for (Batch.Run run : batch.runs) {
+            for (int index = run.from; index < run.to; index++, position++) {
+                Outcome outcome = reply.getOutcomes(position);
+                WriteDetail detail = null;
+                if (details < reply.getDetailsCount()
+                        && reply.getDetails(details).getIndex() == position) {
+                    detail = reply.getDetails(details++);
+                }
+                switch (outcome) {
+                    case REFUSED -> fail(run.submission, index, retry, failure);
+                    case UNKNOWN, UNRECOGNIZED -> {
+                        run.submission.results.markUnknown(index, reply.getUntil());
+                        fail(run.submission, index, retry, failure);
+                    }
+                    default -> {
+                        progressNanos = loop.now();
+                        settle(run.submission, index, outcome, reply.getSnapshots(position), detail);
+                    }
+                }
+            }
+        }
+        conclude(batch, retry);
+    }
+
+    @Override
+    public void onAllApplied(Batch batch, long snapshot) {
+        progressNanos = loop.now();
+        for (Batch.Run run : batch.runs) {
+            run.submission.results.setApplied(run.from, run.to, snapshot);
+            onSettled(run.submission, run.to - run.from);
+        }
+        conclude(batch, new Batch(0));
+    }
+
+    @Override
+    public void onLost(Batch batch, String reason) {
+        Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
+        excuseWait(retry);
+        WriteDetail failure = error(reason);
+        batch.forEach((submission, index) -> {
+            submission.results.markUnknown(index, 0);
+            fail(submission, index, retry, failure);
+        });
+        conclude(batch, retry);
+    }
+
+    @Override
+    public void onDenied(String reason) {
+        seal();
+        while (!ready.isEmpty() || !resting.isEmpty()) {
+            giveUp(ready.isEmpty() ? resting.remove() : ready.remove(), reason, Long.MAX_VALUE);
+            seal();
+        }
+    }
+
+    /** A few writes that the cluster has no memory for would keep their whole calls pending, and block all others. */
+    private boolean wouldCrowdOut(WriteReply reply) {
+        return live
+                && !stopsAtFailure
+                && reply.getRetryAfterMs() >= LASTING_REFUSAL_MS
+                && memory.availablePermits() < maxBytes / 2
+                && reply.getOutcomesList().contains(Outcome.APPLIED)
+                // Behind a proxy, a gateway says unknown in place of refused.
+                && reply.getOutcomesList().contains(Outcome.REFUSED)
+                        != reply.getOutcomesList().contains(Outcome.UNKNOWN);
+    }
+
+    private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {
+        Batch retry = batch.successor(batch.failures + 1, reason);
+        retry.failedAt = batch.failedAt;
+        retry.notBeforeNanos = loop.now() + (atOnce ? 0 : Backoff.delayNanos(loop, retry.failures, atLeastNanos));
+        return retry;
+    }
+
+    private void fail(Submission submission, int index, Batch retry, WriteDetail cause) {
+        if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
+            retry.add(submission, index);
+        } else {
+            settle(submission, index, Outcome.REFUSED, 0, cause);
+        }
+    }
+
+    private void giveUp(Batch batch, long now) {
+        giveUp(batch, batch.failures > 0 ? batch.reason : links.trouble(), now);
+    }
+
+    /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
+    private void giveUp(Batch batch, String reason, long now) {
+        Batch rest = batch.successor(batch.failures, batch.reason);
+        rest.failedByReply = batch.failedByReply;
+        WriteDetail cause = error(reason);
+        batch.forEach((submission, index) -> {
+            if (now - batch.sinceNanos(submission) >= patienceNanos(batch)) {
+                settle(submission, index, Outcome.REFUSED, 0, cause);
+            } else {
+                rest.add(submission, index);
+            }
+        });
+        conclude(batch, rest);
+    }
+
+    /** Hands a finished batch's objects to its retry, or else to the writes that wait for them. */
+    private void conclude(Batch batch, Batch retry) {
+        holders.release(batch);
+        retry.forEach((submission, index) -> holders.claim(submission, index, retry));
+        if (retry.size() > 0) {
+            resting.add(retry);
+        }
+        if (batch.waiting != null) {
+            batch.waiting.forEach(this::admit);
+        }
+        seal();
+    }
+
+    private void settle(
+            Submission submission, int index, Outcome outcome, long snapshot, @Nullable WriteDetail detail) {
+        if (stopsAtFailure && stopped == null && outcome == Outcome.REFUSED && detail != null) {
+            stopped = "An earlier write failed: " + detail.getError();
+        }
+        submission.results.set(index, outcome, snapshot, detail);
+        onSettled(submission, 1);
+    }
+
+    private void onSettled(Submission submission, int writes) {
+        submission.unsettled -= writes;
+        if (submission.unsettled == 0) {
+            submission.release();
+            memory.release(cost(submission));
+            Loop.guarded(() -> submission.callback.accept(submission.results));
+        }
+    }
+
+    private static WriteDetail error(String message) {
+        return WriteDetail.newBuilder().setError(message).build();
+    }
+}
