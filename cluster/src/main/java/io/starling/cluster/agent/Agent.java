@@ -17,6 +17,7 @@ import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
+import io.starling.cluster.wire.Report;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +131,12 @@ public final class Agent implements Actor {
             return;
         } else if ((border.cluster() == 0 && next.getOnlyForMembers()) || !leadership.onPoll(from, next)) {
             return;
+        }
+        if (next.getTerm() != poll.getTerm()) {
+            var report = Report.newBuilder().setLeader(from);
+            env.send(
+                    new Address(settings.name(), Address.WRITES),
+                    Envelope.newBuilder().setReport(report).build());
         }
         poll = next.toBuilder().clearView().build();
         reach.onPoll(next);

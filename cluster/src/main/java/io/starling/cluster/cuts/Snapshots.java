@@ -11,7 +11,15 @@ public final class Snapshots {
     private static final long ANCHOR_GAP_MICROS = 100_000;
     private static final int ANCHOR_MULTIPLE = 8;
 
+    /** Far longer than a gateway may be behind the cuts before its log is sealed. */
+    private static final long BATCH_LIFE_MICROS = 2_000_000;
+
     private Snapshots() {}
+
+    /** The last snapshot that may commit a batch, if this is the newest that its gateway heard of while it used that log. */
+    public static long lastForBatch(long heard) {
+        return heard + BATCH_LIFE_MICROS;
+    }
 
     public static boolean isAnchor(long snapshot) {
         return snapshot % ANCHOR_MULTIPLE == 0;

@@ -65,6 +65,8 @@ public final class Ledger implements Actor {
             open.onMessage(from, message);
         } else if (message.hasCuts()) {
             open.onSteps(from, message.getCuts());
+        } else if (message.hasDebts()) {
+            open.onDebts(from, message.getDebts());
         } else if (message.hasView()) {
             open.onView(message.getView());
         }

@@ -9,6 +9,7 @@ import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.CutMessage;
+import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
@@ -106,6 +107,10 @@ final class OpenLedger {
             case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
             default -> {}
         }
+    }
+
+    void onDebts(Address from, DebtMessage question) {
+        env.send(from, DebtChecks.answer(question, copies));
     }
 
     void onView(View view) {

@@ -57,7 +57,8 @@ final class Problems {
             found.add(configuration.outage());
         }
         news.getRefusingList()
-                .forEach(node -> found.add("Gateway " + node + " keeps refusing writes, so results are stale."));
+                .forEach(node -> found.add("Live writes that were sent to " + node
+                        + " have not applied there or elsewhere, so results are stale."));
         news.getTrailingList()
                 .forEach(node -> found.add("Gateway " + node + " is far behind the others, so it refuses callers."));
         found.addAll(SourceProblems.of(news));

@@ -7,9 +7,8 @@ import java.util.Optional;
  *
  * @param earliestNanos by {@link WritePort#nanos}, the earliest at which it may have reached this machine whole, or have
  *     been held back from doing so
- * @param passer tells the node that stands by and has passed it on, if any, from other such nodes
  */
-public record Arrival(long earliestNanos, Kind kind, int passer) {
+public record Arrival(long earliestNanos, Kind kind) {
     public enum Kind {
         /** Results are stale while it is late. */
         LIVE,
@@ -23,22 +22,13 @@ public record Arrival(long earliestNanos, Kind kind, int passer) {
         DELAYED
     }
 
-    public Arrival(long earliestNanos, Kind kind) {
-        this(earliestNanos, kind, 0);
-    }
-
     public static Arrival live(long earliestNanos) {
         return new Arrival(earliestNanos, Kind.LIVE);
     }
 
-    /** Whether results must be stale while such requests keep being refused. It is not its sender's own doing. */
+    /** Whether results must be stale while its writes are missing. A refusal is then not its sender's own doing. */
     public boolean isAwaited() {
         return kind != Kind.BULK && kind != Kind.OBSTRUCTED;
-    }
-
-    /** Whether it came too late through a node that stands by, for the gateway or for its sender's patience. */
-    public boolean isLateAndPassed() {
-        return kind == Kind.DELAYED || (kind == Kind.OVERDUE && passer != 0);
     }
 
     /** Why the request must be refused unopened, or empty. {@link Intake} has not waited for such a one. */

@@ -1,5 +1,7 @@
 package io.starling.cluster.port;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * What a sender says of one attempt, on the clock that the cluster's replies give. Either time is 0 if it was not given.
  *
@@ -7,4 +9,13 @@ package io.starling.cluster.port;
  */
 public record Stamp(long sentMs, long deadlineMs) {
     public static final Stamp NONE = new Stamp(0, 0);
+
+    /** A write that takes longer to reach a node is missing from results that are called fresh. */
+    public static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** Whether its sender has given it up at this age. A deadline that hardly any attempt could meet counts as a later one. */
+    public boolean isGivenUp(long ageNanos) {
+        return deadlineMs > sentMs
+                && ageNanos > Math.max(LATE_NANOS, TimeUnit.MILLISECONDS.toNanos(deadlineMs - sentMs));
+    }
 }

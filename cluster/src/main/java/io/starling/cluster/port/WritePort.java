@@ -38,6 +38,11 @@ public interface WritePort {
     /** The clock of arrivals. Any thread may read it. */
     long nanos();
 
+    /** The clock of {@link Stamp}s, or 0 if this node does not know it. Any thread may read it. */
+    default long stampTime() {
+        return 0;
+    }
+
     /** Says where writes wait from now on. Until then they wait nowhere, so call it before a port is bound. */
     void attach(Intake intake);
 

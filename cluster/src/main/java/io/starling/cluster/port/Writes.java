@@ -3,9 +3,13 @@ package io.starling.cluster.port;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
+import io.starling.api.Varints;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
+import java.io.ByteArrayOutputStream;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** An encoded {@link WriteRequest}. Its writes are only counted here, so that a request that is refused costs little. */
 public final class Writes {
@@ -15,6 +19,7 @@ public final class Writes {
     }
 
     private static final int OP_TAG = Write.OP_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
+    private static final byte ENTRY_TAG = WriteRequest.WRITES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     private final byte[] bytes;
     private final int length;
@@ -25,7 +30,7 @@ public final class Writes {
     private boolean hasQueue;
     private boolean startsWithAdminOp;
     private boolean restricted;
-    private boolean balanced;
+    private Copies copies = Copies.NONE;
     private Stamp stamp = Stamp.NONE;
     private boolean wantsTime;
 
@@ -86,14 +91,13 @@ public final class Writes {
         return hasQueue;
     }
 
-    /** Says whether a proxy has sent it, which may pick another node for its retry. */
-    public Writes balanced(boolean byProxy) {
-        balanced = byProxy;
+    public Writes withCopies(Copies possible) {
+        copies = possible;
         return this;
     }
 
-    public boolean isBalanced() {
-        return balanced;
+    public Copies copies() {
+        return copies;
     }
 
     /** For a stamp that came beside the request, as in HTTP. */
@@ -115,14 +119,22 @@ public final class Writes {
         return count;
     }
 
-    /** The fields of its first entry, which need not be a valid write. There are none if it is empty. */
-    public Fields first() {
-        for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
-            if (isEntry(field)) {
-                return field.inside();
+    public int bytes() {
+        return length;
+    }
+
+    /** A request with only the entries at these indexes. */
+    public Writes only(IntPredicate picked) {
+        var some = new ByteArrayOutputStream();
+        byte[] head = new byte[1 + Long.BYTES];
+        head[0] = ENTRY_TAG;
+        forEach((index, entry, from, to) -> {
+            if (picked.test(index)) {
+                some.write(head, 0, Varints.put(head, 1, to - from));
+                some.write(entry, from, to - from);
             }
-        }
-        return new Fields();
+        });
+        return new Writes(some.toByteArray(), some.size());
     }
 
     public void forEach(Reader reader) {
@@ -131,6 +143,29 @@ public final class Writes {
             if (isEntry(field)) {
                 reader.read(index++, bytes, field.start(), field.end());
             }
+        }
+    }
+
+    /** Gives the index of each entry that is a mark, valid or not. */
+    public void forEachMark(IntConsumer marks) {
+        var write = new Fields();
+        forEach((index, entry, from, to) -> {
+            if (hasMark(write.open(entry, from, to))) {
+                marks.accept(index);
+            }
+        });
+    }
+
+    private static boolean hasMark(Fields write) {
+        try {
+            while (write.next()) {
+                if (write.number() == Write.MARK_FIELD_NUMBER) {
+                    return true;
+                }
+            }
+            return false;
+        } catch (Cursor.Broken broken) {
+            return false;
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.cuts.Lease;
+import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
@@ -15,6 +16,7 @@ import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
+import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.NodeRecord;
@@ -39,7 +41,7 @@ final class Cutter {
 
     private static final long UNWATCHED_NANOS = MILLISECONDS.toNanos(100);
 
-    /** By then each gateway that follows its cuts has sent enough beats to show that it keeps refusing. */
+    /** By then the nodes have handed it their debts, and it has checked those. */
     private static final long NEW_NANOS = MILLISECONDS.toNanos(500);
     /** While some shard stores nothing, every step must be kept. Past this many, only changes are committed. */
     private static final int MOST_UNSTORED_STEPS = 3_000;
@@ -55,6 +57,7 @@ final class Cutter {
     private final LedgerDisks disks;
     private final GatewayLogs logs;
     private final Watermarks watermarks;
+    private final Audit audit;
     private final ManagerLink manager;
     private final Timetable timetable;
     private final Timer timer;
@@ -80,8 +83,9 @@ final class Cutter {
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random());
         watermarks = new Watermarks(state);
-        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks);
         timetable = new Timetable(env.nanos());
+        audit = new Audit(env, state, this::growthLimit, () -> timetable.wantBy(env.nanos()));
+        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, audit);
         timer = new Timer(env, this::advance);
         publishedNanos = env.nanos();
         previousSnapshot = state.snapshot();
@@ -90,6 +94,11 @@ final class Cutter {
     void stop() {
         timer.cancel();
         manager.stop();
+        audit.stop();
+    }
+
+    void onDebts(Address from, DebtMessage message) {
+        audit.onMessage(from, message);
     }
 
     void onMessage(Address from, CutMessage message) {
@@ -161,6 +170,10 @@ final class Cutter {
                 : timetable.deadlineNanos(idleNanos());
     }
 
+    private int growthLimit() {
+        return manager.advice().getGrowthLimit();
+    }
+
     private long idleNanos() {
         return logs.areWatched() || !committedAny ? WATCHED_NANOS : UNWATCHED_NANOS;
     }
@@ -221,7 +234,7 @@ final class Cutter {
                 .setPrevious(own.previous)
                 .setMajorityAgeNanos(own.majorityAgeNanos)
                 .setSettled(state.commit().getSettled())
-                .setRefusing(logs.isAnyRefusing(now))
+                .setRefusing(audit.isAnyUnpaid())
                 .setNewCutter(now - firstPublishedNanos < NEW_NANOS)
                 .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
                 .setRoundNanos(timetable.roundNanos())

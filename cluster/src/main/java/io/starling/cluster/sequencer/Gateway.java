@@ -20,8 +20,6 @@ final class Gateway {
     private final ArrayDeque<Heard> uncommitted = new ArrayDeque<>();
 
     private @Nullable Heard newest;
-    /** Since when its beats have said that it refuses, if the newest does. */
-    private long refusingNanos;
     /** Every live write that reached it before it heard of this snapshot is settled. */
     private long settled;
 
@@ -53,9 +51,6 @@ final class Gateway {
         answers.onHeard(beat.getHeard(), nowNanos);
         if (newest == null || beat.getHeard() > newest.beat.getHeard()) {
             unanswered = 0;
-        }
-        if (newest == null || !newest.beat.getRefusing() || nowNanos - newest.nanos > REFUSING_NANOS) {
-            refusingNanos = nowNanos;
         }
         awaitsBarrier |= beat.getBarrier();
         newest = new Heard(beat, nowNanos);
@@ -126,13 +121,9 @@ final class Gateway {
                 && (log == null || log.getId() == newest.beat.getEnded());
     }
 
-    /** One that keeps trailing is told to send its callers away, so its refusals count only if a sender stays. */
-    boolean keepsRefusing(long nowNanos) {
-        return newest != null
-                && (!keepsTrailing() || newest.beat.getSenderStays())
-                && newest.beat.getRefusing()
-                && newest.nanos - refusingNanos > REFUSING_NANOS / 3
-                && nowNanos - newest.nanos < REFUSING_NANOS;
+    /** The newest snapshot that it is known to have heard of while it still used this log, or 0. */
+    long heardWith(WriterRecord log) {
+        return newest != null && newest.beat.getWriter() == log.getId() ? newest.beat.getHeard() : 0;
     }
 
     /** The snapshot that is settled here once so many batches of this log are committed. */

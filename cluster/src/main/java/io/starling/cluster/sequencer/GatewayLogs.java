@@ -2,6 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Beat;
@@ -119,25 +120,6 @@ final class GatewayLogs {
         return false;
     }
 
-    /** Whether live writes are kept out. */
-    boolean isAnyRefusing(long nowNanos) {
-        for (Gateway gateway : gateways.values()) {
-            if (gateway.keepsRefusing(nowNanos)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** The gateways that keep refusing live writes. One that has just come back gets a moment to stop. */
-    List<String> refusing(long nowNanos) {
-        return gateways.entrySet().stream()
-                .filter(entry -> entry.getValue().keepsRefusing(nowNanos))
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
-    }
-
     List<String> trailing() {
         return gateways.keySet().stream().filter(this::keepsTrailing).sorted().toList();
     }
@@ -196,7 +178,9 @@ final class GatewayLogs {
                         .setIncarnation(gateway.incarnation)
                         .setOpened(state.number() + 1);
             } else if (log != null && !log.getSealed()) {
-                long length = disks.durableLength(log.getId(), log.getLength());
+                long length = mayGrow(log, gateway, snapshot)
+                        ? disks.durableLength(log.getId(), log.getLength())
+                        : log.getLength();
                 boolean silent = gateway.trails(nowNanos) || isSilent(gateway, snapshot - 2 * roundMicros, nowNanos);
                 if (silent
                         || gateway.countPassedOver(log, length, anyGrows) * roundMicros
@@ -239,6 +223,16 @@ final class GatewayLogs {
                 .toArray();
         gateways.values()
                 .forEach(gateway -> gateway.tolerate(TRAILING_NANOS + 2 * answerNanos[answerNanos.length / 2]));
+    }
+
+    /**
+     * A gateway that gives its log up tells its callers the last snapshot at which their writes may apply. That holds for a
+     * leader that has had no beat too, since nothing is settled past what the gateway of an open log has heard of.
+     */
+    private boolean mayGrow(WriterRecord log, Gateway gateway, long snapshot) {
+        return snapshot
+                <= Snapshots.lastForBatch(
+                        Math.max(gateway.heardWith(log), state.commit().getSettled()));
     }
 
     /** A new leader has heard no beat, but the gateway was no further than the others were told. */

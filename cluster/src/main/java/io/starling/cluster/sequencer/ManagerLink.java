@@ -3,6 +3,7 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sources.Watermarks;
@@ -28,6 +29,7 @@ final class ManagerLink {
     private final SnapshotClock clock;
     private final GatewayLogs logs;
     private final Watermarks watermarks;
+    private final Audit audit;
     private final long term;
 
     private Advice advice = Advice.getDefaultInstance();
@@ -43,7 +45,8 @@ final class ManagerLink {
             Pulses pulses,
             SnapshotClock clock,
             GatewayLogs logs,
-            Watermarks watermarks) {
+            Watermarks watermarks,
+            Audit audit) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
@@ -51,6 +54,7 @@ final class ManagerLink {
         this.clock = clock;
         this.logs = logs;
         this.watermarks = watermarks;
+        this.audit = audit;
         term = env.random().nextLong() | 1;
         send(LeaderMessage.newBuilder()
                 .setElected(Elected.newBuilder()
@@ -118,7 +122,7 @@ final class ManagerLink {
                 .addAllDowntimes(state.downtimes())
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
-                .addAllRefusing(logs.refusing(newsNanos))
+                .addAllRefusing(audit.debtors())
                 .addAllTrailing(logs.trailing())
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())

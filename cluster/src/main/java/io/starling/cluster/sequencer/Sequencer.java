@@ -50,6 +50,8 @@ public final class Sequencer implements Actor {
             onKeepAlive(from);
         } else if (cutter != null && message.hasCuts()) {
             cutter.onMessage(from, message.getCuts());
+        } else if (cutter != null && message.hasDebts()) {
+            cutter.onDebts(from, message.getDebts());
         } else if (cutter != null && message.hasLeader()) {
             cutter.onAdvice(message.getLeader());
         }

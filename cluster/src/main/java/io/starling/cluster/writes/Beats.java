@@ -35,8 +35,6 @@ final class Beats {
     private int emptyBeats = MOST_EMPTY_BEATS;
     private boolean barrierWanted;
     private boolean watched;
-    private boolean refusing;
-    private long refusedNanos;
 
     Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times, SourceDesk sources) {
         this.env = env;
@@ -98,30 +96,17 @@ final class Beats {
         return rhythm.followingRoundNanos();
     }
 
-    /** It lasts while a request is late that came amid the refusals, since that may be a retry which will fail too. */
-    private void reviewRefusing(long nowNanos) {
-        if (requests.keepsRefusing(nowNanos) || log.isLargeOneLate(nowNanos)) {
-            refusing = true;
-            refusedNanos = nowNanos;
-        } else {
-            refusing = refusing && log.isLiveOneOverdue(refusedNanos, nowNanos);
-        }
-    }
-
     private void beat() {
         // Whatever was handed over before this time is in the requests by now.
         long handedNanos = intake.handedNanos();
         requests.drainTo(log);
         log.send();
         long now = env.nanos();
-        reviewRefusing(now);
         var beat = Beat.newBuilder()
                 .setSentNanos(now)
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
-                .setWatched(watched)
-                .setSenderStays(requests.senderStays(now))
-                .setRefusing(refusing);
+                .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;

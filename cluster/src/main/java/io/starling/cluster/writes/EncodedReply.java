@@ -7,28 +7,34 @@ import io.starling.api.Varints;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
+import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Writes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link WriteReply} whose outcomes and snapshots are written in place, in any order, once they differ. */
-final class EncodedReply {
+public final class EncodedReply {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MOST_HEADER_BYTES = 6;
 
-    /** Room for the request's number, which is all that a usual reply has besides. */
-    private static final int USUAL_REST_BYTES = 11;
+    /** Room for the request's number and the time, which is all that a usual reply has besides. */
+    private static final int USUAL_REST_BYTES = 20;
 
     private final int count;
     private final boolean brief;
+    private final Copies copies;
+    private final LongSupplier time;
     private final WriteReply.Builder rest;
     private final List<WriteDetail> details = new ArrayList<>(0);
+    private @Nullable BitSet doubtedMarks;
 
     // What every write has, until the lists are laid out.
     private int commonOutcome;
@@ -38,18 +44,31 @@ final class EncodedReply {
     private int outcomesAt;
     private int snapshotsAt;
 
-    EncodedReply(Writes request) {
+    /** @param stampTime gives the time for the reply, if the request wants it */
+    EncodedReply(Writes request, LongSupplier stampTime) {
+        time = request.wantsTime() ? stampTime : () -> 0;
+        copies = request.copies();
         count = request.count();
         brief = request.wantsBriefReply();
         rest = WriteReply.newBuilder().setNumber(request.number());
     }
 
-    /** The reply to a request that was not let in. Its writes are not looked at, so that a refusal costs little. */
-    static ByteString refusal(Writes request, String reason, int retryAfterMs) {
-        var refusal = new EncodedReply(request);
+    /** The reply to a request that was not let in. Its writes are not checked, so that a refusal costs little. */
+    public static ByteString refusal(Writes request, LongSupplier stampTime, String reason, int retryAfterMs) {
+        var refusal = new EncodedReply(request, stampTime);
+        if (request.copies() == Copies.MARKS) {
+            request.forEachMark(refusal::onMark);
+        }
         refusal.setAll(Outcome.REFUSED_VALUE, 0);
         refusal.setFailure(reason, retryAfterMs);
         return refusal.finish();
+    }
+
+    void onMark(int index) {
+        if (copies == Copies.MARKS) {
+            doubtedMarks = doubtedMarks == null ? new BitSet() : doubtedMarks;
+            doubtedMarks.set(index);
+        }
     }
 
     int count() {
@@ -77,7 +96,16 @@ final class EncodedReply {
         rest.setReason(reason).setRetryAfterMs(retryAfterMs);
     }
 
+    /** This node's copy of the writes applies at no later snapshot. */
+    void setUntil(long snapshot) {
+        rest.setUntil(snapshot);
+    }
+
     ByteString finish() {
+        rest.setTime(time.getAsLong());
+        if (rest.getRetryAfterMs() != 0 && (copies == Copies.ALL || doubtedMarks != null)) {
+            allowForOtherCopies();
+        }
         if (brief && lists == null && commonOutcome == Outcome.APPLIED_VALUE) {
             return rest.setAllAppliedAt(commonSnapshot).build().toByteString();
         }
@@ -89,6 +117,19 @@ final class EncodedReply {
         byte[] whole = length <= bytes.length ? bytes : Arrays.copyOf(bytes, length);
         System.arraycopy(encoded, 0, whole, restAt, encoded.length);
         return UnsafeByteOperations.unsafeWrap(whole, 0, length);
+    }
+
+    /** Another copy of a write that failed here may have applied, or may do so at any time. */
+    private void allowForOtherCopies() {
+        byte[] bytes = lists();
+        for (int index = 0; index < count; index++) {
+            int outcome = bytes[outcomesAt + index];
+            if ((outcome == Outcome.REFUSED_VALUE || outcome == Outcome.UNKNOWN_VALUE)
+                    && (doubtedMarks == null || doubtedMarks.get(index))) {
+                bytes[outcomesAt + index] = Outcome.UNKNOWN_VALUE;
+                rest.clearUntil();
+            }
+        }
     }
 
     private byte[] lists() {

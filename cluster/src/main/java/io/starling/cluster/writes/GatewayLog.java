@@ -3,7 +3,7 @@ package io.starling.cluster.writes;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.starling.api.v1.Outcome;
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.GrowthLimit;
@@ -17,9 +17,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,8 +143,7 @@ final class GatewayLog {
             while (mayTake(loadBytes) && bytes < Mail.ENOUGH_BYTES) {
                 PackedRequest request = (live.isEmpty() ? loads : live).removeFirst();
                 if (request.isLive() && request.arrival.earliestNanos() - floorNanos < 0) {
-                    request.fail(
-                            Outcome.REFUSED, "The writes waited while this node was out of touch. Send them again.");
+                    request.refuse("The writes waited while this node was out of touch. Send them again.");
                 } else {
                     requests.add(request);
                     gatherSeconds.accept((env.nanos() - request.admittedNanos) / 1e9);
@@ -208,21 +207,10 @@ final class GatewayLog {
                 .setPacked(times.madeBefore(packedNanos));
     }
 
-    /** Whether a large live request looks like failing. Results are stale by now, and must not turn fresh when it does. */
-    boolean isLargeOneLate(long nowNanos) {
-        return open.stream()
-                .filter(batch -> batch.allowanceNanos > 0 && nowNanos - batch.madeNanos > PATIENCE_NANOS / 3)
-                .flatMap(batch -> batch.requests.stream())
-                .anyMatch(request -> request.isLive() && request.isLarge());
-    }
-
-    /** Whether a live request that was let in by then has not got through, in the time after which it is sent again. */
-    boolean isLiveOneOverdue(long admittedByNanos, long nowNanos) {
-        return Stream.concat(
-                        live.stream(),
-                        open.stream().filter(this::isUncommitted).flatMap(batch -> batch.requests.stream()))
-                .filter(request -> request.isLive() && request.admittedNanos - admittedByNanos <= 0)
-                .anyMatch(request -> nowNanos - request.admittedNanos > RESEND_NANOS);
+    /** Gives at least the live ones among the requests that have had no reply. */
+    void forEachUnanswered(Consumer<PackedRequest> action) {
+        live.forEach(action);
+        open.forEach(batch -> batch.requests.forEach(action));
     }
 
     void expire() {
@@ -245,9 +233,11 @@ final class GatewayLog {
                     end(); // Nobody would send it again, and no later batch can be committed without it.
                 }
                 if (givenUp) {
-                    onVoid(batch);
+                    congestion.onVoid(batch.bytes, now);
                 }
-                batch.failAsUnknown(why);
+                // Its log has committed it or has ended, so no beat will get it more time.
+                long until = Snapshots.lastForBatch(times.newest());
+                batch.requests.forEach(request -> request.giveUp(why, until));
             }
         }
         refuse(live, ageNanos, why);
@@ -256,7 +246,7 @@ final class GatewayLog {
 
     private void refuse(ArrayDeque<PackedRequest> queue, long ageNanos, String why) {
         while (!queue.isEmpty() && env.nanos() - queue.getFirst().admittedNanos >= ageNanos) {
-            queue.removeFirst().fail(Outcome.REFUSED, why);
+            queue.removeFirst().refuse(why);
         }
     }
 
@@ -287,18 +277,11 @@ final class GatewayLog {
     /** What a sealed log did not commit never applies, so it can go into the next one. */
     private void takeBackVoid() {
         while (!open.isEmpty() && isUncommitted(open.getLast())) {
-            onVoid(open.getLast());
+            congestion.onVoid(open.getLast().bytes, env.nanos());
             List<PackedRequest> requests = open.removeLast().requests;
             for (int i = requests.size() - 1; i >= 0; i--) {
                 queueOf(requests.get(i)).addFirst(requests.get(i));
             }
-        }
-    }
-
-    private void onVoid(OpenBatch batch) {
-        congestion.onVoid(batch.bytes, env.nanos());
-        if (env.nanos() - batch.madeNanos > RESEND_NANOS) {
-            batch.requests.forEach(request -> request.wasStuck = true);
         }
     }
 

@@ -1,7 +1,6 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.Cursor;
-import io.starling.api.v1.Outcome;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -112,10 +111,6 @@ final class OpenBatch {
         exceptions.forEach(this::except);
         requests.forEach(request -> request.reply(outcome.getSnapshot()));
         return true;
-    }
-
-    void failAsUnknown(String why) {
-        requests.forEach(request -> request.fail(Outcome.UNKNOWN, why));
     }
 
     /** The results count rows through all requests, in rising order. */

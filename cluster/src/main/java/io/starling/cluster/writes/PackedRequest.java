@@ -2,7 +2,6 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
-import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -17,11 +16,11 @@ final class PackedRequest {
     final Arrival arrival;
     final long admittedNanos;
 
+    /** When it left its sender, if its stamp tells, and else when it may have arrived. */
+    final long sentNanos;
+
     /** Valid until the reply. */
     final SortedRows rows;
-
-    /** Whether it was long on its way and did not get through. One that only waited out a pause of its node was not. */
-    boolean wasStuck;
 
     private final EncodedReply outcomes;
     private final Listener listener;
@@ -36,6 +35,7 @@ final class PackedRequest {
 
     PackedRequest(
             Arrival arrival,
+            long sentNanos,
             long nowNanos,
             SortedRows rows,
             EncodedReply outcomes,
@@ -43,6 +43,7 @@ final class PackedRequest {
             Consumer<ByteString> reply) {
         this.arrival = arrival;
         this.admittedNanos = nowNanos;
+        this.sentNanos = sentNanos;
         this.rows = rows;
         this.outcomes = outcomes;
         this.listener = listener;
@@ -51,11 +52,6 @@ final class PackedRequest {
 
     boolean isLive() {
         return arrival.kind() == Arrival.Kind.LIVE;
-    }
-
-    /** Whether it is more than a batch's worth. */
-    boolean isLarge() {
-        return rows.bytes() > Mail.ENOUGH_BYTES;
     }
 
     /** The invalid ones too. */
@@ -99,8 +95,18 @@ final class PackedRequest {
         reply.accept(outcomes.finish());
     }
 
-    /** Replies with {@code REFUSED} or {@code UNKNOWN}. */
-    void fail(Outcome outcome, String why) {
+    /** For one that is in no batch which may still be committed. */
+    void refuse(String why) {
+        fail(Outcome.REFUSED, why);
+    }
+
+    /** For one that may apply, but not after this snapshot. */
+    void giveUp(String why, long until) {
+        outcomes.setUntil(until);
+        fail(Outcome.UNKNOWN, why);
+    }
+
+    private void fail(Outcome outcome, String why) {
         fill(outcome, 0);
         outcomes.setFailure(why, RETRY_AFTER_MS);
         reply(0);

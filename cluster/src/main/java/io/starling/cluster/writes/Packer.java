@@ -49,6 +49,9 @@ final class Packer {
                     WriteRules.checkFixTime(write, live, cut.getSnapshot() / 1000 - shift);
                 }
                 shards[index] = (byte) rows.add(write);
+                if (write.hasMark()) {
+                    reply.onMark(index);
+                }
             } catch (BadInput bad) {
                 shards[index] = INVALID;
                 reply.set(index, Outcome.INVALID_VALUE, 0);

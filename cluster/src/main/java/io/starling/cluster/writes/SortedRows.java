@@ -1,8 +1,13 @@
 package io.starling.cluster.writes;
 
+import com.google.protobuf.ByteString;
+import io.starling.cluster.debts.Debts.Owed;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.shards.Shards;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** One request's rows in the order of their shards. It is filled again for a later request. */
 final class SortedRows {
@@ -71,6 +76,21 @@ final class SortedRows {
 
     int write(int shard, int row) {
         return writes[firstRows[shard] + row];
+    }
+
+    /** Copies of some of the rows. */
+    List<Owed> pick(Sample sample) {
+        List<Owed> picked = new ArrayList<>();
+        for (int shard = 0, row = 0, start = 0; shard < Shards.COUNT; shard++) {
+            for (; row < firstRows[shard + 1]; row++) {
+                int end = Row.end(bytes, start, bytes());
+                if (sample.has(row)) {
+                    picked.add(new Owed(shard, ByteString.copyFrom(bytes, start, end - start)));
+                }
+                start = end;
+            }
+        }
+        return picked;
     }
 
     /** Copies one shard's rows, and returns the offset after them. */

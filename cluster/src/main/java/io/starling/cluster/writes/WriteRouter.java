@@ -5,6 +5,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.cuts.Lease;
+import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -21,6 +22,7 @@ import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,10 @@ public final class WriteRouter implements Actor, WritePort {
     private final Lease lease = new Lease();
     private final ShardMap shardMap = new ShardMap();
     private final SnapshotTimes times = new SnapshotTimes();
+    private final Packers packers;
+    private final Entrance entrance;
+    private final Debts debts;
+    private final MissingWrites missing;
     private final OfferedRate rate;
     private final RequestQueue requests;
     private final GatewayLog log;
@@ -47,7 +53,11 @@ public final class WriteRouter implements Actor, WritePort {
     public WriteRouter(Env env) {
         this.env = env;
         rate = new OfferedRate(env, TICK_NANOS);
-        requests = new RequestQueue(env, lease, this::onArrivals);
+        debts = new Debts(env);
+        packers = new Packers(env);
+        missing = new MissingWrites(debts, packers);
+        requests = new RequestQueue(env, this::onArrivals);
+        entrance = new Entrance(env, lease, packers, requests, missing);
         log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
         sources = new SourceDesk(env, lease, this::wantCut);
         beats = new Beats(env, requests, log, times, sources);
@@ -65,6 +75,11 @@ public final class WriteRouter implements Actor, WritePort {
     }
 
     @Override
+    public long stampTime() {
+        return entrance.stampTime();
+    }
+
+    @Override
     public void attach(Intake next) {
         beats.attach(next);
     }
@@ -73,13 +88,13 @@ public final class WriteRouter implements Actor, WritePort {
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
         if (request.hasQueue() && arrival.kind() != Arrival.Kind.BULK) {
             if (request.isBehind() && request.count() == 0) {
-                ByteString empty = new EncodedReply(request).finish();
+                ByteString empty = new EncodedReply(request, this::stampTime).finish();
                 sources.sayBehindAndWait(() -> reply.accept(empty));
                 return;
             }
             sources.sayBehind(request.isBehind());
         }
-        requests.offer(request, arrival, reply);
+        entrance.offer(request, arrival, reply);
     }
 
     @Override
@@ -102,10 +117,19 @@ public final class WriteRouter implements Actor, WritePort {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
             case CUTS -> onNotice(from, message.getCuts());
-            case REPORT -> beats.onReport(message.getReport());
+            case REPORT -> onReport(message.getReport());
+            case DEBTS -> debts.onFindings(message.getDebts());
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}
+        }
+    }
+
+    private void onReport(Report report) {
+        if (report.hasLeader()) {
+            debts.onLeader(report.getLeader());
+        } else {
+            beats.onReport(report);
         }
     }
 
@@ -129,9 +153,9 @@ public final class WriteRouter implements Actor, WritePort {
         log.onLimit(notice.getGrowthLimit());
         log.onRecord(notice.getWriter());
         log.resend(false);
-        requests.prepare(notice);
+        packers.onNotice(notice);
+        entrance.onNotice(message.getCluster(), notice);
         lease.onCut(cut);
-        requests.onNotice(notice);
         reads.onCut(cut);
         beats.onNotice(from, notice);
     }
@@ -181,7 +205,9 @@ public final class WriteRouter implements Actor, WritePort {
             lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
         }
         log.expire();
-        long perSecond = rate.report(requests.takeOffered());
+        long now = env.nanos();
+        log.forEachUnanswered(request -> missing.onUnanswered(request, now, TICK_NANOS));
+        long perSecond = rate.report(entrance.takeOffered());
         if (!log.isIdle() || requests.bytes() > 0) {
             beats.want();
         }

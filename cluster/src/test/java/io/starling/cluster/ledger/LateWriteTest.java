@@ -6,29 +6,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import io.starling.api.v1.WriteReply;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LateWriteTest {
-    @Test
-    @ExpectedToFail(
-            value = "limit-5: a write may apply after its sender was told `unknown`",
-            withExceptions = AssertionError.class)
-    void aWriteThatEndedUnknownDoesNotApplyLater() {
+    /** The gateway is lost once it has replied, so no leader hears that it has given the write up. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "15000, false"})
+    void anUnknownWriteAppliesByTheSnapshotInItsReplyOrNever(int furtherPauseMs, boolean applies) {
         var cluster = new LedgerCluster(3);
         cluster.loaded = false;
         cluster.run(2000);
         LEDGERS.forEach(name -> cluster.world.node(name).pause());
-        var car = Write.newBuilder().setId("car").setSeq(1).setLon(1).setLat(2).build();
-        if (cluster.write(car).getOutcomes(0) != Outcome.UNKNOWN) {
-            throw new IllegalStateException("The write was not sent on.");
-        }
-
+        WriteReply reply = cluster.write(
+                Write.newBuilder().setId("car").setSeq(1).setLon(1).setLat(2).build());
+        assertThat(reply.getOutcomes(0)).isEqualTo(Outcome.UNKNOWN);
+        cluster.world.node("gateway").pause();
+        cluster.world.network().isolate(List.of("gateway"));
+        cluster.run(furtherPauseMs);
         LEDGERS.forEach(name -> cluster.world.node(name).resume());
+        cluster.run(3000);
+        cluster.world.network().heal();
+        cluster.world.node("gateway").resume();
         cluster.run(10_000);
-
-        assertThat(cluster.<GetReply>call(reply -> cluster.router.get("car", reply))
-                        .hasObject())
-                .isFalse();
+        GetReply car = cluster.call(then -> cluster.router.get("car", then));
+        assertThat(car.getObject().getReported()).isLessThanOrEqualTo(reply.getUntil());
+        assertThat(car.hasObject()).isEqualTo(applies);
     }
 }

@@ -24,6 +24,9 @@ class NarrowLinkTest {
     private static final List<String> ALL = List.of("a", "b", "c");
     private static final int STEP_MS = 50;
 
+    /** By then, results no longer wait for a write that failed and was not sent again. */
+    private static final int GIVEN_UP_MS = 11_000;
+
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;
     private final String gateway;
@@ -96,13 +99,13 @@ class NarrowLinkTest {
         assertThat(car).extracting(Reply::outcome).contains(Outcome.APPLIED);
         assertThat(staleCuts).containsOnly(true);
 
-        drive(3000);
+        drive(GIVEN_UP_MS);
         assertThat(staleCuts).endsWith(false);
     }
 
     @ParameterizedTest(name = "{0} ms apart")
     @ValueSource(ints = {100, 500, 1500})
-    void andForOneOfAClientsSizeFromItsSecondFailureOn(int pauseMs) {
+    void andBetweenTheTriesOfOneOfAClientsSize(int pauseMs) {
         largestBytes = 100_000;
         anotherGatewayIsBusy = true;
         for (int tries = 1; tries <= 5; tries++) {
@@ -119,12 +122,11 @@ class NarrowLinkTest {
 
         assertThat(others).extracting(Reply::outcome).containsOnly(Outcome.REFUSED);
         assertThat(staleCuts).containsOnly(true);
-        drive(3000);
+        drive(GIVEN_UP_MS);
         assertThat(staleCuts).endsWith(false);
     }
 
     @Test
-    @ExpectedToFail(value = "heart-1: one failure looks like a hiccup", withExceptions = AssertionError.class)
     void andFromItsFirstFailureOn() {
         largestBytes = 100_000;
         anotherGatewayIsBusy = true;
@@ -145,7 +147,7 @@ class NarrowLinkTest {
         });
         largestBytes = 2 << 20;
         send(Kind.LIVE, 40_000, others);
-        drive(7000);
+        drive(7000 + GIVEN_UP_MS);
         assertThat(staleCuts).contains(true);
         staleCuts.clear();
         car.clear();
@@ -159,11 +161,11 @@ class NarrowLinkTest {
     }
 
     @Test
-    void norForWritesThatFailSinceTheirGatewayPausesAgainAndAgain() {
+    void norForOvertakenWritesThatFailSinceTheirGatewayPausesAgainAndAgain() {
         anotherGatewayIsBusy = true;
         for (int pauses = 0; pauses < 4; pauses++) {
             world.node(gateway).pause();
-            send(Kind.LIVE, 1, others);
+            nodes.send(gateway, world.nanos(), Kind.LIVE, outcome -> others.add(new Reply(outcome, 0)));
             world.runFor(millis(300));
             world.node(gateway).resume();
             drive(2200);
@@ -187,7 +189,7 @@ class NarrowLinkTest {
 
         assertThat(others).first().extracting(Reply::outcome).isEqualTo(Outcome.REFUSED);
         assertThat(applied()).isEqualTo(3);
-        drive(4000);
+        drive(GIVEN_UP_MS);
         assertThat(staleCuts).endsWith(false);
     }
 

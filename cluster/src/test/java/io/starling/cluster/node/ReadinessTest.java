@@ -10,20 +10,18 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.QueryPort;
-import io.starling.cluster.port.Writes;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
-/** A gateway that keeps refusing live writes is either unready and hangs up, or makes results stale. */
+/** A gateway that keeps refusing live writes is unready and hangs up. Results are stale unless its senders leave. */
 class ReadinessTest {
     private static final List<String> ALL = List.of("a", "b", "c", "d", "e");
 
@@ -60,8 +58,9 @@ class ReadinessTest {
     @Test
     void aGatewayThatReachesOnlyTheLeaderIsUnreadyWithinASecondAndMakesNobodyStale() {
         cutFromAllButTheLeader();
-        write(Arrival.Kind.LIVE, 1000, () -> {});
+        write(Arrival.Kind.LIVE, 1000, this::writeAtTheBystander);
         write(Arrival.Kind.LIVE, 3000, () -> {
+            writeAtTheBystander();
             assertThat(unready(victim)).isPresent();
             assertThat(unready(bystander)).isEmpty();
             assertThat(shedding).isFalse();
@@ -102,36 +101,29 @@ class ReadinessTest {
             cutFromAllButTheLeader();
         }
         delay(eachWayMs);
-        write(Arrival.Kind.LIVE, 13_000 + 4 * eachWayMs, () -> {});
-        write(Arrival.Kind.LIVE, 7000, () -> assertThat(shedding).isTrue());
+        write(Arrival.Kind.LIVE, 500 + eachWayMs, () -> {});
+        write(Arrival.Kind.LIVE, 20_000, () -> assertThat(shedding).isTrue());
         assertThat(nodes.status(bystander).orElseThrow().getProblemsList())
-                .contains("Gateway " + victim + " keeps refusing writes, so results are stale.");
-        world.runFor(millis(2500 + eachWayMs));
+                .anyMatch(problem -> problem.startsWith("Live writes that were sent to " + victim));
+        writeAtTheBystander();
+        world.runFor(millis(500));
         assertThat(shedding).isFalse();
     }
 
     /** As nginx does, which leaves a node only for a reply's status. The senders' retries go to other nodes. */
-    @Test
-    void aBalancerThatKeepsGivingAnUnreadyGatewayItsShareMakesNobodyStale() {
-        cutFromAllButTheLeader();
-        world.runFor(millis(1000));
-        var request = WriteRequest.newBuilder()
-                .addWrites(Write.newBuilder().setId("car").setSeq(1).setLon(13).setLat(52));
-        var writes = nodes.ports(victim).writes();
-        for (int ms = 0; ms < 15_000; ms += 100) {
-            writes.write(Writes.of(request.build()).balanced(true), Arrival.live(writes.nanos()), reply -> {});
-            world.runFor(millis(100));
-            assertThat(shedding).isFalse();
-        }
-    }
-
-    @Test
-    void aSenderThatTriesAnUnreadyGatewayNowAndThenMakesNobodyStale() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 2500})
+    void aBalancerThatKeepsGivingAnUnreadyGatewayItsShareMakesNobodyStale(int apartMs) {
         cutFromAllButTheLeader();
         world.runFor(millis(1000));
         for (int ms = 0; ms < 25_000; ms += 100) {
-            if (ms % 2500 == 0) {
-                nodes.send(victim, ++seq, Arrival.Kind.LIVE, outcome -> {});
+            if (ms % apartMs == 0) {
+                long own = ++seq;
+                nodes.send(
+                        victim,
+                        own,
+                        Arrival.Kind.LIVE,
+                        refused -> nodes.send(bystander, own, Arrival.Kind.LIVE, outcome -> {}));
             }
             world.runFor(millis(100));
             assertThat(shedding).isFalse();
@@ -202,6 +194,7 @@ class ReadinessTest {
         }
         for (int ms = 0; ms < 8000; ms += 100) {
             nodes.ports(victim).writes().write(request.build(), reply -> {});
+            world.after(millis(250), () -> nodes.ports(bystander).writes().write(request.build(), reply -> {}));
             writeAtTheBystander();
             world.runFor(millis(100));
             if (ms >= 2000) {
@@ -243,65 +236,6 @@ class ReadinessTest {
         write(Arrival.Kind.OBSTRUCTED, 1000, () -> assertThat(shedding).isFalse());
         write(Arrival.Kind.DELAYED, 1000, () -> {});
         assertThat(shedding).isTrue();
-    }
-
-    @Test
-    void aSlowSenderWhoIsAlwaysRefusedMakesResultsStaleBesideOthersWhoAreNot() {
-        for (int attempt = 0; attempt < 8; attempt++) {
-            List<Boolean> stale = new ArrayList<>();
-            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, outcome -> {});
-            write(Arrival.Kind.LIVE, 600, () -> stale.add(shedding));
-            assertThat(stale).endsWith(attempt >= 2);
-            if (attempt != 2) {
-                assertThat(stale).containsOnly(attempt > 2);
-            }
-        }
-        write(Arrival.Kind.LIVE, 1500, () -> {});
-        assertThat(shedding).isFalse();
-    }
-
-    @Test
-    void oneRefusalAtEachOfManyNodesThatStandByMakesNothingStale() {
-        for (int passer = 1; passer <= 8; passer++) {
-            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, passer, outcome -> {});
-            write(Arrival.Kind.LIVE, 600, () -> assertThat(shedding).isFalse());
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"DELAYED", "OVERDUE"})
-    void aSenderWhoIsLateAtSeveralNodesThatStandByInTurnMakesResultsStale(Arrival.Kind kind) {
-        for (int attempt = 0; attempt < 16; attempt++) {
-            nodes.send(victim, ++seq, kind, 1 + attempt % 4, outcome -> {});
-            write(Arrival.Kind.LIVE, 700, () -> {});
-            assertThat(shedding).isEqualTo(attempt >= 8);
-        }
-        write(Arrival.Kind.LIVE, 1500, () -> {});
-        assertThat(shedding).isFalse();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "doors-3: a gateway forgets late writes after 45 s, if they took under 150 ms",
-            withExceptions = AssertionError.class)
-    void aSenderWhoIsAlwaysLateButSeldomTriesMakesResultsStale() {
-        List<Boolean> stale = new ArrayList<>();
-        for (int attempt = 0; attempt < 3; attempt++) {
-            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, 1, outcome -> {});
-            write(Arrival.Kind.LIVE, 46_000, () -> stale.add(shedding));
-        }
-        assertThat(stale).contains(true);
-    }
-
-    @Test
-    void hiccupsOfANodeThatStandsByAndMostlyPassesInTimeMakeNothingStale() {
-        for (int hiccup = 0; hiccup < 5; hiccup++) {
-            nodes.send(victim, ++seq, Arrival.Kind.DELAYED, 1, outcome -> {});
-            for (int i = 0; i < 3; i++) {
-                nodes.send(victim, ++seq, Arrival.Kind.LIVE, 1, outcome -> {});
-                write(Arrival.Kind.LIVE, 1000, () -> assertThat(shedding).isFalse());
-            }
-        }
     }
 
     @Test

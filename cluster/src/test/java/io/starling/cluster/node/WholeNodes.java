@@ -45,16 +45,11 @@ public final class WholeNodes {
 
     /** Sends a report of the object "car". */
     public void send(String gateway, long seq, Arrival.Kind kind, Consumer<Outcome> then) {
-        send(gateway, seq, kind, 0, then);
-    }
-
-    public void send(String gateway, long seq, Arrival.Kind kind, int passer, Consumer<Outcome> then) {
         var request = WriteRequest.newBuilder()
                 .addWrites(
                         Write.newBuilder().setId("car").setSeq(seq).setLon(13).setLat(52));
         var writes = ports(gateway).writes();
-        writes.write(
-                request.build(), new Arrival(writes.nanos(), kind, passer), reply -> then.accept(reply.getOutcomes(0)));
+        writes.write(request.build(), new Arrival(writes.nanos(), kind), reply -> then.accept(reply.getOutcomes(0)));
     }
 
     public Outcome place(String gateway, long seq) {
@@ -65,7 +60,7 @@ public final class WholeNodes {
         var writes = ports(gateway).writes();
         return await(then -> writes.write(
                 WriteRequest.newBuilder().addWrites(write).build(),
-                new Arrival(writes.nanos(), Arrival.Kind.LIVE, 0),
+                new Arrival(writes.nanos(), Arrival.Kind.LIVE),
                 reply -> then.accept(reply.getOutcomes(0))));
     }
 

@@ -443,6 +443,22 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aResultFromWhenWritesWereMissingStaysStaleOnceTheyHaveApplied() {
+        Rig rig = new Rig(3, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig);
+        subscriber.watch("south-west", nearest(-9 * Town.STEP_E7, 1, 0), false, 0);
+        subscriber.watch("north-east", nearest((Town.STEPS + 9) * Town.STEP_E7, 1, 0), false, 0);
+        rig.shedding = true;
+        rig.world.runFor(millis(200));
+        rig.world.node("h3").pause();
+        rig.world.runFor(millis(100));
+        rig.shedding = false;
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(300))).isFalse();
+        rig.world.node("h3").resume();
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
+    }
+
+    @Test
     void aLateHostAddsNoResultsAndInAnOverloadNoExceptions() {
         Rig rig = new Rig(3, OBJECTS);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);

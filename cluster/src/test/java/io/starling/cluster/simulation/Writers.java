@@ -11,6 +11,7 @@ import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.model.WriteRules;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,10 @@ final class Writers {
 
         int attempts;
         int unrefusedAttempts;
+
+        /** Of each attempt that has had its reply from a gateway: the last snapshot at which it can have applied. */
+        final List<Long> lastChances = new ArrayList<>();
+
         boolean appliedByKnownAttempt;
 
         /** The library has sent it more than once in one call. */
@@ -220,6 +225,11 @@ final class Writers {
                 if (errand.arrivals.isEmpty()) {
                     throw broken(errand, "was called a duplicate, but no attempt can have applied it");
                 }
+                if (errand.lastChances.size() == errand.attempts
+                        && errand.snapshot > Collections.max(errand.lastChances)) {
+                    throw broken(
+                            errand, "applied after the last snapshots that its replies named, " + errand.lastChances);
+                }
                 long arrivedByNanos = errand.arrivals.get(errand.arrivals.size() - 1);
                 history.settled(
                         new Timeline.Event(errand.write, errand.snapshot, errand.outcome == Outcome.APPLIED),
@@ -346,8 +356,17 @@ final class Writers {
                 if (outcome != Outcome.REFUSED && outcome != Outcome.UNKNOWN) {
                     gateway.served("an outcome to a write", arrivedNanos);
                 }
+                batch.get(i).lastChances.add(lastChance(reply, i));
                 take(i, outcome, reply.getSnapshots(i));
             }
+        }
+
+        private static long lastChance(WriteReply reply, int index) {
+            return switch (reply.getOutcomes(index)) {
+                case UNKNOWN -> reply.getUntil();
+                case APPLIED, CONFLICT, SUPERSEDED -> reply.getSnapshots(index);
+                default -> 0;
+            };
         }
 
         private void onResults(WriteResults results) {

@@ -12,11 +12,11 @@ class AdmissionTest {
 
     private final NodeRoom room = new NodeRoom(86 << 20);
     private final Admission admission = new Admission(room, 0);
-    private final Refusals refusals = new Refusals();
     private final ArrayDeque<Long> queue = new ArrayDeque<>();
     private long nowNanos;
     private int served;
     private int refused;
+    private long refusedNanos;
     private long lastWaitNanos;
 
     /** The snapshot of each request that the regions have yet to index. */
@@ -44,14 +44,13 @@ class AdmissionTest {
                     queue.add(nowNanos);
                 } else {
                     refused++;
-                    refusals.onRefused(nowNanos);
+                    refusedNanos = nowNanos;
                 }
             }
             for (int j = 0; j < capacity && !queue.isEmpty(); j++, served++) {
                 long admittedNanos = queue.remove();
                 lastWaitNanos = nowNanos - admittedNanos;
                 admission.onReplied(ROWS, 0, admittedNanos, nowNanos);
-                refusals.onApplied();
                 feed.add(nowNanos);
             }
         }
@@ -67,9 +66,9 @@ class AdmissionTest {
         run(3000, 2, 1, 8);
         assertThat(served).isEqualTo(3000);
         assertThat(lastWaitNanos).isLessThan(300 * MILLI);
-        assertThat(refusals.keepComing(nowNanos)).isTrue();
+        assertThat(stillRefuses()).isTrue();
         run(1000, 1, 2, 8);
-        assertThat(refusals.keepComing(nowNanos)).isFalse();
+        assertThat(stillRefuses()).isFalse();
     }
 
     @Test
@@ -103,6 +102,10 @@ class AdmissionTest {
         assertThat(fillMiB(true)).isEqualTo(32);
     }
 
+    private boolean stillRefuses() {
+        return nowNanos - refusedNanos <= 300 * MILLI;
+    }
+
     private int fillMiB(boolean live) {
         int mib = 0;
         for (; admission.admit(1, live); mib++) {
@@ -127,9 +130,9 @@ class AdmissionTest {
         assertThat(indexed).isGreaterThan(9800);
         assertThat(refused).isGreaterThan(9000);
         assertThat(regionLagNanos()).isLessThan(500 * MILLI);
-        assertThat(refusals.keepComing(nowNanos)).isTrue();
+        assertThat(stillRefuses()).isTrue();
         run(1000, 1, 8, 2);
-        assertThat(refusals.keepComing(nowNanos)).isFalse();
+        assertThat(stillRefuses()).isFalse();
         assertThat(regionLagNanos()).isZero();
     }
 
@@ -140,22 +143,8 @@ class AdmissionTest {
         run(600, 2, 4, 3);
         assertThat(refused).isZero();
         run(3000, 2, 4, 1);
-        assertThat(refusals.keepComing(nowNanos)).isTrue();
+        assertThat(stillRefuses()).isTrue();
         assertThat(regionLagNanos()).isLessThan(500 * MILLI);
-    }
-
-    @Test
-    void oneBurstOfRefusalsMakesNobodyStaleButASenderThatIsAlwaysRefusedDoes() {
-        refusals.onRefused(0);
-        refusals.onRefused(200 * MILLI);
-        refusals.onApplied();
-        assertThat(refusals.keepComing(210 * MILLI)).isFalse();
-        refusals.onRefused(1000 * MILLI);
-        assertThat(refusals.keepComing(1010 * MILLI)).isFalse();
-        refusals.onRefused(2000 * MILLI);
-        assertThat(refusals.keepComing(2900 * MILLI)).isTrue();
-        refusals.onApplied();
-        assertThat(refusals.keepComing(2900 * MILLI)).isFalse();
     }
 
     @Test

@@ -278,7 +278,7 @@ final class SharedPort {
             inside.passedHere = true;
             inside.surplus = surplus;
             inside.mayBeNode = false;
-            context.pipeline().addLast(StampedBytes.decoder(connection, link), inside);
+            context.pipeline().addLast(StampedBytes.decoder(connection), inside);
             context.pipeline().remove(this);
         }
 

@@ -315,7 +315,7 @@ class BalancerTest {
 
     @Test
     @ExpectedToFail(
-            value = "limit-5: a write that waits in a balancer makes no result stale",
+            value = "an assumption: a write without a stamp that waits in a balancer makes no result stale",
             withExceptions = AssertionError.class)
     void aWriteThatWaitedInABalancerNeverAppliesBehindFreshResults() throws Exception {
         try (var balancer = new Cable(gateway.port);
@@ -549,15 +549,17 @@ class BalancerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "limit-4: behind a proxy that repeats and shows no sign of itself, a refused write may have applied",
-            withExceptions = AssertionError.class)
-    void aWriteThatAProxyHasRepeatedWithoutAWordIsNotCalledRefused() throws Exception {
-        gateway.post("/v1/write", UPDATE);
+    void aMarkThatAProxyHasRepeatedWithoutAWordIsNotCalledRefused() throws Exception {
+        String claim = "{\"op\":\"mark\",\"id\":\"car\",\"key\":\"ride\",\"add\":[\"busy\"]}\n";
+        gateway.post("/v1/write", claim);
         near.outage = Optional.of("cut off");
 
-        assertThat(node.post("/v1/write", UPDATE).body()).doesNotContain("\"refused\"");
+        assertThat(node.post("/v1/write", claim + UPDATE).body().lines())
+                .satisfiesExactly(
+                        mark -> assertThat(mark).contains("\"unknown\"").doesNotContain("until"),
+                        report -> assertThat(report).contains("\"refused\""));
+        assertThat(node.post("/v1/write", claim, "Starling-May-Repeat", "false").body())
+                .contains("\"refused\"");
     }
 
     @Test

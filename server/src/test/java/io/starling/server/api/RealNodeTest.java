@@ -89,6 +89,25 @@ class RealNodeTest {
     }
 
     @Test
+    void aWriteThatComesAfterItsDeadlineIsRefusedWithTheTimeForItsRetry() throws Exception {
+        String report = "{\"op\":\"update\",\"id\":\"stamped\",\"seq\":1,\"lon\":-120,\"lat\":-61}";
+        String path = "/v1/write?live=false"; // So that the other tests' results stay fresh.
+        long sent = served.get("/readyz")
+                        .headers()
+                        .firstValueAsLong("Starling-Time")
+                        .orElseThrow()
+                - 60_000;
+
+        var late = served.post(path, report, "Starling-Sent", "" + sent, "Starling-Deadline", "" + (sent + 1000));
+        long now = late.headers().firstValueAsLong("Starling-Time").orElseThrow();
+        var retry = served.post(path, report, "Starling-Sent", "" + now, "Starling-Deadline", "" + (now + 600_000));
+
+        assertThat(late.body()).contains("\"refused\"", "deadline");
+        assertThat(retry.body()).contains("\"applied\"");
+        assertThat(served.post(path, report, "Starling-Sent", "soon").body()).contains("whole milliseconds");
+    }
+
+    @Test
     void aCountIsToldWhenItChangesAndAnIdIsFollowedAnywhere() throws Exception {
         String report = "{\"op\":\"update\",\"id\":\"followed\",\"seq\":%d,\"lon\":%s,\"lat\":-33}";
         String watch = "{\"op\":\"watch\",\"query\":\"q\",%s}";

@@ -22,8 +22,8 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.writes.EncodedReply;
 import io.starling.model.WriteFields;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -101,13 +101,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
                 .or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
         if (refusal.isPresent()) {
             refusals.add(refusal.get());
-            reply.accept(WriteReply.newBuilder()
-                    .addAllOutcomes(Collections.nCopies(request.count(), Outcome.REFUSED))
-                    .addAllSnapshots(Collections.nCopies(request.count(), 0L))
-                    .setRetryAfterMs(250)
-                    .setReason(refusal.get())
-                    .build()
-                    .toByteString());
+            reply.accept(EncodedReply.refusal(request, this::stampTime, refusal.get(), 250));
             return;
         }
         var applied = WriteReply.newBuilder().setNumber(request.number());

@@ -76,8 +76,9 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
         WriteReply reply = event.reply(WriteReply.parser());
         for (int i = 0; i < request.getWritesCount(); i++) {
             var attempt = event.succeeded()
-                    ? new Operation.Attempt(event, reply.getOutcomes(i), reply.getSnapshots(i), detail(reply, i))
-                    : new Operation.Attempt(event, Outcome.UNKNOWN, 0, WriteDetail.getDefaultInstance());
+                    ? new Operation.Attempt(
+                            event, reply.getOutcomes(i), reply.getSnapshots(i), detail(reply, i), reply.getUntil())
+                    : new Operation.Attempt(event, Outcome.UNKNOWN, 0, WriteDetail.getDefaultInstance(), 0);
             fleet.life(request.getWrites(i).getId()).add(request.getWrites(i), i, attempt);
             findings.count("writes " + attempt.outcome().name().toLowerCase(Locale.ROOT));
             times.shown.note(event.got(), attempt.snapshot(), event);

@@ -171,6 +171,12 @@ final class Fleet {
                         event,
                         () -> life.id + ": one of " + span.doubts + " had applied by " + span.goneBy + ", and none at "
                                 + span.stillKnownAt);
+            } else if (span.goneBy != Long.MAX_VALUE
+                    && span.doubted.stream().noneMatch(attempt -> attempt.mayApplyAt(span.stillKnownAt + 1))) {
+                findings.add(
+                        Violation.APPLIED_TOO_LATE,
+                        event,
+                        () -> life.id + ": one of " + span.doubted + " applied after " + span.stillKnownAt);
             }
         }
         return known || doubted;

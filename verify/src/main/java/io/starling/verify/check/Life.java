@@ -24,6 +24,9 @@ final class Life {
         /** What the state may have turned into, by writes whose fate nobody told. */
         final List<State> doubts = new ArrayList<>();
 
+        /** The attempts of those writes. */
+        final List<Attempt> doubted = new ArrayList<>();
+
         long stillKnownAt;
         long goneBy = Long.MAX_VALUE;
 
@@ -260,6 +263,12 @@ final class Life {
         if (snapshot <= shown.snapshot()) {
             findings.add(Violation.SNAPSHOT_WENT_BACK, event, () -> operation + " was sent after " + shown);
         }
+        if (snapshot > shown.snapshot()
+                && operation.attempts.stream()
+                        .noneMatch(attempt -> attempt.mayApplyAt(snapshot)
+                                && times.shown.before(attempt.event().sent()).snapshot() < snapshot)) {
+            findings.add(Violation.APPLIED_TOO_LATE, event, () -> operation + " applied at " + snapshot);
+        }
         var last = spans.lastEntry();
         if (snapshot < last.getKey()) {
             findings.add(
@@ -275,6 +284,7 @@ final class Life {
     private void doubt(Operation operation, Times times) {
         findings.count("writes in doubt");
         Span last = spans.lastEntry().getValue();
+        last.doubted.addAll(operation.attempts);
         last.doubts.add(last.state.after(
                 operation.write, times.shown.before(operation.first.sent()).snapshot(), false));
         if (operation.isMark() && operation.write.hasTtlSeconds()) {

@@ -9,7 +9,12 @@ import java.util.List;
 
 /** One write, with every attempt to send it. */
 final class Operation {
-    record Attempt(Event event, Outcome outcome, long snapshot, WriteDetail detail) {
+    record Attempt(Event event, Outcome outcome, long snapshot, WriteDetail detail, long until) {
+        /** Whether its reply leaves room for it to have applied the write at this snapshot. */
+        boolean mayApplyAt(long applied) {
+            return outcome != Outcome.REFUSED && (outcome != Outcome.UNKNOWN || until == 0 || applied <= until);
+        }
+
         /** For a superseded write, the version that beat it. */
         Version stored() {
             return new Version(detail.getEpoch(), detail.getSeq());

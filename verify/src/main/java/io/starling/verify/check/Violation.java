@@ -21,6 +21,8 @@ public enum Violation {
     REFUSED_BUT_APPLIED,
     /** Answers disagree about whether, or when, an unknown write applied. */
     UNKNOWN_BOTH_WAYS,
+    /** An unknown write applied after the last snapshot that its reply named. */
+    APPLIED_TOO_LATE,
     WRONG_OUTCOME,
     /** Racing claims had two winners or none where one was due, or a holder renewed what was not its own. */
     WRONG_CLAIM,

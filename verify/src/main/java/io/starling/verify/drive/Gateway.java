@@ -5,6 +5,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.GetRequest;
@@ -129,10 +130,10 @@ final class Gateway {
     }
 
     /** The head of a POST in HTTP/1.0, whose reply is not chunked and ends with the connection. */
-    String head(String path, int bodyBytes) {
+    String head(String path, int bodyBytes, boolean mayRepeat) {
         String authorization = target.token().isEmpty() ? "" : "Authorization: Bearer " + target.token() + "\r\n";
-        return "POST " + path + " HTTP/1.0\r\nHost: " + address + "\r\n" + authorization + "Content-Length: "
-                + bodyBytes + "\r\n\r\n";
+        return "POST " + path + " HTTP/1.0\r\nHost: " + address + "\r\n" + authorization
+                + WriteHeaders.MAY_REPEAT.name() + ": " + mayRepeat + "\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
     }
 
     private void record(Event event, Status status) {

@@ -1,6 +1,9 @@
 package io.starling.verify.drive;
 
+import io.grpc.Metadata;
 import io.grpc.stub.ClientCallStreamObserver;
+import io.grpc.stub.MetadataUtils;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
@@ -31,13 +34,15 @@ final class GatewayWrites implements Route {
     }
 
     private final Gateway gateway;
+    private final Failover cluster;
     private final Loop loop;
     private final TreeMap<Long, Open> open = new TreeMap<>();
     private @Nullable ClientCallStreamObserver<WriteRequest> stream;
     private long numbers;
     private int generation;
 
-    GatewayWrites(Gateway gateway) {
+    GatewayWrites(Gateway gateway, Failover cluster) {
+        this.cluster = cluster;
         this.gateway = gateway;
         this.loop = gateway.loop;
     }
@@ -80,8 +85,11 @@ final class GatewayWrites implements Route {
     private ClientCallStreamObserver<WriteRequest> stream() {
         if (stream == null) {
             int mine = generation;
-            stream = (ClientCallStreamObserver<WriteRequest>)
-                    gateway.stub.write(new Replies<WriteReply>(this::onReply, status -> {
+            var headers = new Metadata();
+            headers.put(WriteHeaders.MAY_REPEAT, String.valueOf(!cluster.isNode(gateway.address)));
+            stream = (ClientCallStreamObserver<WriteRequest>) gateway.stub
+                    .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+                    .write(new Replies<WriteReply>(this::onReply, status -> {
                         if (mine == generation) {
                             giveUp();
                         }

@@ -103,7 +103,7 @@ final class HttpWrites implements Route {
         byte[] body = (FILLER.repeat(filler) + lines).getBytes(UTF_8);
         try (Socket socket = gateway.connect(SOCKET_BYTES)) {
             OutputStream out = socket.getOutputStream();
-            out.write(gateway.head("/v1/write", body.length + BLANK_WRITES * BLANKS.length)
+            out.write(gateway.head("/v1/write", body.length + BLANK_WRITES * BLANKS.length, !waiting.direct)
                     .getBytes(UTF_8));
             out.write(body);
             for (int i = 0; i < BLANK_WRITES; i++) {

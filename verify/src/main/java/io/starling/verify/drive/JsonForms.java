@@ -74,6 +74,7 @@ final class JsonForms {
                     .setReason(WriteDetail.Reason.valueOf(
                             line.path("reason").asText("no_reason").toUpperCase(Locale.ROOT))));
         }
+        reply.setUntil(Math.max(reply.getUntil(), line.path("until").asLong()));
         reply.addOutcomes(Outcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)))
                 .addSnapshots(line.path("snapshot").asLong());
     }

@@ -87,7 +87,7 @@ public final class Recorder {
 
     private void start(BooleanSupplier over) {
         for (Gateway gateway : gateways) {
-            routes.add(new GatewayWrites(gateway));
+            routes.add(new GatewayWrites(gateway, failover));
             httpRoutes.add(
                     new HttpWrites(gateway, failover, threads, () -> inputs.chance(FILLED_SHARE) ? fillerLines : 0));
             for (boolean overWebSocket : List.of(false, true)) {

@@ -45,6 +45,15 @@ final class Script {
         return write(write, WriteReply.newBuilder().addOutcomes(outcome).addSnapshots(snapshot));
     }
 
+    Script unknownUntil(Write.Builder write, long until) {
+        return write(
+                write,
+                WriteReply.newBuilder()
+                        .addOutcomes(Outcome.UNKNOWN)
+                        .addSnapshots(0)
+                        .setUntil(until));
+    }
+
     /** The last exchange was the Java client's. */
     Script byClient() {
         Event last = events.remove(events.size() - 1);

@@ -141,6 +141,18 @@ class VerdictTest {
                                 .query(nearest(1), 30, bad ? B : A)
                                 .query(nearest(1), 40, bad ? A : B)),
                 new Case(
+                        "an unknown write shows after its last snapshot",
+                        Violation.APPLIED_TOO_LATE,
+                        (s, bad) -> s.unknownUntil(update("a", 2, 3), bad ? 30 : 31)
+                                .query(nearest(1), 30, A)
+                                .query(nearest(1), 40, B)),
+                new Case(
+                        "a retry finds that an unknown write applied after its last snapshot",
+                        Violation.APPLIED_TOO_LATE,
+                        (s, bad) -> s.unknownUntil(update("a", 2, 3), bad ? 29 : 30)
+                                .query(nearest(1), 40, B)
+                                .write(update("a", 2, 3), DUPLICATE, 30)),
+                new Case(
                         "an old epoch wins",
                         SEQUENCE_WENT_BACK,
                         (s, bad) -> s.write(update("a", 1, 3).setEpoch(bad ? 2 : 1), APPLIED, 30)

@@ -36,13 +36,12 @@ final class MarkEffects {
     void mark(Table table, int found, Row row, byte[] bytes) {
         Mark mark = row.payload(bytes, Mark.parser());
         boolean release = isKeyedRelease(row, mark);
-        if (!release && !WriteRules.needsKey(mark)) {
+        long operation = operation(row, bytes);
+        byte[] name = nameOfKey(row, bytes, mark, operation);
+        if (name == null) {
             answer(table, mark, markOnce(table, found, row, bytes, mark, null), table.snapshot);
             return;
         }
-        long operation = IdBytes.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
-        byte[] name = MarkKeys.name(
-                bytes, row.idOffset, row.idLength, release ? keyOfRelease(operation) : mark.getKeyBytes());
         MarkKeys.FirstUse first = table.keys.find(name, table.snapshot);
         if (first == null) {
             Verdict verdict = markOnce(table, found, row, bytes, mark, name);
@@ -69,6 +68,22 @@ final class MarkEffects {
         } else {
             exceptions.invalid(RowResult.Fault.KEY_REUSED);
         }
+    }
+
+    /** The name under which a table remembers this mark once it has an outcome, or null if it has no key. */
+    static byte @Nullable [] nameOfKey(Row row, byte[] bytes) {
+        return nameOfKey(row, bytes, row.payload(bytes, Mark.parser()), operation(row, bytes));
+    }
+
+    private static byte @Nullable [] nameOfKey(Row row, byte[] bytes, Mark mark, long operation) {
+        if (isKeyedRelease(row, mark)) {
+            return MarkKeys.name(bytes, row.idOffset, row.idLength, keyOfRelease(operation));
+        }
+        return WriteRules.needsKey(mark) ? MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes()) : null;
+    }
+
+    private static long operation(Row row, byte[] bytes) {
+        return IdBytes.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
     }
 
     private static boolean isKeyedRelease(Row row, Mark mark) {

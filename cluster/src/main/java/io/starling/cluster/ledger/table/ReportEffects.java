@@ -214,17 +214,17 @@ final class ReportEffects {
         }
     }
 
-    private static boolean changesTags(Table table, int labels, Row row, byte[] bytes) {
+    static boolean changesTags(Table table, int labels, Row row, byte[] bytes) {
         return row.hasPayload
                 && !LabelSet.hasTags(table.labelSets.idBytes(labels), bytes, row.payloadOffset, row.payloadLength);
     }
 
-    private static boolean isNewer(Table table, int found, Row row) {
+    static boolean isNewer(Table table, int found, Row row) {
         return found == IdIndex.ABSENT || table.pages.record(found).compareTo(row.epoch, row.seq) > 0;
     }
 
     /** A report without a fix time never is, since it looks just like the first of a new object. */
-    private static boolean isBehindHorizon(Table table, Row row, byte[] bytes) {
+    static boolean isBehindHorizon(Table table, Row row, byte[] bytes) {
         return row.follows(RowRule.HORIZON)
                 && row.fixTime != Row.NO_FIX_TIME
                 && table.horizon.hides(row, bytes, row.fixTime * 1000 - CLOCK_LEAD_MICROS, Version.of(row));

@@ -30,6 +30,10 @@ public final class Timeline {
 
     private long newestReported;
     private boolean shedding;
+
+    /** Earlier snapshots may lack writes that were overdue, even once those have applied. */
+    private long lastShedding;
+
     private long roundNanos;
 
     public Timeline(Env env) {
@@ -39,6 +43,7 @@ public final class Timeline {
     public void onCut(Cut cut) {
         lease.onCut(cut);
         shedding = cut.getShedding();
+        lastShedding = shedding ? cut.getSnapshot() : lastShedding;
         if (snapshots.size() == KEPT_CUTS) {
             snapshots.removeElements(0, KEPT_CUTS / 2);
             arrivedNanos.removeElements(0, KEPT_CUTS / 2);
@@ -113,6 +118,7 @@ public final class Timeline {
     /** The newest watermark counts too, since a source that was registered later may have been behind already. */
     private boolean isFresh(int cut, long nowNanos) {
         return cut >= 0
+                && snapshots.getLong(cut) >= lastShedding
                 && nowNanos - coveredNanos.getLong(cut) <= STALE_NANOS
                 && nowNanos - watermarkNanos.getLong(cut) <= WatermarkTimes.STALE_NANOS
                 && nowNanos - watermarkNanos.topLong() <= WatermarkTimes.STALE_NANOS;

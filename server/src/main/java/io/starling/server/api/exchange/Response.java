@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** The answer to one request. It has a length when it goes out in one piece, and is chunked otherwise. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which ends the exchange.
@@ -57,6 +58,7 @@ public final class Response {
     private final HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, HEADERS);
     private volatile boolean keepAlive;
     private volatile boolean started;
+    private Consumer<HttpHeaders> lastHeaders = headers -> {};
     private volatile boolean ended;
     private final AtomicInteger postedWrites = new AtomicInteger();
     private volatile long waitingSince = Budget.NOT_WAITING;
@@ -245,8 +247,14 @@ public final class Response {
         return request.method().equals(HttpMethod.HEAD);
     }
 
+    /** For headers that should be as new as they can be. */
+    public void beforeStart(Consumer<HttpHeaders> add) {
+        lastHeaders = add;
+    }
+
     private void start(boolean delimited) {
         started = true;
+        lastHeaders.accept(headers());
         // A client that was not invited may or may not send its body, so what comes next cannot be told apart.
         keepAlive = keepAlive && delimited && !awaitsContinue;
         headers().set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);

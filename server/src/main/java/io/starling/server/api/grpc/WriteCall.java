@@ -8,6 +8,7 @@ import io.grpc.Status;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.WriteHeaders;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
@@ -42,14 +43,13 @@ final class WriteCall extends RepliedCall<Writes> {
     private final WritePort writes;
     private final Set<Role> roles;
     private final Writer writer;
-    private final boolean mayRepeat;
+    private final Copies copies;
 
     WriteCall(Start start, WritePort writes, Set<Role> roles) {
         super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
-        mayRepeat = Repeats.arePossible(
-                name -> start.headers().get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)));
+        copies = Repeats.possible(name -> start.headers().get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)));
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
     }
 
@@ -91,10 +91,7 @@ final class WriteCall extends RepliedCall<Writes> {
             fail(Status.PERMISSION_DENIED, "RESTORE and FORGET: " + Authority.denial(roles, Role.ADMIN));
         } else {
             Consumer<ByteString> reply = expectReply(request.count() + REQUEST_WEIGHT);
-            writes.write(
-                    request.balanced(mayRepeat),
-                    arrival(),
-                    mayRepeat ? sure -> reply.accept(Repeats.withoutRefusals(sure)) : reply);
+            writes.write(request.withCopies(copies), arrival(), reply);
         }
     }
 

@@ -49,7 +49,7 @@ final class RequestChecks {
         HttpHeaders headers = exchange.response.headers();
         if (origin != null) {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
-                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "starling-cluster")
+                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "starling-cluster, starling-time")
                     .set(HttpHeaderNames.VARY, "origin");
         }
         if (!exchange.request.method().equals(HttpMethod.OPTIONS)
@@ -59,7 +59,8 @@ final class RequestChecks {
         checkSite(exchange);
         headers.set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id")
+                        "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id,"
+                                + " starling-sent, starling-deadline")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;
     }

@@ -76,6 +76,7 @@ final class Routes {
 
     private Exchange.Use<Exchange> check(Exchange exchange) throws IOException {
         checks.nameCluster(exchange);
+        exchange.response.beforeStart(headers -> StampHeaders.tellTime(headers, ports.writes()));
         RequestChecks.checkFraming(exchange);
         HttpRequest request = exchange.request;
         if (checks.allowsPage(exchange)) {

@@ -5,7 +5,9 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.FastThreadLocal;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.model.Limits;
@@ -78,7 +80,8 @@ final class WriteBody implements Body, Lines.Taker {
     private final WritePort writes;
     private final LineSplitter splitter;
     private final Budget disk;
-    private final boolean mayRepeat;
+    private final Copies copies;
+    private final Stamp stamp;
 
     /** Those whose lines have not been written. */
     private final ArrayDeque<Batch> kept = new ArrayDeque<>(2);
@@ -101,7 +104,8 @@ final class WriteBody implements Body, Lines.Taker {
         this.exchange = exchange;
         this.writes = writes;
         this.disk = disk;
-        mayRepeat = Repeats.arePossible(exchange.request.headers()::get);
+        stamp = StampHeaders.read(exchange.request.headers());
+        copies = Repeats.possible(exchange.request.headers()::get);
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
@@ -174,7 +178,7 @@ final class WriteBody implements Body, Lines.Taker {
                         line instanceof Line.Bad bad
                                 ? bad
                                 : new Line.Bad("op must be update, remove or mark here; watches go to /v1/watch"),
-                        mayRepeat);
+                        copies != Copies.NONE);
     }
 
     private OutcomeLines lines() {
@@ -200,11 +204,13 @@ final class WriteBody implements Body, Lines.Taker {
         keptLines += batch.lines.size();
         withinBudget = exchange.memory.add(batch.lines.heldBytes());
         ByteBuilder request = REQUEST.get();
-        writes.write(new Writes(request.array(), request.size()).balanced(mayRepeat), batch.oldest, encoded -> {
-            WriteReply reply =
-                    Encodings.parse(WriteReply.parser(), mayRepeat ? Repeats.withoutRefusals(encoded) : encoded);
-            exchange.run(() -> batch.reply = reply);
-        });
+        writes.write(
+                new Writes(request.array(), request.size()).withCopies(copies).stamped(stamp),
+                batch.oldest,
+                encoded -> {
+                    WriteReply reply = Encodings.parse(WriteReply.parser(), encoded);
+                    exchange.run(() -> batch.reply = reply);
+                });
     }
 
     @Override

@@ -114,9 +114,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
     }
 
     /** Its bytes come through such a node. Returns what must be told, before each piece, when that may have arrived there. */
-    public LongConsumer expectStamps(int passer) {
+    public LongConsumer expectStamps() {
         holdAllowance();
-        stamps = new Stamps(this, passer);
+        stamps = new Stamps(this);
         return stamps::onStamp;
     }
 
@@ -302,10 +302,6 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     boolean isReading() {
         return reading;
-    }
-
-    int passer() {
-        return stamps == null ? 0 : stamps.passer;
     }
 
     boolean wasDelayedElsewhere() {

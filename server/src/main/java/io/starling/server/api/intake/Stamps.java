@@ -14,17 +14,13 @@ final class Stamps implements Backlog {
     /** Time enough to work off what the sockets held when a caller read on. */
     private static final long EXCUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** Tells that node from others. */
-    final int passer;
-
     private final Connection connection;
     private long stampNanos = Long.MIN_VALUE;
     private long heardNanos;
     private boolean firstOfRead = true;
     private volatile long excusedNanos = Long.MIN_VALUE;
 
-    Stamps(Connection connection, int passer) {
-        this.passer = passer;
+    Stamps(Connection connection) {
         this.connection = connection;
     }
 

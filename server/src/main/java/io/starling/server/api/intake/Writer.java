@@ -37,7 +37,7 @@ public final class Writer {
     /** Of a request whose last byte has just been read. */
     public Arrival arrival() {
         long earliestNanos = connection.earliestNanos();
-        return new Arrival(earliestNanos, kind(earliestNanos), connection.passer());
+        return new Arrival(earliestNanos, kind(earliestNanos));
     }
 
     public boolean isLive() {

@@ -17,6 +17,7 @@ public final class OutcomeLines {
     private static final byte[] SNAPSHOT = ascii(",\"snapshot\":");
     private static final byte[] EXPIRES = ascii(",\"expires\":");
     private static final byte[] EXPIRED = ascii(",\"expired\":true");
+    private static final byte[] UNTIL = ascii(",\"until\":");
     private static final byte[] REASON = ascii(",\"reason\":");
     private static final byte[] RETRY = ascii(",\"retryAfterMs\":");
     private static final byte[] ERROR = ascii(",\"error\":");
@@ -48,7 +49,7 @@ public final class OutcomeLines {
         ends.add(begun.size());
     }
 
-    /** One that found no room is refused, unless a proxy may have sent it to another node too. */
+    /** One that found no room was not read and may be a mark, so it is refused only if no other copy can exist. */
     public void add(Line.Bad line, boolean mayRepeat) {
         ByteBuilder out = line.id() == null ? begun.add(ascii("null")) : begun.quoted(line.id());
         if (line.noRoom()) {
@@ -100,6 +101,9 @@ public final class OutcomeLines {
             out.add(ERROR).quoted(detail.getError());
         } else if (outcome == Outcome.REFUSED_VALUE || outcome == Outcome.UNKNOWN_VALUE) {
             out.add(RETRY).whole(reply.getRetryAfterMs()).add(ERROR).quoted(reply.getReason());
+            if (outcome == Outcome.UNKNOWN_VALUE && reply.getUntil() != 0) {
+                out.add(UNTIL).whole(reply.getUntil());
+            }
         } else {
             snapshot(reply.getSnapshots(index), out);
         }

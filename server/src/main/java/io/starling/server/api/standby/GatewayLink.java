@@ -102,11 +102,8 @@ public final class GatewayLink {
         }
     }
 
-    /** The first half of each link's id, by which a gateway knows this node again. */
-    private static final int PROCESS = new SecureRandom().nextInt();
-
     final String address;
-    final long id = (long) PROCESS << Integer.SIZE | Integer.toUnsignedLong(new SecureRandom().nextInt());
+    final long id = new SecureRandom().nextLong();
     private final Home home;
     private final Runnable onUp;
     private final Runnable onOver;

@@ -63,8 +63,8 @@ public final class StampedBytes {
     }
 
     /** Hands the caller's bytes on as they come, each time after telling their stamp. */
-    public static ChannelHandler decoder(Connection connection, long link) {
-        LongConsumer onStamp = connection.expectStamps((int) (link >> Integer.SIZE));
+    public static ChannelHandler decoder(Connection connection) {
+        LongConsumer onStamp = connection.expectStamps();
         return new ByteToMessageDecoder() {
             private long stampNanos;
             private long restBytes;

@@ -1,0 +1,195 @@
+package io.starling.cluster.debts;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
+import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.wire.Debt;
+import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.Unpaid;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntSupplier;
+
+/**
+ * The leader's check of the nodes' debts. A debt counts only once a copy has found it unpaid, so a node that wakes from a
+ * pause and refuses what has long applied elsewhere makes nothing stale.
+ */
+public final class Audit {
+    private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+    private static final long GATHER_NANOS = MILLISECONDS.toNanos(4);
+
+    /** A node hands its next debts over only when earlier ones are gone. Results must not turn fresh in between. */
+    private static final long NEXT_DEBTS_NANOS = MILLISECONDS.toNanos(100);
+
+    /** A node sends again what is not taken. */
+    private static final int MOST_OPEN = 16_384;
+
+    private static final int MOST_PER_ROUND = 1024;
+
+    /** While nothing gets paid, results are stale anyhow, and the ledger may be overloaded. */
+    private static final int LEAST_PER_ROUND = 32;
+
+    private static final class Open {
+        final Address debtor;
+        final Debt debt;
+        final long lapseNanos;
+
+        /** The newest snapshot when it came. That a copy lacked the write before this one says nothing. */
+        final long floor;
+
+        boolean unpaid;
+
+        Open(Address debtor, Debt debt, long floor, long nowNanos) {
+            this.floor = floor;
+            this.debtor = debtor;
+            this.debt = debt;
+            lapseNanos = nowNanos + debt.getLeftNanos();
+        }
+    }
+
+    private final Env env;
+    private final ClusterState state;
+    private final IntSupplier growthLimit;
+    private final Runnable onStale;
+    private final Timer timer;
+    private final Timer gathering;
+    private final List<Open> unasked = new ArrayList<>();
+
+    /** By token, in the order in which they were last asked about. */
+    private final Map<Long, Open> open = new LinkedHashMap<>();
+
+    /** When each node last had an unpaid debt. */
+    private final Map<String, Long> debtors = new TreeMap<>();
+
+    private int perRound = MOST_PER_ROUND;
+
+    /** {@code onStale} runs when results turn stale. */
+    public Audit(Env env, ClusterState state, IntSupplier growthLimit, Runnable onStale) {
+        this.env = env;
+        this.state = state;
+        this.growthLimit = growthLimit;
+        this.onStale = onStale;
+        timer = new Timer(env, this::round);
+        gathering = new Timer(env, this::askAboutNewOnes);
+    }
+
+    public void stop() {
+        timer.cancel();
+        gathering.cancel();
+    }
+
+    /** The nodes whose debts make results stale. */
+    public List<String> debtors() {
+        return List.copyOf(debtors.keySet());
+    }
+
+    public boolean isAnyUnpaid() {
+        return !debtors.isEmpty();
+    }
+
+    public void onMessage(Address from, DebtMessage message) {
+        take(from, message.getDebtsList());
+        settle(message.getPaidList());
+        for (Unpaid unpaid : message.getUnpaidList()) {
+            Open found = open.get(unpaid.getToken());
+            if (found != null && unpaid.getSnapshot() >= found.floor) {
+                onUnpaid(found);
+            }
+        }
+    }
+
+    private void take(Address debtor, List<Debt> debts) {
+        for (Debt debt : debts) {
+            if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
+                var added = new Open(debtor, debt, state.snapshot(), env.nanos());
+                open.put(debt.getToken(), added);
+                unasked.add(added);
+            }
+        }
+        gathering.setBy(env.nanos() + GATHER_NANOS);
+        keepGoing();
+    }
+
+    private void askAboutNewOnes() {
+        ask(unasked);
+        unasked.clear();
+    }
+
+    private void settle(List<Long> tokens) {
+        Map<Address, DebtMessage.Builder> receipts = new LinkedHashMap<>();
+        for (long token : tokens) {
+            Open paid = open.remove(token);
+            if (paid != null) {
+                receipts.computeIfAbsent(paid.debtor, debtor -> DebtMessage.newBuilder())
+                        .addPaid(token);
+                perRound = Math.min(MOST_PER_ROUND, perRound + LEAST_PER_ROUND);
+            }
+        }
+        receipts.forEach(this::send);
+    }
+
+    private void onUnpaid(Open debt) {
+        debt.unpaid = true;
+        if (debtors.isEmpty()) {
+            onStale.run();
+        }
+        debtors.put(debt.debtor.node(), env.nanos());
+    }
+
+    private void round() {
+        long now = env.nanos();
+        open.values().stream()
+                .filter(debt -> debt.unpaid)
+                .map(debt -> debt.debtor.node())
+                .distinct()
+                .forEach(node -> debtors.put(node, now));
+        debtors.values().removeIf(nanos -> now - nanos >= NEXT_DEBTS_NANOS);
+        open.values().removeIf(debt -> now - debt.lapseNanos >= 0);
+        List<Open> inTurn = open.values().stream().limit(perRound).toList();
+        for (Open debt : inTurn) {
+            open.remove(debt.debt.getToken());
+            open.put(debt.debt.getToken(), debt);
+        }
+        ask(inTurn);
+        perRound = isAnyUnpaid() ? LEAST_PER_ROUND : MOST_PER_ROUND;
+        keepGoing();
+    }
+
+    /** Asks all copies of each debt's shard, so that a lost one costs no time. */
+    private void ask(List<Open> debts) {
+        List<Shard> shards = state.configuration().shards();
+        Map<Address, DebtMessage.Builder> questions = new LinkedHashMap<>();
+        for (Open each : debts) {
+            if (each.debt.getRow().isEmpty()) {
+                onUnpaid(each);
+            } else if (each.debt.getShard() < shards.size()) {
+                for (String node : shards.get(each.debt.getShard()).getReplicasList()) {
+                    questions
+                            .computeIfAbsent(
+                                    new Address(node, Address.LEDGER),
+                                    copy -> DebtMessage.newBuilder().setGrowthLimit(growthLimit.getAsInt()))
+                            .addDebts(each.debt);
+                }
+            }
+        }
+        questions.forEach(this::send);
+    }
+
+    private void keepGoing() {
+        if (!open.isEmpty() || isAnyUnpaid()) {
+            timer.setBy(env.nanos() + ROUND_NANOS);
+        }
+    }
+
+    private void send(Address to, DebtMessage.Builder message) {
+        env.send(to, Envelope.newBuilder().setDebts(message).build());
+    }
+}

@@ -1,0 +1,190 @@
+package io.starling.cluster.debts;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Debt;
+import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Envelope;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One node's debts. It hands those that are due to the leader, oldest first and a limited number at a time. */
+public final class Debts {
+    /** A retry has this long to apply. The rest of the promised 500 ms is for the audit and the way to the subscribers. */
+    public static final long GRACE_NANOS = MILLISECONDS.toNanos(400);
+
+    /** A sender who has not tried again for this long has given the write up. */
+    public static final long GIVEN_UP_NANOS = SECONDS.toNanos(10);
+
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
+    /**
+     * Debts share a connection with the node's beats, and the writes may have failed since its links lose large packets or
+     * are narrow. So they go in single small packets, with pauses between.
+     */
+    private static final int PACKET_BYTES = 800;
+
+    private static final long PACKET_NANOS = MILLISECONDS.toNanos(1);
+
+    /** A message may be lost, and a new leader knows of no debts. */
+    private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
+
+    private static final int MOST_WAITING_BYTES = 2 << 20;
+    private static final int MOST_HANDED_BYTES = 64 << 10;
+    private static final int OVERHEAD_BYTES = 100;
+
+    /** A write, as a packed row. */
+    public record Owed(int shard, ByteString row) {
+        /** Stands for a write that is late, but that this node cannot name. */
+        public static final Owed UNNAMED = new Owed(0, ByteString.EMPTY);
+    }
+
+    private record Entry(long token, Owed owed, long dueNanos, long lapseNanos) {
+        int bytes() {
+            return OVERHEAD_BYTES + owed.row.size();
+        }
+
+        Debt.Builder at(long nowNanos) {
+            return Debt.newBuilder()
+                    .setToken(token)
+                    .setShard(owed.shard)
+                    .setRow(owed.row)
+                    .setLeftNanos(lapseNanos - nowNanos);
+        }
+    }
+
+    private final Env env;
+
+    // Guarded by this.
+    private final PriorityQueue<Entry> waiting =
+            new PriorityQueue<>((one, other) -> Long.signum(one.dueNanos - other.dueNanos));
+    private long lastToken;
+    private int waitingBytes;
+    private boolean droppedAny;
+    private boolean ticking;
+
+    // Only the actor's thread changes these.
+    private final Map<Long, Entry> handed = new LinkedHashMap<>();
+    private final Set<Entry> unsent = new LinkedHashSet<>();
+    private volatile int handedCount;
+    private @Nullable Address leader;
+    private long resendNanos;
+
+    public Debts(Env env) {
+        this.env = env;
+        lastToken = env.incarnation();
+        resendNanos = env.nanos();
+    }
+
+    /** Any thread may ask. */
+    public synchronized int count() {
+        return waiting.size() + handedCount;
+    }
+
+    /**
+     * Any thread may call it.
+     *
+     * @param dueNanos from when results are stale without these writes
+     * @param lapseNanos from when nobody waits for them any longer
+     */
+    public synchronized void add(List<Owed> writes, long dueNanos, long lapseNanos) {
+        for (Owed owed : writes) {
+            var entry = new Entry(++lastToken, owed, dueNanos, lapseNanos);
+            waiting.add(entry);
+            waitingBytes += entry.bytes();
+        }
+        while (waitingBytes > MOST_WAITING_BYTES) {
+            takeOldest();
+            droppedAny = true;
+        }
+        if (!ticking && !writes.isEmpty()) {
+            ticking = true;
+            env.execute(this::tick);
+        }
+    }
+
+    /** That node leads now, or has been elected again. */
+    public void onLeader(String node) {
+        leader = new Address(node, Address.SEQUENCER);
+        resendNanos = env.nanos();
+        handOver();
+    }
+
+    public void onFindings(DebtMessage findings) {
+        findings.getPaidList().forEach(handed::remove);
+    }
+
+    private void tick() {
+        handOver();
+        if (goesOnTicking()) {
+            env.schedule(unsent.isEmpty() ? TICK_NANOS : PACKET_NANOS, this::tick);
+        }
+    }
+
+    private synchronized boolean goesOnTicking() {
+        ticking = !waiting.isEmpty() || !handed.isEmpty();
+        return ticking;
+    }
+
+    private void handOver() {
+        long now = env.nanos();
+        var message = DebtMessage.newBuilder();
+        handed.values().removeIf(entry -> now - entry.lapseNanos >= 0);
+        if (now - resendNanos >= 0) {
+            resendNanos = now + RESEND_NANOS;
+            unsent.addAll(handed.values());
+            if (takeDroppedAny()) { // Nobody will check those, so they must not pass for paid.
+                message.addDebts(
+                        Debt.newBuilder().setToken(env.random().nextLong()).setLeftNanos(2 * RESEND_NANOS));
+            }
+        }
+        takeDue(now);
+        handedCount = handed.size();
+        int bytes = 0;
+        for (Iterator<Entry> next = unsent.iterator(); next.hasNext() && bytes < PACKET_BYTES; next.remove()) {
+            Entry entry = next.next();
+            if (handed.containsKey(entry.token)) {
+                Debt debt = entry.at(now).build();
+                message.addDebts(debt);
+                bytes += debt.getSerializedSize();
+            }
+        }
+        if (leader != null && message.getDebtsCount() > 0) {
+            env.send(leader, Envelope.newBuilder().setDebts(message).build());
+        }
+    }
+
+    private synchronized boolean takeDroppedAny() {
+        boolean any = droppedAny;
+        droppedAny = false;
+        return any;
+    }
+
+    private synchronized void takeDue(long nowNanos) {
+        int bytes = handed.values().stream().mapToInt(Entry::bytes).sum();
+        while (bytes < MOST_HANDED_BYTES && !waiting.isEmpty() && nowNanos - waiting.element().dueNanos >= 0) {
+            Entry entry = takeOldest();
+            if (nowNanos - entry.lapseNanos < 0) {
+                handed.put(entry.token, entry);
+                unsent.add(entry);
+                bytes += entry.bytes();
+            }
+        }
+    }
+
+    private Entry takeOldest() {
+        Entry entry = waiting.remove();
+        waitingBytes -= entry.bytes();
+        return entry;
+    }
+}

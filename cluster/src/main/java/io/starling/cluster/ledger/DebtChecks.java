@@ -1,0 +1,32 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.table.Lacks;
+import io.starling.cluster.wire.Debt;
+import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Envelope;
+
+/** Tells the leader which of the writes that failed at some node this node's copies still lack. */
+final class DebtChecks {
+    private DebtChecks() {}
+
+    static Envelope answer(DebtMessage question, ShardCopies copies) {
+        var findings = DebtMessage.newBuilder();
+        var row = new Row();
+        row.limit = question.getGrowthLimit();
+        for (Debt debt : question.getDebtsList()) {
+            ShardCopy copy = copies.get(debt.getShard());
+            if (copy == null) {
+                continue;
+            }
+            byte[] bytes = debt.getRow().toByteArray();
+            row.read(bytes, 0);
+            if (!Lacks.isMissing(copy.table, row, bytes)) {
+                findings.addPaid(debt.getToken());
+            } else {
+                findings.addUnpaidBuilder().setToken(debt.getToken()).setSnapshot(copy.snapshot);
+            }
+        }
+        return Envelope.newBuilder().setDebts(findings).build();
+    }
+}

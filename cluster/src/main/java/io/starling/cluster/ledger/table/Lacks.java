@@ -1,0 +1,50 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.Row;
+
+/** Judges a write that failed on its way to a table. It changes nothing. */
+public final class Lacks {
+    private Lacks() {}
+
+    /** Whether the write would still change the table. One that it would refuse for memory, or call invalid, does not. */
+    public static boolean isMissing(Table table, Row row, byte[] bytes) {
+        int found = table.index.find(bytes, row.idOffset, row.idLength);
+        if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, table.labels(found), 0)) {
+            return false;
+        }
+        return switch (row.op) {
+            case Write.Op.UPDATE_VALUE -> lacksReport(table, found, row, bytes);
+            case Write.Op.REMOVE_VALUE -> isNewerThanTags(table, found, row);
+            case Write.Op.MARK_VALUE -> lacksKey(table, row, bytes);
+            default -> false;
+        };
+    }
+
+    private static boolean lacksReport(Table table, int found, Row row, byte[] bytes) {
+        boolean moves = ReportEffects.isNewer(table, found, row);
+        boolean retags = isNewerThanTags(table, found, row)
+                && ReportEffects.changesTags(table, table.labelsNumber(found), row, bytes);
+        if ((moves && !Growth.allowsPlace(table, found, row))
+                || (!table.isPresent(found) && ReportEffects.isBehindHorizon(table, row, bytes))) {
+            return false;
+        }
+        return retags
+                ? Growth.allows(
+                        table, found, row, table.labels(found).withTags(bytes, row.payloadOffset, row.payloadLength), 0)
+                : moves;
+    }
+
+    /** The tags are never newer than the stored report. */
+    private static boolean isNewerThanTags(Table table, int found, Row row) {
+        return Version.of(row).isAfter(table.versions.of(Versions.Part.TAGS, found));
+    }
+
+    /** A renewal needs no key. It leaves no trace to look for, and changes no result. */
+    private static boolean lacksKey(Table table, Row row, byte[] bytes) {
+        byte[] name = MarkEffects.nameOfKey(row, bytes);
+        return name != null
+                && table.keys.find(name, table.snapshot) == null
+                && Growth.allowsKey(table, row, Growth.roomForKey(table, row, name));
+    }
+}

@@ -1,0 +1,16 @@
+package io.starling.cluster.port;
+
+/**
+ * Which writes of a request may also have been sent to another node, unknown to their caller. This node cannot say of those
+ * that they never apply.
+ */
+public enum Copies {
+    /** The caller has said that there is no other copy. */
+    NONE,
+
+    /** Nobody has said anything. A mark's caller acts on a refusal, by claiming another object, so it gets the doubt. */
+    MARKS,
+
+    /** A proxy is on the way. */
+    ALL
+}

@@ -1,0 +1,43 @@
+package io.starling.cluster.writes;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Writes;
+import io.starling.cluster.wire.CutNotice;
+
+/** Packs requests on their callers' threads, with buffers that are used again. */
+final class Packers {
+    /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
+    private static final int LEAST_WRITES_FOR_SPARES = 32;
+
+    private final Spares<Packer> packers;
+    private final Spares<SortedRows> spareRows;
+    private volatile CutNotice newestCut;
+
+    Packers(Env env) {
+        packers = new Spares<>(Packer::new, Packer::capacity, env.room());
+        spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
+        // A node that stands by gets no cuts, and must tell which of the writes that it refuses are valid.
+        newestCut = CutNotice.newBuilder().setSnapshot(env.wallMicros()).build();
+    }
+
+    /** Fix times are judged by the newest cut, so this must come before the lease lets any request in. */
+    void onNotice(CutNotice notice) {
+        newestCut = notice;
+    }
+
+    /** Returns the valid writes, and notes the others in the reply. */
+    SortedRows pack(Writes request, boolean live, EncodedReply reply) {
+        SortedRows rows = request.count() < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
+        Packer packer = packers.take();
+        packer.pack(request, live, newestCut, rows, reply);
+        packers.give(packer);
+        return rows;
+    }
+
+    /** Takes the rows of a request of so many writes back. */
+    void recycle(SortedRows rows, int writes) {
+        if (writes >= LEAST_WRITES_FOR_SPARES) {
+            spareRows.give(rows);
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package io.starling.cluster.debts;
+
+import static io.starling.cluster.debts.Senders.fleet;
+import static io.starling.cluster.debts.Senders.mark;
+import static io.starling.cluster.debts.Senders.report;
+import static io.starling.cluster.debts.Senders.request;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.cluster.port.Arrival.Kind;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Results are stale while a live write that has failed is missing from the ledger, and only then. */
+class DebtsTest {
+    private long seq;
+
+    static List<Write> writes() {
+        return List.of(
+                report("car", 6),
+                report("car", 1).toBuilder().setEpoch(1).build(),
+                report("newcomer", 0),
+                Write.newBuilder().setOp(Write.Op.REMOVE).setId("car").setSeq(6).build(),
+                mark(Mark.newBuilder().addAdd("busy").setKey("claim")),
+                mark(Mark.newBuilder().addDrop("busy").setHolder("ride").setKey("release")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
+    void theFirstRefusalMakesResultsStaleInTimeAndUntilTheRetryApplies(Write write) {
+        var senders = new Senders(3);
+        senders.call(senders.victim, request(report("car", 5)));
+        senders.refuse(write);
+        assertThat(senders.run(380)).containsOnly(false);
+        senders.run(60);
+        assertThat(senders.run(3000, () -> senders.apply(report("bus", ++seq)))).containsOnly(true);
+        assertThat(senders.nodes.status(senders.bystander).orElseThrow().getProblemsList())
+                .anyMatch(problem -> problem.startsWith("Live writes that were sent to " + senders.victim));
+        senders.apply(write);
+        senders.run(300);
+        assertThat(senders.run(1000)).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
+    void aRetryThatAppliesElsewhereInTimeMakesNothingStale(Write write) {
+        var senders = new Senders(3);
+        senders.refuse(write);
+        senders.run(340);
+        senders.apply(report("van", 1), write);
+        assertThat(senders.run(2000)).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 200", "2500, 200", "10000, 200", "10000, 5"})
+    void resultsStayStaleBetweenTheTriesOfASenderWhoIsAlwaysLate(int apartMs, int lateMs) {
+        var senders = new Senders(3);
+        Runnable otherSender = () -> senders.send(senders.victim, Kind.LIVE, 0, request(report("bus", ++seq)));
+        for (int attempt = 0; attempt < 3; attempt++) {
+            senders.send(senders.victim, Kind.DELAYED, lateMs, request(report("car", 1)));
+            List<Boolean> marks = senders.run(apartMs, otherSender);
+            int due = attempt == 0 ? (460 - lateMs) / Senders.STEP_MS : 0;
+            assertThat(marks.subList(due, marks.size())).containsOnly(true);
+        }
+    }
+
+    @Test
+    void aWriteThatNobodySendsAgainIsGivenUpAndCountsAnewAtItsNextTry() {
+        var senders = new Senders(3);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            senders.refuse(report("car", 1));
+            senders.run(440);
+            assertThat(senders.run(9900)).containsOnly(true);
+            senders.run(500);
+            assertThat(senders.run(36_000)).containsOnly(false);
+        }
+    }
+
+    @Test
+    void writesThatNobodyWaitsForMakeNothingStale() {
+        var senders = new Senders(5);
+        senders.send(senders.victim, Kind.OBSTRUCTED, 0, request(report("car", 1)));
+        senders.refuse(report("", 1), report("car", 1).toBuilder().setLat(91).build());
+        senders.refuse(mark(Mark.newBuilder().addAdd("needs a key")));
+        cutFromAllButTheLeader(senders);
+        senders.run(1500);
+        assertThat(senders.send(senders.victim, Kind.BULK, 0, request(report("car", 1))))
+                .allMatch(reply -> reply.getOutcomes(0) == Outcome.REFUSED)
+                .hasSize(1);
+        assertThat(senders.run(2000)).containsOnly(false);
+    }
+
+    @Test
+    void aValidWriteIsNotHiddenAmongInvalidOnes() {
+        var senders = new Senders(3);
+        Write[] writes = new Write[5000];
+        Arrays.fill(writes, report("", 1));
+        writes[1234] = report("car", 1);
+        senders.refuse(writes);
+        assertThat(senders.run(460)).endsWith(true);
+    }
+
+    @Test
+    void aRequestThatIsRetriedButForOneWriteMakesResultsStale() {
+        var senders = new Senders(3);
+        Write[] writes = fleet("car", 1000, 1);
+        senders.refuse(writes);
+        senders.apply(Arrays.copyOf(writes, 999));
+        senders.run(500);
+        assertThat(senders.run(2000)).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 1", "3, 500"})
+    void oneStuckSenderIsNotHiddenAmongManyWhoseRetriesApply(int requestsPerStep, int cars) {
+        var senders = new Senders(3);
+        Runnable crowd = () -> {
+            seq++;
+            for (int sender = 0; sender < requestsPerStep; sender++) {
+                senders.refuse(fleet("fleet" + sender, cars, seq));
+                senders.apply(fleet("fleet" + sender, cars, seq));
+            }
+        };
+        assertThat(senders.run(1000, crowd)).containsOnly(false);
+        senders.refuse(report("stuck", 1));
+        senders.run(480, crowd);
+        assertThat(senders.run(1000, crowd)).containsOnly(true);
+    }
+
+    @Test
+    void moreRefusalsThanCanBeKeptCostBoundedWorkAndAreNotTakenForPaid() {
+        var senders = new Senders(3);
+        Runnable flood = () -> {
+            for (int sender = 0; sender < 2000; sender++) {
+                senders.refuse(report("car" + sender, ++seq));
+            }
+        };
+        senders.run(460, flood);
+        senders.debtBytes = 0;
+        assertThat(senders.run(1000, flood)).containsOnly(true);
+        assertThat(senders.debtBytes).isLessThan(1 << 20);
+        for (int sender = 0; sender < 2000; sender++) {
+            senders.apply(report("car" + sender, ++seq));
+        }
+        senders.run(1000);
+        assertThat(senders.run(1000)).containsOnly(false);
+    }
+
+    @Test
+    void aSenderWhoStaysOnANodeThatReachesOnlyTheLeaderMakesResultsStaleFromItsFirstWrite() {
+        var senders = new Senders(5);
+        cutFromAllButTheLeader(senders);
+        Runnable drive = () -> {
+            senders.send(senders.victim, Kind.LIVE, 0, request(fleet("car", 20, ++seq)));
+            senders.apply(report("bus", seq));
+        };
+        senders.run(460, drive);
+        assertThat(senders.run(25_000, drive)).containsOnly(true);
+    }
+
+    @Test
+    void soDoesOneWhomANodeThatStandsByRefusesItself() {
+        var senders = new Senders(10);
+        String standby =
+                senders.all.stream().filter(senders::standsBy).findFirst().orElseThrow();
+        Write timed = report("car", 1).toBuilder()
+                .setFixTime(
+                        senders.call(senders.victim, request(report("bus", 1))).getSnapshots(0) / 1000)
+                .build();
+        assertThat(senders.call(standby, request(timed)).getOutcomes(0)).isEqualTo(Outcome.REFUSED);
+        senders.run(460);
+        assertThat(senders.run(1000)).containsOnly(true);
+    }
+
+    @Test
+    void resultsStayStaleThroughAChangeOfLeader() {
+        var senders = new Senders(5);
+        senders.refuse(report("car", 1));
+        senders.run(1000);
+        senders.world.node(senders.leader).powerLoss();
+        assertThat(senders.run(5000)).containsOnly(true);
+        senders.apply(report("car", 2));
+        assertThat(senders.run(500)).endsWith(false);
+    }
+
+    @Test
+    void andThroughTheLossOfTheNodeThatRefused() {
+        var senders = new Senders(5);
+        senders.refuse(report("car", 1));
+        senders.run(1000);
+        senders.world.node(senders.victim).powerLoss();
+        assertThat(senders.run(5000)).containsOnly(true);
+    }
+
+    /** Its own copies have not got the retries yet when it is asked about them. */
+    @ParameterizedTest
+    @ValueSource(ints = {600, 3000, 9000})
+    void aNodeThatReturnsWithRefusalsWhoseRetriesHaveAppliedMakesNothingStale(int awayMs) {
+        var senders = new Senders(3);
+        senders.world.network().isolate(List.of(senders.victim));
+        Runnable drive = () -> {
+            senders.refuse(fleet("car", 100, ++seq));
+            senders.apply(fleet("car", 100, seq));
+        };
+        assertThat(senders.run(awayMs, drive)).containsOnly(false);
+        senders.world.network().heal();
+        assertThat(senders.run(5000)).containsOnly(false);
+    }
+
+    private static void cutFromAllButTheLeader(Senders senders) {
+        for (String other : senders.all) {
+            if (!other.equals(senders.victim) && !other.equals(senders.leader)) {
+                senders.world.network().cut(senders.victim, other);
+                senders.world.network().cut(other, senders.victim);
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package io.starling.cluster.debts;
+
+import static io.starling.cluster.sim.World.millis;
+
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.node.WholeNodes;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Arrival.Kind;
+import io.starling.cluster.port.WritePort;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A cluster, callers that write to it, and a bystander's word on whether all results are stale. */
+final class Senders {
+    static final int STEP_MS = 20;
+
+    final WholeNodes nodes = new WholeNodes();
+    final World world = nodes.world;
+    final List<String> all;
+    final String leader;
+    final String victim;
+    final String bystander;
+    boolean stale;
+    long debtBytes;
+
+    Senders(int count) {
+        all = IntStream.range(0, count).mapToObj(node -> "n" + node).toList();
+        all.forEach(name -> nodes.start(name, all.subList(0, 3)));
+        world.runFor(millis(20_000));
+        leader = nodes.status("n0").orElseThrow().getLeader();
+        List<String> gateways = all.stream()
+                .filter(name -> !name.equals(leader) && !standsBy(name))
+                .toList();
+        victim = gateways.get(0);
+        bystander = gateways.get(1);
+        world.network().tap((from, to, message) -> {
+            if (message.hasCut() && to.node().equals(bystander)) {
+                stale = message.getCut().getShedding();
+            }
+            debtBytes += message.getDebts().getSerializedSize();
+            return message;
+        });
+    }
+
+    static Write report(String id, long seq) {
+        return Write.newBuilder().setId(id).setSeq(seq).setLon(13).setLat(52).build();
+    }
+
+    static Write mark(Mark.Builder mark) {
+        return Write.newBuilder()
+                .setOp(Write.Op.MARK)
+                .setId("car")
+                .setMark(mark)
+                .build();
+    }
+
+    static Write[] fleet(String name, int cars, long seq) {
+        return IntStream.range(0, cars)
+                .mapToObj(car -> report(name + "-" + car, seq))
+                .toArray(Write[]::new);
+    }
+
+    static WriteRequest.Builder request(Write... writes) {
+        return WriteRequest.newBuilder().addAllWrites(List.of(writes));
+    }
+
+    boolean standsBy(String node) {
+        return !nodes.ports(node).admin().duty().gateways().isEmpty();
+    }
+
+    /** The list gets the reply once that has come. */
+    List<WriteReply> send(String node, Kind kind, int waitedMs, WriteRequest.Builder request) {
+        List<WriteReply> reply = new ArrayList<>();
+        WritePort port = nodes.ports(node).writes();
+        port.write(request.build(), new Arrival(port.nanos() - millis(waitedMs), kind), reply::add);
+        return reply;
+    }
+
+    /** The victim refuses them unread. */
+    void refuse(Write... writes) {
+        send(victim, Kind.OVERDUE, 0, request(writes));
+    }
+
+    void apply(Write... writes) {
+        send(bystander, Kind.LIVE, 0, request(writes));
+    }
+
+    WriteReply call(String node, WriteRequest.Builder request) {
+        List<WriteReply> reply = send(node, Kind.LIVE, 0, request);
+        world.runUntil(() -> !reply.isEmpty(), millis(5000));
+        return reply.get(0);
+    }
+
+    /** Returns whether results were stale after each step. */
+    List<Boolean> run(int forMs, Runnable beforeEachStep) {
+        List<Boolean> marks = new ArrayList<>();
+        for (int ms = 0; ms < forMs; ms += STEP_MS) {
+            beforeEachStep.run();
+            world.runFor(millis(STEP_MS));
+            marks.add(stale);
+        }
+        return marks;
+    }
+
+    List<Boolean> run(int forMs) {
+        return run(forMs, () -> {});
+    }
+}

@@ -1,0 +1,73 @@
+package io.starling.cluster.ledger.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.Row;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LacksTest {
+    private static final String CAR = "id:'car' lon:1 lat:2 ";
+    private static final String NEW_ID = "id:'new' seq:0 lon:1 lat:2";
+    private static final String NEW_TAGS = CAR + "seq:6 tags{values:'busy'}";
+    private static final String CLAIM = "id:'car' op:MARK mark{add:'claimed' key:'k'}";
+
+    private final TestTable table = new TestTable();
+
+    LacksTest() {
+        table.write(CAR + "seq:2 tags{values:'free'}", CAR + "seq:5");
+        for (int van = 0; van < 100; van++) {
+            table.write("id:'van" + van + "' seq:1 lon:1 lat:2 tags{values:'free'}");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                NEW_ID,
+                NEW_TAGS,
+                CLAIM,
+                CAR + "seq:6",
+                CAR + "seq:3 tags{values:'busy'}",
+                "id:'car' op:REMOVE seq:3",
+                "id:'car' op:MARK mark{add:'claimed' key:'loses' condition{all:'bus'}}"
+            })
+    void aWriteIsMissingUntilItHasHadItsOutcome(String write) {
+        assertThat(isMissing(write)).isTrue();
+        table.write(write);
+        assertThat(isMissing(write)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                CAR + "seq:4",
+                CAR + "seq:4 tags{values:'free'}",
+                CAR + "seq:1 tags{values:'busy'}",
+                "id:'car' op:REMOVE seq:1",
+                "id:'car' op:MARK ttl_seconds:9 mark{holder:'ride' renew:true}"
+            })
+    void oneThatWouldChangeNoResultIsNot(String write) {
+        assertThat(isMissing(write)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {NEW_ID, NEW_TAGS, CLAIM, "id:'new' op:REMOVE seq:1"})
+    void norIsOneThatThereIsNoMemoryFor(String write) {
+        table.limit = GrowthLimit.of(table.table.weight() - 1024, true);
+        assertThat(table.write(write)).containsExactly(Outcome.REFUSED);
+        assertThat(isMissing(write)).isFalse();
+        assertThat(isMissing(CAR + "seq:6 tags{values:'free'}")).isTrue();
+    }
+
+    private boolean isMissing(String write) {
+        byte[] bytes = TestTable.pack(List.of(TestTable.parse(write))).toByteArray();
+        var row = new Row();
+        row.limit = table.limit;
+        row.read(bytes, 0);
+        return Lacks.isMissing(table.table, row, bytes);
+    }
+}

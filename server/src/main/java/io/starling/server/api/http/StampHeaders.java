@@ -1,0 +1,38 @@
+package io.starling.server.api.http;
+
+import com.google.common.primitives.Longs;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.starling.cluster.port.Stamp;
+import io.starling.cluster.port.WritePort;
+import io.starling.model.BadInput;
+
+/** How a caller learns the cluster's clock over HTTP, and stamps its writes by it. */
+final class StampHeaders {
+    private static final String TIME = "starling-time";
+    private static final String SENT = "starling-sent";
+    private static final String DEADLINE = "starling-deadline";
+
+    private StampHeaders() {}
+
+    static void tellTime(HttpHeaders reply, WritePort writes) {
+        long time = writes.stampTime();
+        if (time != 0) {
+            reply.set(TIME, time);
+        }
+    }
+
+    /** Throws {@link BadInput}. */
+    static Stamp read(HttpHeaders request) {
+        return new Stamp(millis(request, SENT), millis(request, DEADLINE));
+    }
+
+    private static long millis(HttpHeaders request, String name) {
+        String text = request.get(name, "0");
+        Long millis = Longs.tryParse(text);
+        if (millis == null) {
+            throw BadInput.of(
+                    "%s must be whole milliseconds on the clock of %s, not %s", name, TIME, BadInput.quote(text));
+        }
+        return millis;
+    }
+}
