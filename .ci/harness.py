@@ -34,6 +34,7 @@ class Cluster:
     def start_nodes(self) -> None:
         for port in self.ports:
             self.start_node(port)
+        until("the cluster is founded", lambda: self.call(self.ports[0], "/v1/init", "{}")[0] == 200)
 
     def start_node(self, port: int) -> None:
         names = {api: f"127.0.0.1:{api + len(self.ports)}" for api in self.ports}

@@ -36,6 +36,7 @@ def address_of(index: int) -> str:
 @dataclasses.dataclass
 class Launch:
     """How `starling up` started a node."""
+    starling: str
     command: list[str]
     environment: dict[str, str]
 
@@ -48,7 +49,7 @@ def learn_launches(starling: str, nodes: int, folder: pathlib.Path) -> list[Laun
 
     quietly = {"stdout": subprocess.DEVNULL, "check": True}
     subprocess.run([starling, "up", "--nodes", str(nodes), "--dir", folder, "--port", str(PORT)], **quietly)
-    launches = [Launch(words(node, "cmdline"), dict(word.split("=", 1) for word in words(node, "environ")))
+    launches = [Launch(starling, words(node, "cmdline"), dict(word.split("=", 1) for word in words(node, "environ")))
                 for node in range(nodes)]
     subprocess.run([starling, "down", "--dir", folder], **quietly)
     for data in folder.glob("node-*/data"):
@@ -63,7 +64,7 @@ class Node:
         self.name = f"{self.address}:{PORT + GATEWAYS + index}"
         self.api = f"{self.address}:{PORT + index % GATEWAYS}" if "--api" in launch.command else None
         self.folder = folder / f"node-{index}"
-        self.environment = launch.environment
+        self.environment = launch.environment | {"XDG_STATE_HOME": str(self.folder.resolve() / "notes")}
         self.command = self.adapt(launch.command)
         self.process: subprocess.Popen | None = None
         # This process holds the namespace, while the node's own may come and go.
@@ -127,7 +128,8 @@ class Node:
         for process in filter(None, [self.process, self.holder]):
             process.kill()
             process.wait()
-        shutil.rmtree(self.folder / "data", ignore_errors=True)
+        for part in ("data", "notes"):
+            shutil.rmtree(self.folder / part, ignore_errors=True)
 
 
 def is_clean(status: dict | None) -> bool:
@@ -160,6 +162,8 @@ class Cluster:
     def __enter__(self) -> "Cluster":
         for _ in self.launches:
             self.add()
+        # A release without this command founds its cluster by itself.
+        subprocess.run([self.launches[0].starling, "init", "--server", self.nodes[0].api], capture_output=True)
         return self
 
     def __exit__(self, *_) -> None:

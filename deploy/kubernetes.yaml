@@ -1,4 +1,5 @@
-# Five nodes in the namespace "starling"; any number from three will do. First make the secret, as in docs/operations.md.
+# Five nodes in the namespace "starling"; any number from three will do. First make the secret, and then
+# run `starling init` once, as in docs/operations.md.
 apiVersion: v1
 kind: Service
 metadata:
@@ -40,7 +41,7 @@ metadata:
 spec:
   serviceName: nodes
   replicas: 5
-  # The first node is not ready until the other seeds are up.
+  # No node is ready until all the seeds are up.
   podManagementPolicy: Parallel
   # Lets a restarted node's compiler warm up, and its work come back, before the next one stops.
   minReadySeconds: 15
@@ -81,6 +82,10 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # Put the id that `starling init` prints into this map. From its next start on, a pod then refuses the
+            # volume of another cluster, and founds no second one if its own volume is lost.
+            - name: STARLING_CLUSTER_ID
+              valueFrom: {configMapKeyRef: {name: starling-cluster, key: id, optional: true}}
             # With no CPU limit, which would pause the node, the JVM would count all the machine's cores.
             - name: STARLING_JAVA_OPTS
               value: -XX:ActiveProcessorCount=4

@@ -167,6 +167,29 @@ paths:
             application/json:
               schema: {type: object, required: [retired], properties: {retired: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/init:
+    post:
+      operationId: init
+      summary: Makes a cluster of new nodes, and changes none that exists. Needs the role admin.
+      description: Status 503 says what it still waits for, so call again. Status 409 says why it will not found a cluster.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                replace: {type: array, items: {type: string}, description: The ids of earlier clusters to give up.}
+      responses:
+        "200":
+          description: The node is a member of this cluster.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [clusterId, founded]
+                properties: {clusterId: {type: string}, founded: {type: boolean}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/drain:
     post:
       operationId: drain

@@ -28,7 +28,7 @@ Reading for other ways down to two seats found two, which no seed had shown:
 
 ## A sole seed on an old disk
 
-It leads alone if it is cut off, and [nothing can prevent that](../docs/consensus.md#a-cluster-that-has-grown-from-one-node).
+It leads alone if it is cut off, and [nothing can prevent that](../docs/consensus.md#one-or-two-voters).
 A flag for "may lead alone" was considered. It would have to be removed when the cluster grows, which is the same duty as
 adding seeds, and a cluster of one would not restart without it. Refusing to grow until the node has seeds would cost
 every such cluster a restart.

@@ -7,7 +7,7 @@ import { after, before, test } from 'node:test';
 import { dragRider, drawArea, openPage, paintedPixels, photograph, PORT, shows, starling, until } from './harness.js';
 
 const API = `127.0.0.1:${PORT + 21}`;
-const [READER, WRITER] = [randomUUID(), randomUUID()];
+const [READER, WRITER, ADMIN] = [randomUUID(), randomUUID(), randomUUID()];
 const MARKUP = '<img src=x><b>bold</b>';
 const folder = mkdtempSync(`${tmpdir()}/starling-map-`);
 let node, browser, page, faults;
@@ -16,12 +16,16 @@ let seq = 0;
 async function startNode() {
   const name = `127.0.0.1:${PORT + 22}`;
   const tokens = `${folder}/tokens`;
-  node = starling('node', '--found', '--dir', `${folder}/data`, '--name', name, '--api', API, '--tokens', tokens);
-  await until('the node is ready', () =>
-    fetch(`http://${API}/readyz`).then(
-      (reply) => reply.ok,
-      () => false,
-    ),
+  node = starling('node', '--dir', `${folder}/data`, '--name', name, '--api', API, '--tokens', tokens);
+  const init = { method: 'POST', headers: { authorization: `Bearer ${ADMIN}` } };
+  await until('the node has a cluster', () => succeeds('/v1/init', init));
+  await until('the node is ready', () => succeeds('/readyz'));
+}
+
+function succeeds(path, request) {
+  return fetch(`http://${API}${path}`, request).then(
+    (reply) => reply.ok,
+    () => false,
   );
 }
 
@@ -77,7 +81,7 @@ async function changeStatus(change) {
 }
 
 before(async () => {
-  writeFileSync(`${folder}/tokens`, `read ${READER}\nwrite ${WRITER}\n`);
+  writeFileSync(`${folder}/tokens`, `read ${READER}\nwrite ${WRITER}\nadmin ${ADMIN}\n`);
   await startNode();
   ({ browser, page, faults } = await openPage(`http://${API}/`));
 });

@@ -8,6 +8,7 @@ import io.starling.cli.remote.DrainCommand;
 import io.starling.cli.remote.ForgetCommand;
 import io.starling.cli.remote.GetCommand;
 import io.starling.cli.remote.IngestCommand;
+import io.starling.cli.remote.InitCommand;
 import io.starling.cli.remote.QueryCommand;
 import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
@@ -71,6 +72,7 @@ public final class Main {
                 UpCommand.class,
                 DownCommand.class,
                 NodeCommand.class,
+                InitCommand.class,
                 CertsCommand.class,
                 BenchCommand.class,
                 MergeCommand.class,

@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
+import io.starling.model.ClusterId;
 import io.starling.server.net.HostPort;
 import io.starling.server.process.NodeConfig;
 import io.starling.server.process.NodeProcess;
@@ -39,11 +40,20 @@ final class NodeCommand implements Callable<Integer> {
             paramLabel = "HOST:PORT",
             split = ",",
             description =
-                    "The names of the nodes that found the cluster, the same on every node. Default: itself alone.")
+                    "The nodes through which it finds its cluster, the same on every node. Default: itself alone.")
     @Nullable
     List<String> seeds;
 
-    @Option(names = "--found", description = "Lets a sole seed found a new cluster. Give it for the first start only.")
+    @Option(
+            names = "--cluster-id",
+            paramLabel = "ID",
+            defaultValue = "${env:STARLING_CLUSTER_ID:-}",
+            description = "As init printed it. The node then joins no other cluster, and refuses another's folder."
+                    + " Default: STARLING_CLUSTER_ID.")
+    String clusterId = "";
+
+    /** A node must still start with the command line that an earlier release asked for. */
+    @Option(names = "--found", hidden = true)
     boolean found;
 
     @Option(names = "--api", paramLabel = "HOST:PORT", description = "Makes it a gateway, which clients reach here.")
@@ -122,6 +132,10 @@ final class NodeCommand implements Callable<Integer> {
         if (logFile != null) {
             Logs.toFile(logFile);
         }
+        if (found) {
+            LoggerFactory.getLogger(NodeCommand.class)
+                    .warn("--found has no effect. `starling init` makes a new cluster.");
+        }
         var node = new AtomicReference<@Nullable NodeProcess>();
         var hook = new Thread(() -> stop(node.get()), "shutdown");
         // A node may wait at its start for as long as its cluster is not upgraded, and be stopped meanwhile.
@@ -164,7 +178,8 @@ final class NodeCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(machine, HostPort.parse(name).host()),
                 zone,
                 hosts,
-                allowed);
+                allowed,
+                ClusterId.parse(clusterId));
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
         var security =
                 new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), origins, open);
@@ -177,14 +192,11 @@ final class NodeCommand implements Callable<Integer> {
                 Runtime.getRuntime().availableProcessors());
     }
 
-    /**
-     * Several seeds vouch for each other that no cluster exists. A sole seed with an empty disk cannot tell a first
-     * start from a lost disk, so it counts as a seed only on the operator's word.
-     */
     private List<String> seeds() {
-        List<String> given = (seeds == null ? List.of(name) : seeds)
-                .stream().map(NodeCommand::callable).distinct().toList();
-        return given.equals(List.of(name)) && !found ? List.of() : given;
+        return Objects.requireNonNullElse(seeds, List.of(name)).stream()
+                .map(NodeCommand::callable)
+                .distinct()
+                .toList();
     }
 
     private static String callable(String address) {

@@ -66,9 +66,10 @@ class CommandsIT extends EndToEnd {
                     .as(name)
                     .isEqualTo("rw-------");
         }
-        starling.start("node --found --dir alone --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --name " + peer
+        starling.start("node --dir alone --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --name " + peer
                 + " --seeds " + peer + " --api " + target);
         String secured = " --timeout 60 --ca certs/ca.crt --server " + target + " --token ";
+        starling.run("init" + secured + starling.token("admin"));
         byte[] whole = Files.readAllBytes(folder.resolve("backup"));
         Files.write(folder.resolve("cut"), Arrays.copyOf(whole, whole.length - 1));
 

@@ -58,12 +58,16 @@ class NodeCommandTest {
     }
 
     @Test
-    void aSoleSeedFoundsOnlyWhenItIsToldTo() throws UnknownHostException {
-        assertThat(config("").settings().seeds()).isEmpty();
-        assertThat(config("--seeds 127.0.0.1:7100").settings().seeds()).isEmpty();
-        assertThat(config("--found").settings().seeds()).containsExactly("127.0.0.1:7100");
-        assertThat(config("--seeds 127.0.0.1:7100,127.0.0.1:7101").settings().seeds())
-                .hasSize(2);
+    void theFlagThatOnceFoundedIsAcceptedAndChangesNothing() throws UnknownHostException {
+        assertThat(config("--found")).isEqualTo(config(""));
+    }
+
+    @Test
+    void takesAClustersId() throws UnknownHostException {
+        assertThat(config("").settings().clusterId()).isZero();
+        assertThat(config("--cluster-id F00000000000000b").settings().clusterId())
+                .isEqualTo(0xf00000000000000bL);
+        assertThatThrownBy(() -> config("--cluster-id prod")).hasMessageContaining("is not a cluster's id");
     }
 
     private static NodeConfig config(String flags) throws UnknownHostException {

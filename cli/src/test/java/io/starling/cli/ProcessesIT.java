@@ -112,9 +112,13 @@ class ProcessesIT extends EndToEnd {
                 .build();
         http = HttpClient.newBuilder().sslContext(trust.context()).build();
         String shared = " --tls certs/127.0.0.1 --tokens certs/127.0.0.1/tokens --seeds 127.0.0.1:" + (port + 1);
-        Process seed = starling.start("node --found --dir a --name 127.0.0.1:" + (port + 1) + shared);
+        Process seed = starling.start("node --dir a --name 127.0.0.1:" + (port + 1) + shared);
         Process gateway = starling.start(
                 "node --dir b --roles --name 127.0.0.1:" + (port + 2) + " --api 127.0.0.1:" + port + shared);
+        String init = "init --ca certs/ca.crt --server 127.0.0.1:" + port + " --token ";
+        assertThat(starling.run(init + starling.token("write"), 1)).contains("admin");
+        assertThat(starling.run(init + starling.token("admin"))).contains("the new cluster's id");
+        assertThat(starling.run(init + starling.token("admin"))).contains("exists already");
         String server = "https://127.0.0.1:" + port;
         while (!isReady(server)) {
             assertThat(List.of(seed, gateway)).as(starling.output()).allMatch(Process::isAlive);

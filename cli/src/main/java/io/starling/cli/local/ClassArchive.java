@@ -23,7 +23,7 @@ final class ClassArchive {
     /** The path is relative because flags are split at spaces. Each node runs in a folder of the cluster's. */
     private static final String ARCHIVE = "../classes.jsa";
 
-    private static final long FOUNDING_MS = 2500;
+    private static final long ASSEMBLING_MS = 1000;
     private static final long LIMIT_SECONDS = 60;
 
     private ClassArchive() {}
@@ -46,14 +46,16 @@ final class ClassArchive {
         String api = free.get(1);
         List<Process> processes = new ArrayList<>();
         try {
-            processes.add(
-                    gateway.start(List.of("--name", seed, "--found", "--api", api), rehearsing("voter,ledger", "")));
+            processes.add(gateway.start(List.of("--name", seed, "--api", api), rehearsing("voter,ledger", "")));
             Process recorded = owner.start(
                     List.of("--name", free.get(2), "--seeds", seed),
                     rehearsing("regions", "-XX:ArchiveClassesAtExit=" + ARCHIVE));
             processes.add(recorded);
-            Thread.sleep(FOUNDING_MS);
-            Process load = startLoad(api);
+            Process init = start("init", api, List.of());
+            processes.add(init);
+            init.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS);
+            Thread.sleep(ASSEMBLING_MS);
+            Process load = start("bench", api, LOAD);
             processes.add(load);
             load.waitFor(LIMIT_SECONDS, TimeUnit.SECONDS);
             recorded.destroy();
@@ -75,13 +77,14 @@ final class ClassArchive {
                 false);
     }
 
-    private static Process startLoad(String api) throws IOException {
-        var command = new ArrayList<>(List.of(LocalNode.launcher(), "bench", "--server=" + api));
-        command.addAll(LOAD);
-        var load =
+    private static Process start(String subcommand, String api, List<String> options) throws IOException {
+        var command = new ArrayList<>(List.of(LocalNode.launcher(), subcommand, "--server=" + api));
+        command.addAll(options);
+        var builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD);
-        load.environment().put("STARLING_JAVA_OPTS", "-Xms256m -Xmx1g");
-        return load.start();
+        builder.environment().keySet().removeAll(List.of("STARLING_CLUSTER_ID", "STARLING_CA"));
+        builder.environment().put("STARLING_JAVA_OPTS", "-Xms256m -Xmx1g");
+        return builder.start();
     }
 
     private static void delete(Path folder) throws IOException {

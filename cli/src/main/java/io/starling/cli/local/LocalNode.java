@@ -47,6 +47,10 @@ record LocalNode(Path folder) {
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve("out").toFile());
         builder.environment().putAll(launch.environment());
+        builder.environment().remove("STARLING_CLUSTER_ID"); // It is meant for the user's commands.
+        // The nodes' notes go away with the cluster's folder.
+        builder.environment()
+                .putIfAbsent("XDG_STATE_HOME", folder.resolveSibling("notes").toString());
         Process process = builder.start();
         Files.writeString(folder.resolve("pid"), process.pid() + "\n");
         return process;
@@ -58,6 +62,14 @@ record LocalNode(Path folder) {
             throw new IllegalStateException("Nodes can only be started through the starling script.");
         }
         return Path.of(home, "bin", "starling").toString();
+    }
+
+    boolean hasBeenMember() throws IOException {
+        try (var ids = Files.newDirectoryStream(data().resolve("agent"), "cluster-*")) {
+            return ids.iterator().hasNext();
+        } catch (NoSuchFileException e) {
+            return false;
+        }
     }
 
     void forgetProcess() throws IOException {

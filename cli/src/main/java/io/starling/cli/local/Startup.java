@@ -1,7 +1,10 @@
 package io.starling.cli.local;
 
+import io.grpc.StatusRuntimeException;
+import io.starling.api.v1.InitReply;
+import io.starling.api.v1.InitRequest;
+import io.starling.cli.remote.InitCaller;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,10 +51,14 @@ final class Startup {
         int atOnce = Math.max(Layout.MOST_GATEWAYS, machine.cores() / 2);
         for (int node : down) {
             awaitListening(atOnce - 1);
+            if (started.size() == atOnce) {
+                initIfNew(); // The rest then join one by one.
+            }
             start(node, archiveFlag);
         }
         try (var readiness = new Readiness(layout)) {
             awaitListening(0);
+            initIfNew();
             for (Optional<String> obstacle = readiness.obstacle();
                     obstacle.isPresent();
                     obstacle = readiness.obstacle()) {
@@ -65,6 +72,34 @@ final class Startup {
             }
         }
         requireAlive();
+    }
+
+    /** All the nodes are in this folder. So if none has data, there is no cluster that the seeds could have lost. */
+    private void initIfNew() throws IOException, InterruptedException {
+        var request = InitRequest.newBuilder();
+        while (!hasData()) {
+            try {
+                InitReply reply = InitCaller.callLocal(layout.gateways().get(0), request.build());
+                if (!reply.hasRefusal()) {
+                    return;
+                } else if (reply.getReplaceable().isEmpty()) {
+                    throw new IOException(reply.getRefusal());
+                }
+                progress.accept("Every node's data is gone, so this is a new cluster.");
+                request.addReplace(reply.getReplaceable());
+            } catch (StatusRuntimeException e) {
+                pause("the cluster is not founded: " + e.getMessage());
+            }
+        }
+    }
+
+    private boolean hasData() throws IOException {
+        for (int node = 0; node < layout.nodes(); node++) {
+            if (LocalNode.of(folder, node).hasBeenMember()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<Integer> down() throws IOException {
@@ -97,9 +132,6 @@ final class Startup {
         var options =
                 new ArrayList<>(List.of("--name", layout.name(node), "--seeds", String.join(",", layout.seeds())));
         options.addAll(List.of("--cluster", layout.cluster(), "--machine", "node-" + node));
-        if (node == 0 && !Files.exists(folder.resolve("node-1"))) {
-            options.add("--found"); // No other node has ever run, so there is no cluster that it could have forgotten.
-        }
         if (node < Layout.MOST_GATEWAYS) {
             options.addAll(List.of("--api", layout.gateways().get(node)));
         }

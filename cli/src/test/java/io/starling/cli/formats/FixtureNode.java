@@ -1,6 +1,8 @@
 package io.starling.cli.formats;
 
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.InitRequest;
+import io.starling.cli.remote.InitCaller;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.env.NoMeters;
@@ -14,6 +16,7 @@ import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -30,6 +33,7 @@ final class FixtureNode implements AutoCloseable {
     private final ApiServer server;
 
     FixtureNode(Path data) throws IOException {
+        boolean isNew = !Files.exists(data.resolve("sequencer"));
         folder = DataFolder.open(data, "starling", NAME);
         platform = new ThreadPlatform(
                 new Transport("starling", NAME, null), 2, folder::diskOf, actor -> new NoMeters(), (actor, failure) -> {
@@ -41,6 +45,9 @@ final class FixtureNode implements AutoCloseable {
         server = ApiServer.start(
                 Node.start(settings, platform).ports().orElseThrow(),
                 new ApiServer.Setup(anyPort, settings.api(), Access.open(), null, 1, new NoMeters(), () -> ""));
+        if (isNew) {
+            InitCaller.callLocal("127.0.0.1:" + server.address().getPort(), InitRequest.getDefaultInstance());
+        }
         client = StarlingClient.connect(
                 ClientOptions.servers("127.0.0.1:" + server.address().getPort())
                         .pinned(true)

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.InitReply;
+import io.starling.api.v1.InitRequest;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
@@ -12,10 +14,14 @@ import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.View;
+import io.starling.model.ClusterId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Puts admin requests to the leader, again and again until one is answered or its time is up. */
 final class AdminCalls implements AdminPort {
@@ -25,6 +31,7 @@ final class AdminCalls implements AdminPort {
 
     private final Env env;
     private final Leadership leadership;
+    private final Founding founding;
     private final Supplier<String> ownView;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
@@ -33,10 +40,11 @@ final class AdminCalls implements AdminPort {
     private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
-    AdminCalls(Env env, Leadership leadership, Supplier<String> ownView) {
+    AdminCalls(Env env, Leadership leadership, Founding founding, Supplier<String> ownView) {
         this.ownView = ownView;
         this.env = env;
         this.leadership = leadership;
+        this.founding = founding;
     }
 
     @Override
@@ -47,6 +55,18 @@ final class AdminCalls implements AdminPort {
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
         env.execute(() -> start(AdminCall.newBuilder().setDrain(request), reply));
+    }
+
+    @Override
+    public void init(InitRequest request, Reply<InitReply> reply) {
+        List<Long> replaced =
+                request.getReplaceList().stream().map(ClusterId::parse).toList();
+        env.execute(() -> founding.init(replaced, reply));
+    }
+
+    @Override
+    public Optional<String> awaitedInit() {
+        return founding.awaited();
     }
 
     @Override
@@ -105,6 +125,15 @@ final class AdminCalls implements AdminPort {
         ask(call.build(), TRIES);
     }
 
+    private String whyUnanswered(@Nullable String refusal) {
+        Optional<String> awaited = founding.awaited();
+        if (awaited.isEmpty() || refusal != null) {
+            return Objects.requireNonNullElseGet(refusal, leadership::describe) + " " + ownView.get();
+        }
+        List<String> silent = leadership.silent();
+        return (silent.isEmpty() ? "" : "There is no answer from " + String.join(", ", silent) + ". ") + awaited.get();
+    }
+
     private void ask(AdminCall call, int triesLeft) {
         Reply<ClusterStatus> reply = waiting.get(call.getId());
         if (reply == null) {
@@ -112,8 +141,7 @@ final class AdminCalls implements AdminPort {
         }
         if (triesLeft == 0) {
             waiting.remove(call.getId());
-            reply.unavailable(Objects.requireNonNullElseGet(refusals.remove(call.getId()), leadership::describe) + " "
-                    + ownView.get());
+            reply.unavailable(whyUnanswered(refusals.remove(call.getId())));
             return;
         }
         leadership.send(MemberMessage.newBuilder().setCall(call));

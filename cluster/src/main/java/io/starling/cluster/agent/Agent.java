@@ -1,8 +1,10 @@
 package io.starling.cluster.agent;
 
+import static io.starling.model.Invariant.check;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Border;
@@ -19,6 +21,7 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Report;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +45,8 @@ public final class Agent implements Actor {
     private final Reports reports = new Reports();
     private final VotersFile votersFile;
     private final Leadership leadership;
+    private final Affiliation affiliation;
+    private final Founding founding;
     private final AdminCalls admin;
     private final Reach reach;
 
@@ -54,7 +59,7 @@ public final class Agent implements Actor {
     private boolean urgent;
     private boolean warned;
 
-    public Agent(Env env, NodeSettings settings, Platform platform, Border border) {
+    public Agent(Env env, NodeSettings settings, Platform platform, Border border, Supplier<Consensus.Log> log) {
         this.env = env;
         this.settings = settings;
         this.platform = platform;
@@ -71,12 +76,21 @@ public final class Agent implements Actor {
                 .build();
         votersFile = new VotersFile(env);
         leadership = new Leadership(env, settings.seeds(), votersFile.voters());
-        admin = new AdminCalls(env, leadership, reports::describe);
+        check(
+                log.get() != Consensus.Log.DAMAGED || leadership.knowsOthers(),
+                "The sequencer's log is corrupt in its first record, and this node knows of no other. If its cluster has"
+                        + " others, name them in --seeds. If not, restore a backup into a new cluster.");
+        affiliation = new Affiliation(env.disk(), env.notes(), settings.clusterId());
+        if (affiliation.stored() != 0) {
+            affiliation.join(affiliation.stored());
+        }
+        founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);
+        admin = new AdminCalls(env, leadership, founding, reports::describe);
         reach = new Reach(env, platform);
         if (settings.gateway()) {
             reach.start();
         }
-        border.open(ClusterIdFile.read(env.disk()));
+        border.open(affiliation.own());
         keepAliveNanos = env.nanos() + env.random().nextLong(KEEP_ALIVE_NANOS / 4);
         env.execute(() -> tick(env.nanos()));
     }
@@ -94,6 +108,9 @@ public final class Agent implements Actor {
             }
             return;
         }
+        if (message.getCluster() != border.cluster() && message.getCluster() != 0) {
+            founding.onCalledBy(message.getCluster());
+        }
         MemberMessage body = message.getMember();
         switch (body.getBodyCase()) {
             case POLL -> onPoll(from.node(), body.getPoll());
@@ -102,6 +119,8 @@ public final class Agent implements Actor {
             case LEADER -> urgent |= leadership.onHint(from.node(), body.getLeader());
             case PING -> reach.onPing(from);
             case PONG -> reach.onPong(from.node());
+            case ASK_TIES -> founding.onQuestion(from, body.getAskTies());
+            case TIES -> founding.onAnswer(from.node(), body.getTies());
             case FOREIGN -> warnOf(from.node(), body.getForeign());
             case HEARTBEAT, CALL, BODY_NOT_SET -> {}
         }
@@ -148,12 +167,13 @@ public final class Agent implements Actor {
             time.onTold(next.getTime(), env.nanos());
         }
         if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view) {
-            if (border.cluster() == 0) {
-                ClusterIdFile.write(env.disk(), next.getCluster());
+            if (affiliation.stored() == 0) {
+                affiliation.join(next.getCluster());
                 border.open(next.getCluster());
             }
             view = next.getView().getVersion();
             admin.onView(next.getView());
+            founding.onJoined(next.getCluster());
             reach.onView(next.getView());
             Envelope message = Envelope.newBuilder().setView(next.getView()).build();
             for (int slot = Address.LEDGER; slot <= Address.FIRST_HOST; slot++) {
@@ -166,7 +186,7 @@ public final class Agent implements Actor {
         if (!warned && other != 0) {
             warned = true;
             LOG.error(
-                    "This node's data belongs to cluster {}, but {} belongs to cluster {}, and is ignored. If this node is the stray one, give it its own cluster's seeds, or an empty folder.",
+                    "This node belongs to cluster {}, but {} belongs to cluster {}, and is ignored. If this node is the stray one, give it its own cluster's seeds, or an empty folder.",
                     Long.toHexString(border.cluster()),
                     from,
                     Long.toHexString(other));

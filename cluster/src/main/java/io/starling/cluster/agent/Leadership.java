@@ -114,20 +114,29 @@ final class Leadership {
     }
 
     private String whyLost() {
-        hints.values().removeIf(hint -> env.nanos() - hint.heardNanos > LOST_NANOS);
+        List<String> silent = silent();
         for (String node : known().toList()) {
             Hint hint = hints.get(node);
             if (hint != null && !hint.leader.isEmpty()) {
                 return node + " follows " + hint.leader + ", so the link between that and this node is bad.";
             }
         }
-        List<String> silent = known().filter(node -> !hints.containsKey(node)).toList();
         return silent.isEmpty()
                 ? "All the voters and seeds that it knows of answer it, so they may be cut off from each other."
                 : "It waits for " + String.join(", ", silent) + ", which do not answer. To elect a leader, most voters"
                         + " must be up; after a restart, all three, or four of five. One that is gone for good may be"
                         + " started under its name with an empty folder."
                         + (voters.isEmpty() ? "" : " The voters are " + String.join(", ", voters) + ".");
+    }
+
+    /** The seeds and voters that have not answered lately. */
+    List<String> silent() {
+        hints.values().removeIf(hint -> env.nanos() - hint.heardNanos > LOST_NANOS);
+        return known().filter(node -> !hints.containsKey(node)).toList();
+    }
+
+    boolean knowsOthers() {
+        return known().anyMatch(node -> !node.equals(env.self().node()));
     }
 
     private Stream<String> known() {

@@ -28,9 +28,14 @@ public final class Lookout implements Actor {
     /** The newest voters that any of the nodes that were heard knows of. Those include this one. */
     public record Census(KnownVoters voters, Set<String> heard) {}
 
-    /** @param nodes whom to ask, besides the voters that the agent remembered */
-    public Lookout(Env env, Collection<String> nodes, KnownVoters voters) {
-        cluster = ClusterIdFile.read(env.disk());
+    /**
+     * Fails if the folder is of another cluster than the one that is meant.
+     *
+     * @param nodes whom to ask, besides the voters that the agent remembered
+     * @param named the id that the operator has given, or 0
+     */
+    public Lookout(Env env, Collection<String> nodes, KnownVoters voters, long named) {
+        cluster = new Affiliation(env.disk(), env.notes(), named).stored();
         asked.addAll(nodes);
         asked.addAll(VotersFile.read(env.disk()));
         asked.addAll(voters.getNamesList());

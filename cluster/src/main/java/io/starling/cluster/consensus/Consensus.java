@@ -13,6 +13,9 @@ public interface Consensus {
     /** Hears of a node whose data belongs to another cluster. Its group is never joined. */
     void onForeign(String fromNode, Standing heard);
 
+    /** Any thread may ask. */
+    Log log();
+
     /** Appends an entry if this node leads. The entry may be lost: only {@link Machine#apply} tells that it was not. */
     void propose(ByteString entry);
 
@@ -42,6 +45,15 @@ public interface Consensus {
     static int neededForRestart(int voters) {
         // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.
         return Math.min(voters, voters / 2 + 2);
+    }
+
+    /** What this node's log shows. */
+    enum Log {
+        /** No sign of any group. */
+        BLANK,
+        /** Nothing, since its first record is damaged. */
+        DAMAGED,
+        OF_A_GROUP
     }
 
     /** The replicated state. */

@@ -10,13 +10,11 @@ import io.starling.cluster.wire.Roster;
 final class GrowthNote {
     private final Notes notes;
     private final Warnings warnings;
-    private final boolean soleSeed;
     private boolean current;
 
-    GrowthNote(Notes notes, Warnings warnings, boolean soleSeed) {
+    GrowthNote(Notes notes, Warnings warnings) {
         this.notes = notes;
         this.warnings = warnings;
-        this.soleSeed = soleSeed;
     }
 
     /** Whether the note has been written since the node started or was last alone. */
@@ -30,13 +28,9 @@ final class GrowthNote {
         current = true;
     }
 
-    void writeAsFounder(long group, Roster grown) {
-        write(group, grown);
-        notes.write(founderName(), grown.getIndex());
-        if (soleSeed) {
-            warnings.once("This node was once the whole cluster, and has no other seed. Keep " + place(group)
-                    + " when you roll its data folder back, or give it three --seeds for its next start.");
-        }
+    void askToKeep(long group) {
+        warnings.once("This node was once the whole cluster, and has no other seed. Keep " + place(group)
+                + " when you roll its data folder back, or give it three --seeds for its next start.");
     }
 
     /** A group of two is down to one voter while it replaces the other's disk, and then grows again. */
@@ -53,26 +47,6 @@ final class GrowthNote {
                     + " to go on alone from this disk.");
         }
         return outdated;
-    }
-
-    /** Whether this node has founded a cluster that grew, and so must not found another. It then tells the operator. */
-    boolean forbidsFounding() {
-        boolean founded = hasGrown();
-        if (founded) {
-            warnings.once("This node has --found and an empty folder, but has founded a cluster that grew. It waits for"
-                    + " that one to call. To make a new cluster instead, delete " + notes.place(founderName())
-                    + " and start it again.");
-        }
-        return founded;
-    }
-
-    boolean hasGrown() {
-        return notes.read(founderName()).isPresent();
-    }
-
-    /** An empty folder names no group. */
-    private String founderName() {
-        return "founder-" + notes.owner();
     }
 
     private String place(long group) {

@@ -7,7 +7,9 @@ import io.starling.cluster.wire.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
@@ -23,7 +25,9 @@ final class Recovery {
     private final Map<String, Claim> claims = new TreeMap<>();
     private final Map<String, List<String>> maybeRemoved = new TreeMap<>();
     private int term;
+    /** The term that probes ask for, or 0. */
     private int fence;
+
     private Floor floor = Floor.NONE;
 
     Recovery(String self, Claim own, List<String> ownMaybeRemoved, int term) {
@@ -61,18 +65,12 @@ final class Recovery {
         return term;
     }
 
-    /** The term that probes should ask for, or 0. */
-    int fence() {
-        return fence;
-    }
-
-    /**
-     * Whether a node has answered that joined while the group was down to one voter, and has kept its disk since. It would know
-     * of a later seat of its own, and its ledger of later steps.
-     */
-    boolean hasWitnessOfOutliving() {
-        return answers.values().stream()
-                .anyMatch(answer -> answer.getClaim().getRoster().getOutlived());
+    /** Asks every node whose answer may count. */
+    void probe(Local local, Standing.Builder standing) {
+        Set<String> asked = new TreeSet<>(local.seeds);
+        Rosters.everyone(newest().getRoster()).forEach(seat -> asked.add(seat.getNode()));
+        asked.addAll(mayStillBeThird());
+        local.send(asked, standing.setProbe(local.env.incarnation()).setFence(fence));
     }
 
     boolean heardFromAll(List<String> nodes) {
@@ -111,7 +109,7 @@ final class Recovery {
     }
 
     /** A removal that only one of the two has may have been overruled, by the other and the voter that it removes. */
-    List<String> mayStillBeThird() {
+    private List<String> mayStillBeThird() {
         Roster roster = newest().getRoster();
         List<String> holders = Rosters.voterNames(roster).stream()
                 .filter(voter -> claims.containsKey(voter)

@@ -28,7 +28,7 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
         var border = new Border(platform);
         // A role only says what the node may be given. Its disk may hold a vote or copies, which it must hand over.
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
-        border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
+        Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         Relayed.spawn(border, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
         if (settings.regionHosts() > 0) {
             Relayed.spawn(
@@ -36,17 +36,17 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
             border.spawn(Address.RELAY, Forwarder::new);
         }
         if (!settings.gateway()) {
-            return new Node(startAgent(settings, platform, border), Optional.empty());
+            return new Node(startAgent(settings, platform, border, sequencer), Optional.empty());
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         QueryGateway queries =
                 Relayed.spawn(border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
-        AdminPort admin = startAgent(settings, platform, border);
+        AdminPort admin = startAgent(settings, platform, border, sequencer);
         return new Node(admin, Optional.of(new Ports(writes, queries, admin)));
     }
 
-    private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border) {
-        return border.spawn(Address.AGENT, env -> new Agent(env, settings, platform, border))
+    private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border, Sequencer sequencer) {
+        return border.spawn(Address.AGENT, env -> new Agent(env, settings, platform, border, sequencer::log))
                 .admin();
     }
 }

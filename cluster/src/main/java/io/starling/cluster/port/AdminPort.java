@@ -2,7 +2,11 @@ package io.starling.cluster.port;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.InitReply;
+import io.starling.api.v1.InitRequest;
+import io.starling.model.ClusterId;
 import java.util.List;
+import java.util.Optional;
 
 /** A node's way to the sequencer's leader. */
 public interface AdminPort {
@@ -10,6 +14,17 @@ public interface AdminPort {
 
     /** Starts or ends a drain. The status that comes back does not list an unknown node. */
     void drain(DrainRequest request, Reply<ClusterStatus> reply);
+
+    /** Founds a cluster, unless this node has one or something ties the seeds to one. Throws at a malformed id. */
+    default void init(InitRequest request, Reply<InitReply> reply) {
+        reply.done(
+                InitReply.newBuilder().setClusterId(ClusterId.text(cluster())).build());
+    }
+
+    /** On a node with an empty folder: what it waits for, and what the operator can do. Any thread may ask. */
+    default Optional<String> awaitedInit() {
+        return Optional.empty();
+    }
 
     /** By the node's newest view. Any thread may ask. */
     Duty duty();

@@ -36,8 +36,14 @@ public final class Sequencer implements Actor {
         this.env = env;
         meters = new CutMeters(env);
         boolean mayVote = settings.roles().contains(NodeSettings.Role.VOTER);
-        consensus = new RaftConsensus(env, settings.seeds(), mayVote, new Machine());
+        var setup = new RaftConsensus.Setup(settings.seeds(), mayVote, settings.clusterId() != 0);
+        consensus = new RaftConsensus(env, setup, new Machine());
         pulses = new Pulses(env, consensus::voters);
+    }
+
+    /** Any thread may ask. */
+    public Consensus.Log log() {
+        return consensus.log();
     }
 
     @Override

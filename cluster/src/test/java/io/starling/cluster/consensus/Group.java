@@ -9,16 +9,15 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.RaftPacket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 
@@ -27,9 +26,6 @@ final class Group {
     static final List<String> ALL = List.of("a", "b", "c", "d", "e", "f");
 
     final World world;
-
-    /** Nodes that start as a sole seed does without leave to found. */
-    final Set<String> seedless = new HashSet<>();
 
     final Map<String, Replica> replicas = new TreeMap<>();
 
@@ -123,9 +119,18 @@ final class Group {
 
         Replica(Env env) {
             this.env = env;
-            consensus = new RaftConsensus(
-                    watched(env), seedless.contains(env.self().node()) ? List.of() : seeds, true, this);
+            consensus = new RaftConsensus(watched(env), new RaftConsensus.Setup(seeds, true, false), this);
             proposeLater();
+            env.schedule(World.millis(450), this::found);
+        }
+
+        /** As an operator does, until the group has had a leader. */
+        private void found() {
+            if (elections == 0) {
+                consensus.onMessage(
+                        "operator", ConsensusMessage.newBuilder().setFound(true).build());
+                env.schedule(World.millis(50), this::found);
+            }
         }
 
         private void proposeLater() {

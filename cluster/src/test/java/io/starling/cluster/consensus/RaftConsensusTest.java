@@ -41,7 +41,6 @@ class RaftConsensusTest {
         assertThat(group.settlesWithin(2_000)).isTrue();
         group.world.node("a").wipe();
         group.world.network().isolate(List.of("a"));
-        group.seedless.add("a");
         group.start("a");
         group.world.runFor(World.millis(3_000));
         assertThat(group.leader()).isNotEqualTo(Optional.of("a"));
@@ -168,7 +167,7 @@ class RaftConsensusTest {
 
         group.world.network().heal();
 
-        assertThatThrownBy(() -> group.world.runFor(millis(200))).hasMessageContaining("founded a second cluster");
+        assertThatThrownBy(() -> group.world.runFor(millis(200))).hasMessageContaining("Two clusters were founded");
     }
 
     @Test
@@ -198,7 +197,6 @@ class RaftConsensusTest {
         assertThat(group.settlesWithin(2_000)).isTrue();
         rollBack.run();
         group.world.network().isolate(List.of("a"));
-        group.seedless.add("a");
         group.start("a");
 
         group.world.runFor(millis(2_000));
@@ -276,7 +274,6 @@ class RaftConsensusTest {
         assertThat(group.commitsWithin(100)).isTrue();
         assertThatThrownBy(() -> group.start("a")).hasMessageContaining("rolled back");
         node.wipe();
-        group.seedless.add("a");
         group.start("a");
         assertThat(group.settlesWithin(3_000)).isTrue();
     }

@@ -19,6 +19,7 @@ import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.manager.Manager;
 import io.starling.cluster.node.Node;
+import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
@@ -78,6 +79,7 @@ final class LedgerCluster {
         world.network().tap(this::pass);
         LEDGERS.forEach(this::boot);
         bootGateway();
+        new Operator().init(admin);
         awaitHealth();
         run(300);
         load();
@@ -96,9 +98,9 @@ final class LedgerCluster {
         NodeSettings settings = settings(name, "", EnumSet.of(Role.LEDGER, Role.VOTER));
         var border = new Border(node);
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
-        border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
+        Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Recorder::new));
-        border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border));
+        border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border, sequencer::log));
     }
 
     private static NodeSettings settings(String name, String api, Set<Role> roles) {

@@ -268,6 +268,8 @@ class DrainTest {
         cluster.roles.put(1, Set.of(Role.LEDGER, Role.REGIONS));
         cluster.start(1);
         cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
+        SimNode voter = cluster.world.node(name(0));
+        voter.notes.write("newest-" + voter.notes.owner(), 1);
 
         restartAndCheck(cluster, 0, 1);
     }

@@ -41,9 +41,6 @@ class LimitsTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "limit-1: a founder with --found that loses its disk and its notes founds a second cluster",
-                withExceptions = AssertionError.class)
         void refusesWhenItHasLostEverything() {
             founder.wipe();
 
@@ -54,20 +51,6 @@ class LimitsTest {
             cluster.start(0);
             cluster.world.runFor(millis(5_000));
             return cluster.place(10, 10);
-        }
-    }
-
-    @Nested
-    class SeedsOnTheFoldersOfAnEarlierTrial {
-        private final TestCluster cluster = new SecondHistoryTest.TrialComesBack().cluster;
-
-        @Test
-        @ExpectedToFail(
-                value = "cluster-2: seeds that all come back on the folders of an earlier cluster serve that one",
-                withExceptions = AssertionError.class)
-        void doNotServe() {
-            assertThat(cluster.world.node(name(0)).up() ? cluster.place(10, 10) : List.<Outcome>of())
-                    .doesNotContain(Outcome.APPLIED);
         }
     }
 }

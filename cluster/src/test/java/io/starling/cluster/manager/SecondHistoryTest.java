@@ -34,7 +34,7 @@ class SecondHistoryTest {
 
         assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrderElementsOf(SEEDS);
         assertThat(cluster.status(3).orElseThrow().getProblemsList()).isEmpty();
-        assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("founded a second cluster");
+        assertThatThrownBy(() -> cluster.start(0)).hasMessageContaining("Two clusters were founded");
     }
 
     @Test
@@ -101,13 +101,14 @@ class SecondHistoryTest {
     void seedsThatCameUpEmptyOnceMayGetTheirFoldersBackInTurn() {
         var cluster = new TestCluster(3);
         cluster.place(100, 10);
+        long first = idOf(cluster);
         cluster.world.nodes().forEach(SimNode::crash);
         List<Runnable> folders =
                 SEEDS.stream().map(seed -> cluster.world.node(seed).backUp()).toList();
         cluster.world.nodes().forEach(SimNode::wipe);
-        IntStream.range(0, 3).forEach(cluster::start);
-        cluster.await(s -> s.getProblemsCount() == 0);
+        foundAnew(cluster, 3);
 
+        cluster.clusterId = first;
         for (int node = 0; node < 3; node++) {
             folders.get(node).run();
             cluster.start(node);
@@ -140,11 +141,13 @@ class SecondHistoryTest {
         SimNode founder = cluster.world.node(name(0));
         Runnable trial = founder.backUp();
         founder.wipe();
-        IntStream.range(0, 3).forEach(cluster::start);
+        foundAnew(cluster, 1);
+        IntStream.of(1, 2).forEach(cluster::start);
         cluster.await(s -> s.getNodesCount() == 3 && s.getProblemsCount() == 0);
         cluster.world.expectStops(stop -> stop.node().equals(name(0)));
 
         trial.run();
+        founder.notes.lose();
         cluster.start(0);
         cluster.world.runFor(millis(2_000));
 
@@ -171,8 +174,9 @@ class SecondHistoryTest {
         checkThatItWaitsOnThisFolder(cluster, older);
     }
 
-    @Test
-    void norBesideAPartnerWithoutAVoteThatWasStoppedAtThatTime() {
+    @ParameterizedTest(name = "with its notes lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void norBesideAPartnerWithoutAVoteThatWasStoppedAtThatTime(boolean notesLost) {
         var cluster = new TestCluster(SEEDS.subList(0, 2));
         cluster.publicNodes = 4;
         IntStream.of(0, 1).forEach(cluster::start);
@@ -191,6 +195,9 @@ class SecondHistoryTest {
         cluster.world.nodes().forEach(SimNode::powerLoss);
 
         older.run();
+        if (notesLost) {
+            cluster.world.node(name(0)).notes.lose();
+        }
         IntStream.of(0, 1).forEach(cluster::start);
         cluster.world.runFor(millis(15_000));
 
@@ -218,10 +225,7 @@ class SecondHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "late-2: a voter that outlived its partner asks only its seeds to vouch for its folder",
-            withExceptions = AssertionError.class)
-    void orBesideAPartnerWithoutAVoteThatIsNoSeed() {
+    void itNeedsThatWordAlsoBesideANodeWithoutAVoteThatIsNoSeed() {
         var cluster = new TestCluster(1);
         cluster.start(1);
         cluster.world.runFor(millis(10_000));
@@ -236,6 +240,12 @@ class SecondHistoryTest {
         cluster.start(0);
         cluster.world.runFor(millis(10_000));
 
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+        SimNode voter = cluster.world.node(name(0));
+        voter.crash();
+        voter.notes.write("newest-" + voter.notes.owner(), 1);
+        cluster.start(0);
+        cluster.world.runFor(millis(10_000));
         assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
     }
 
@@ -320,18 +330,59 @@ class SecondHistoryTest {
     }
 
     @Test
-    void seedsOnTheFoldersOfAnEarlierTrialDoNotStopTheRealCluster() {
+    void seedsRefuseTheFoldersOfAnEarlierTrialByTheirNotes() {
+        TestCluster cluster = new TrialComesBack().cluster;
+
+        IntStream.range(0, 3)
+                .forEach(node ->
+                        assertThatThrownBy(() -> cluster.start(node)).hasMessageContaining("last ran in cluster"));
+    }
+
+    @Test
+    void andByTheIdThatTheyAreGiven() {
         var mishap = new TrialComesBack();
         TestCluster cluster = mishap.cluster;
+        SEEDS.forEach(seed -> cluster.world.node(seed).notes.lose());
+        cluster.clusterId = mishap.realId;
 
+        IntStream.range(0, 3)
+                .forEach(node ->
+                        assertThatThrownBy(() -> cluster.start(node)).hasMessageContaining("its --cluster-id is"));
+    }
+
+    @Test
+    void withNeitherTheyStopWhenTheRealClusterCallsAndDoNotStopThatOne() {
+        var mishap = new TrialComesBack();
+        TestCluster cluster = mishap.cluster;
+        SEEDS.forEach(seed -> cluster.world.node(seed).notes.lose());
+        cluster.world.expectStops(stop -> SEEDS.contains(stop.node()));
+
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(10_000));
+
+        assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrderElementsOf(SEEDS);
+        cluster.clusterId = mishap.realId;
         for (int node = 0; node < 3; node++) {
             mishap.realFolders.get(node).run();
             cluster.start(node);
             cluster.world.runFor(millis(5_000));
         }
-
-        assertThat(cluster.world.stops()).isEmpty();
+        assertThat(cluster.world.stops()).hasSize(3);
         assertThat(cluster.seqsNear(10)).hasSize(100);
+    }
+
+    @Test
+    void aSecondClusterRunsOnceItsNodesAreGivenItsId() {
+        TestCluster cluster = foundedTwice();
+        cluster.clusterId = idOf(cluster);
+        cluster.world.expectStops(stop -> SEEDS.contains(stop.node()));
+        cluster.world.network().heal();
+        cluster.world.runFor(millis(1_000));
+
+        IntStream.range(0, 3).forEach(cluster::start);
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
     }
 
     @ParameterizedTest
@@ -346,21 +397,21 @@ class SecondHistoryTest {
         assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrderElementsOf(SEEDS);
     }
 
-    /** The cluster has moved off its seeds, which then start on the folders of a cluster that they had before. */
-    static final class TrialComesBack {
+    /** The cluster has moved off its seeds, which are down, and have the folders of a cluster that they had before. */
+    private static final class TrialComesBack {
         final TestCluster cluster = new TestCluster(3, TestCluster::name, node -> "", 6);
         final List<Runnable> realFolders;
+        final long realId;
 
         TrialComesBack() {
             List<SimNode> seeds = SEEDS.stream().map(cluster.world::node).toList();
             List<Runnable> trial = seeds.stream().map(SimNode::backUp).toList();
             seeds.forEach(SimNode::wipe);
+            foundAnew(cluster, 3);
             moveOffTheSeeds(cluster);
+            realId = idOf(cluster);
             realFolders = seeds.stream().map(SimNode::backUp).toList();
             trial.forEach(Runnable::run);
-            IntStream.range(0, 3).forEach(cluster::start);
-            cluster.world.expectStops(stop -> true);
-            cluster.world.runFor(millis(10_000));
         }
     }
 
@@ -377,13 +428,26 @@ class SecondHistoryTest {
         cluster.world.runFor(millis(10_000));
         inBetween.accept(cluster.world);
         cluster.world.network().isolate(SEEDS);
-        IntStream.range(0, 3).forEach(cluster::start);
-        cluster.await(s -> s.getProblemsCount() == 0);
+        foundAnew(cluster, 3);
         return cluster;
     }
 
+    /** Starts the emptied seeds, and runs init in spite of its warning. */
+    private static void foundAnew(TestCluster cluster, int seeds) {
+        IntStream.range(0, seeds).forEach(cluster::start);
+        String former = cluster.init(0).orElseThrow().getReplaceable();
+        assertThat(cluster.init(0, former).orElseThrow().getFounded()).isTrue();
+        cluster.await(s -> s.getProblemsCount() == 0);
+    }
+
+    private static long idOf(TestCluster cluster) {
+        return cluster.admin(0).cluster();
+    }
+
     private static void moveOffTheSeeds(TestCluster cluster) {
-        IntStream.range(0, 6).forEach(cluster::start);
+        IntStream.range(0, 6)
+                .filter(node -> !cluster.world.node(name(node)).up())
+                .forEach(cluster::start);
         cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
         cluster.place(100, 10);
         IntStream.range(0, 3).forEach(cluster::drain);

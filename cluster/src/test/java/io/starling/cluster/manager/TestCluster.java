@@ -5,6 +5,8 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.InitReply;
+import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.RegionStatus;
@@ -13,6 +15,8 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
+import io.starling.cluster.node.Operator;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
@@ -39,6 +43,10 @@ final class TestCluster {
     private final IntFunction<String> zoneOf;
     private final List<String> seeds;
     int publicNodes;
+    final Operator operator = new Operator();
+    /** What the nodes are given at their next start. */
+    long clusterId;
+
     private long seq;
     String lastRefusal = "";
 
@@ -110,8 +118,33 @@ final class TestCluster {
                 machine,
                 zoneOf.apply(node),
                 hosts,
-                roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)));
-        nodes.put(name(node), Node.start(settings, world.node(name(node)).boot()));
+                roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)),
+                clusterId);
+        nodes.put(name(node), operator.start(settings, world.node(name(node)).boot()));
+    }
+
+    AdminPort admin(int node) {
+        return nodes.get(name(node)).admin();
+    }
+
+    /** Empty if the node cannot say now, for the {@link #lastRefusal}. */
+    Optional<InitReply> init(int node, String... replaced) {
+        List<Optional<InitReply>> replies = new ArrayList<>();
+        admin(node)
+                .init(InitRequest.newBuilder().addAllReplace(List.of(replaced)).build(), new Reply<>() {
+                    @Override
+                    public void done(InitReply reply) {
+                        replies.add(Optional.of(reply));
+                    }
+
+                    @Override
+                    public void unavailable(String reason) {
+                        lastRefusal = reason;
+                        replies.add(Optional.empty());
+                    }
+                });
+        world.runUntil(() -> !replies.isEmpty(), World.millis(20_000));
+        return replies.get(0);
     }
 
     /** Places objects along a diagonal, through node 0, and returns the outcomes. */

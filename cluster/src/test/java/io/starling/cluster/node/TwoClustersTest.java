@@ -25,9 +25,11 @@ class TwoClustersTest {
         SEEDS.forEach(name -> nodes.start(name, SEEDS));
         world.runFor(millis(10_000));
         assertThat(nodes.place("a", 100)).isEqualTo(Outcome.APPLIED);
+        String first = nodes.status("a").orElseThrow().getClusterId();
         world.node("c").wipe();
         world.network().isolate(List.of("c"));
         nodes.start("c", List.of("c"));
+        new Operator(first).init(nodes.ports("c").admin());
         world.runFor(millis(10_000));
         assertThat(nodes.place("c", 1)).isEqualTo(Outcome.APPLIED);
         world.network().heal();

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 public final class WholeNodes {
     public final World world = new World(5);
 
+    private final Operator operator = new Operator();
     private final Map<String, Node> nodes = new HashMap<>();
 
     public void start(String name, List<String> seeds) {
@@ -32,7 +33,7 @@ public final class WholeNodes {
     public void start(String name, List<String> seeds, int hosts) {
         var settings =
                 new NodeSettings(name, seeds, name + ":7000", name, "", hosts, EnumSet.allOf(NodeSettings.Role.class));
-        nodes.put(name, Node.start(settings, world.node(name).boot()));
+        nodes.put(name, operator.start(settings, world.node(name).boot()));
     }
 
     public Ports ports(String node) {

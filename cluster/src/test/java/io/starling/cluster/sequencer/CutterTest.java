@@ -10,6 +10,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.node.Node;
+import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
@@ -34,6 +35,12 @@ class CutterTest {
     private static final List<String> LEDGERS = List.of("x", "y", "z");
     private static final long ROUND_MS = 8;
 
+    /** By ledger node and gateway, the newest batch on disk. */
+    private final Map<String, Map<Object, Long>> syncedBatches = new HashMap<>();
+
+    private final List<Long> unspreadAckNanos = new ArrayList<>();
+    private long spreadNanos;
+    private final Operator operator = new Operator();
     private final Map<String, Node> nodes = new HashMap<>();
     private final Map<Long, Long> longestAckByCut = new HashMap<>();
     private World world;
@@ -79,14 +86,16 @@ class CutterTest {
         assertThat(longestAckNanos).isLessThan(usualAckNanos(syncMs));
     }
 
-    /** Here nothing holds a round's batches together. Under this seed, chance spreads no round over two syncs. */
-    @CartesianTest(name = "syncs of {0} ms")
-    void soDoesOneWhoseBatchesComeAsTheyWill(@Values(ints = {9, 20}) int syncMs) {
-        found(1);
+    /** Here nothing holds a round's batches together. The bound holds for each write that met no round spread over two syncs. */
+    @CartesianTest(name = "syncs of {0} ms, seed {1}")
+    void soDoesOneWhoseBatchesComeAsTheyWill(
+            @Values(ints = {9, 20}) int syncMs, @IntRangeSource(from = 1, to = 6, closed = true) int seed) {
+        found(seed);
+        world.network().tap(this::noteSpreadRounds);
 
         runBusily(syncMs);
 
-        assertThat(longestAckNanos).isLessThan(usualAckNanos(syncMs));
+        assertThat(unspreadAckNanos).hasSizeGreaterThan(3_000).allMatch(nanos -> nanos < usualAckNanos(syncMs));
     }
 
     /** A disk that is never idle may begin a sync between two batches of a round. The first then waits for the other. */
@@ -110,6 +119,7 @@ class CutterTest {
         long before = newestCut;
         longestAckNanos = 0;
         longestAckByCut.clear();
+        unspreadAckNanos.clear();
         world.runFor(millis(250 * ROUND_MS));
         assertThat(newestCut - before).isLessThanOrEqualTo(251);
         assertThat(longestAckByCut).hasSizeGreaterThan(50);
@@ -118,6 +128,25 @@ class CutterTest {
     /** A sync that begins while another is under way waits for that one, so a slow disk counts twice. */
     private static long usualAckNanos(int syncMs) {
         return millis(ROUND_MS + (syncMs < ROUND_MS ? 1L : 2L) * syncMs + 4);
+    }
+
+    /** A sync that has spread a round has stored more batches of one gateway than of the other. */
+    private Envelope noteSpreadRounds(Address from, Address to, Envelope message) {
+        if (message.getCuts().hasHoldings()) {
+            Map<Object, Long> synced = syncedBatches.computeIfAbsent(from.node(), node -> new HashMap<>());
+            Map<Object, Long> before = Map.copyOf(synced);
+            message.getCuts().getHoldings().getBatchesList().stream()
+                    .filter(batch -> batch.getShards() != 0)
+                    .forEach(batch -> synced.merge(batch.getWriter(), batch.getNumber(), Math::max));
+            if (before.keySet().stream()
+                            .map(writer -> synced.get(writer) - before.get(writer))
+                            .distinct()
+                            .count()
+                    > 1) {
+                spreadNanos = world.nanos();
+            }
+        }
+        return observe(from, to, message);
     }
 
     /** The ledger sleeps until both gateways' batches have come. That delay counts against the bound. */
@@ -292,7 +321,7 @@ class CutterTest {
     private void start(String name, Role role) {
         String api = GATEWAYS.contains(name) ? name + ":7000" : "";
         var settings = new NodeSettings(name, VOTERS, api, name, "", 1, EnumSet.of(role));
-        nodes.put(name, Node.start(settings, world.node(name).boot()));
+        nodes.put(name, operator.start(settings, world.node(name).boot()));
     }
 
     private Envelope observe(Address from, Address to, Envelope message) {
@@ -331,6 +360,9 @@ class CutterTest {
         nodes.get(gateway).ports().orElseThrow().writes().write(request.build(), reply -> {
             longestAckNanos = Math.max(longestAckNanos, world.nanos() - sentNanos);
             longestAckByCut.merge(reply.getSnapshots(0), world.nanos() - sentNanos, Math::max);
+            if (spreadNanos < sentNanos) {
+                unspreadAckNanos.add(world.nanos() - sentNanos);
+            }
             then.accept(reply.getOutcomes(0));
         });
     }

@@ -8,6 +8,7 @@ import io.starling.client.StarlingClient;
 import io.starling.client.WorldLoop;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
+import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.Machine;
@@ -109,6 +110,7 @@ final class Cluster {
 
     private final SplittableRandom random;
     private final List<String> seeds = new ArrayList<>();
+    private final Operator operator = new Operator();
     private final Map<String, NodeSettings> settings = new LinkedHashMap<>();
     private final Map<String, Node> running = new LinkedHashMap<>();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
@@ -193,13 +195,6 @@ final class Cluster {
         return name;
     }
 
-    /** As the operator does who gives {@code --found} for the first start only. */
-    void onFounded() {
-        if (settings.get("n0").seeds().size() == 1) {
-            giveSeeds("n0", List.of());
-        }
-    }
-
     /** They hold from the node's next start. */
     void giveSeeds(String name, List<String> given) {
         NodeSettings old = settings.get(name);
@@ -237,7 +232,7 @@ final class Cluster {
         SimNode machine = world.node(name).boot();
         running.remove(name);
         machine.inProcess(() -> {
-            Node node = Node.start(settings.get(name), machine);
+            Node node = operator.start(settings.get(name), machine);
             running.put(name, node);
             if (node.ports().isPresent()) {
                 gateways.put(name, new Gateway(machine, node));

@@ -137,7 +137,6 @@ final class Simulation {
             world.runFor(random.nextLong(millis(300)));
         }
         awaitWhole();
-        cluster.onFounded();
         for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
             bout();
         }

@@ -51,7 +51,14 @@ public final class NodeProcess {
         platform.listen(config.listeners().nodes());
         if (folder.isOfEarlierFormat()) {
             var voters = RaftConsensus.votersOn(folder.diskOf("sequencer"));
-            new UpgradeGate(settings.name(), settings.seeds(), voters, platform, transport.versions()).await();
+            new UpgradeGate(
+                            settings.name(),
+                            settings.seeds(),
+                            voters,
+                            settings.clusterId(),
+                            platform,
+                            transport.versions())
+                    .await();
             folder.adoptFormat();
         }
         node = Node.start(settings, platform);

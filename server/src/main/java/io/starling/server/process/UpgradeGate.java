@@ -37,12 +37,18 @@ final class UpgradeGate {
     private final Lookout lookout;
 
     /** @param voters as the node's folder has them, or none if it was no voter */
-    UpgradeGate(String self, List<String> seeds, KnownVoters voters, Platform platform, WireVersions versions) {
+    UpgradeGate(
+            String self,
+            List<String> seeds,
+            KnownVoters voters,
+            long clusterId,
+            Platform platform,
+            WireVersions versions) {
         this.self = self;
         this.versions = versions;
         hasVote = voters.getNamesCount() > 0;
         asked.addAll(seeds);
-        lookout = platform.spawn(Address.AGENT, env -> new Lookout(env, seeds, voters));
+        lookout = platform.spawn(Address.AGENT, env -> new Lookout(env, seeds, voters, clusterId));
     }
 
     /** Blocks until the folder may be converted. */

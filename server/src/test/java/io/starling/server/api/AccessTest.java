@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslProvider;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
@@ -76,7 +77,7 @@ class AccessTest {
                 assertThat(served.get(path, "Authorization", READER).statusCode())
                         .isIn(200, 404);
             }
-            for (String path : List.of("/v1/query", "/v1/watch", "/v1/watch/x", "/v1/drain")) {
+            for (String path : List.of("/v1/query", "/v1/watch", "/v1/watch/x", "/v1/drain", "/v1/init")) {
                 assertThat(served.post(path, "{}").statusCode()).isEqualTo(401);
                 assertThat(served.post(path, "{}", "Authorization", WRITER).statusCode())
                         .isEqualTo(403);
@@ -121,6 +122,7 @@ class AccessTest {
                     GetRequest.newBuilder().setId("a").build(),
                     READER,
                     WRITER);
+            needs(channel, StarlingGrpc.getInitMethod(), InitRequest.getDefaultInstance(), ADMIN, WRITER);
             needs(channel, StarlingGrpc.getExportMethod(), ExportRequest.getDefaultInstance(), ADMIN, READER);
             needs(
                     channel,

@@ -1,9 +1,12 @@
 package io.starling.server.api;
 
+import io.starling.api.v1.InitReply;
+import io.starling.api.v1.InitRequest;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Reply;
 import io.starling.server.disk.DataFolder;
 import io.starling.server.runtime.TestNode;
 import io.starling.server.runtime.ThreadPlatform;
@@ -31,6 +34,15 @@ final class OneNode implements AutoCloseable {
                 name, List.of(name), "api:1", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
         patient = new PatientPlatform(platform);
         ports = Node.start(settings, patient).ports().orElseThrow();
+        ports.admin().init(InitRequest.getDefaultInstance(), new Reply<>() {
+            @Override
+            public void done(InitReply reply) {}
+
+            @Override
+            public void unavailable(String reason) {
+                ports.admin().init(InitRequest.getDefaultInstance(), this);
+            }
+        });
         while (ports.queries().unready().isPresent()) {
             Thread.sleep(10);
         }

@@ -111,7 +111,7 @@ class UpgradeGateTest {
                 var platform = platform()) {
             TestNode.Probe agent = seed.spawn(Address.AGENT);
             List<String> seeds = List.of(seed.name, TestNode.freeName(), TestNode.freeName());
-            var gate = new UpgradeGate(name, seeds, voters(0), platform, transport.versions());
+            var gate = new UpgradeGate(name, seeds, voters(0), 0, platform, transport.versions());
             Address lookout = agent.next().from();
             var hint =
                     Envelope.newBuilder().setMember(MemberMessage.newBuilder().setLeader(""));
@@ -138,13 +138,13 @@ class UpgradeGateTest {
     private Optional<String> obstacle(List<String> seeds, List<String> voters) throws IOException {
         try (var platform = platform()) {
             return new UpgradeGate(
-                            SELF, seeds, voters(0, voters.toArray(String[]::new)), platform, transport.versions())
+                            SELF, seeds, voters(0, voters.toArray(String[]::new)), 0, platform, transport.versions())
                     .obstacle();
         }
     }
 
     private UpgradeGate gate(ThreadPlatform platform, KnownVoters voters) {
-        return new UpgradeGate(name, List.of(), voters, platform, transport.versions());
+        return new UpgradeGate(name, List.of(), voters, 0, platform, transport.versions());
     }
 
     private static KnownVoters voters(long index, String... names) {

@@ -9,6 +9,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.disk.FileDisk;
 import io.starling.server.net.HostPort;
@@ -68,7 +69,16 @@ final class DrillVoter implements Actor, Consensus.Machine {
                 }
             }
         };
-        consensus = new RaftConsensus(network, seeds, true, this);
+        consensus = new RaftConsensus(network, new RaftConsensus.Setup(seeds, true, false), this);
+        env.execute(this::found);
+    }
+
+    private void found() {
+        if (consensus.log() == Consensus.Log.BLANK) {
+            consensus.onMessage(
+                    "operator", ConsensusMessage.newBuilder().setFound(true).build());
+            env.schedule(TimeUnit.MILLISECONDS.toNanos(50), this::found);
+        }
     }
 
     private void obey(String order) {

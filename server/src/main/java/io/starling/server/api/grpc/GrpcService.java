@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.starling.api.CallHeaders;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
+import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
@@ -134,6 +135,7 @@ public final class GrpcService {
                 method(StarlingGrpc.getVouchMethod(), Role.WRITE, start -> new VouchCall(start, ports.writes())),
                 unary(StarlingGrpc.getRetireSourceMethod(), Role.ADMIN, this::retireSource),
                 unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
+                unary(StarlingGrpc.getInitMethod(), Role.ADMIN, this::init),
                 unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
                 unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain));
         // Reflection finds the .proto files through the schema.
@@ -152,6 +154,10 @@ public final class GrpcService {
 
     private void retireSource(RetireRequest request, Call<?> call) {
         Retirements.retire(ports.writes(), request.getSource(), call.reply(reply -> answer(call, reply)));
+    }
+
+    private void init(InitRequest request, Call<?> call) {
+        ports.admin().init(request, call.reply(reply -> answer(call, reply)));
     }
 
     /** The headers go at once, so that a client learns the node's cluster even while that has no leader. */

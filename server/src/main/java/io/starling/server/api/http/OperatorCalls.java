@@ -1,13 +1,17 @@
 package io.starling.server.api.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.InitRequest;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
+import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.DrainReader;
+import io.starling.server.api.json.InitReader;
 
 /** Serves what an operator asks of the cluster. */
 final class OperatorCalls {
@@ -15,6 +19,18 @@ final class OperatorCalls {
 
     OperatorCalls(Ports ports) {
         this.ports = ports;
+    }
+
+    void init(Exchange exchange) {
+        exchange.read(new WholeBody(exchange, json -> {
+            InitRequest request = InitReader.parse(json);
+            ports.admin().init(request, exchange.reply(reply -> {
+                if (reply.hasRefusal()) {
+                    throw new Refusal(HttpResponseStatus.CONFLICT, reply.getRefusal());
+                }
+                exchange.answer(output -> output.results().status(reply));
+            }));
+        }));
     }
 
     void status(Exchange exchange) {

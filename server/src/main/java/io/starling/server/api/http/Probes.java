@@ -25,6 +25,9 @@ final class Probes {
     }
 
     void ready(Exchange exchange) {
+        ports.admin().awaitedInit().ifPresent(reason -> {
+            throw Refusal.unavailable(reason);
+        });
         checkReady(ports, exchange);
         if (StampedBytes.isFromNodeThatWantsNoNewCallers(exchange.channel)) {
             throw Refusal.unavailable("The node's link to the gateways is too slow for new callers. Try another node.");

@@ -126,6 +126,7 @@ final class Routes {
             case SourceRoutes.VOUCH -> new Route(POST, Role.WRITE, asked -> SourceRoutes.vouch(asked, ports.writes()));
             case SourceRoutes.RETIRE ->
                 new Route(POST, Role.ADMIN, asked -> SourceRoutes.retire(asked, ports.writes()));
+            case "/v1/init" -> new Route(POST, Role.ADMIN, operator::init);
             case "/v1/status" -> new Route(GET, Role.STATUS, operator::status);
             case "/v1/drain" -> new Route(POST, Role.ADMIN, operator::drain);
             case METRICS -> new Route(GET, Role.READ, probes::metrics);
@@ -138,7 +139,7 @@ final class Routes {
                             HttpResponseStatus.NOT_FOUND,
                             "there is nothing at " + BadInput.quote(path)
                                     + "; the paths are /v1/write, /v1/sources, /v1/query,"
-                                    + " /v1/watch, /v1/objects/ID, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
+                                    + " /v1/watch, /v1/objects/ID, /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }
                 yield new Route(GET, null, file);
             }

@@ -8,7 +8,6 @@ import com.google.protobuf.Message;
 import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.v1.Answer;
-import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
@@ -210,7 +209,7 @@ public final class ResultWriter {
     }
 
     /** One line with every field, under protobuf's JSON names, but with 64-bit integers as numbers. */
-    public void status(ClusterStatus status) throws IOException {
+    public void status(Message status) throws IOException {
         value(status);
         json.writeRaw('\n');
     }

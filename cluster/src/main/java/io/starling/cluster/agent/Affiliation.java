@@ -1,0 +1,83 @@
+package io.starling.cluster.agent;
+
+import static io.starling.model.Invariant.check;
+
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Notes;
+import io.starling.model.ClusterId;
+
+/**
+ * Which cluster a node belongs to. Three things can say so: its folder, its operator, and a note outside the folder,
+ * which outlives a folder that is emptied or swapped. The operator overrules the note, and nothing overrules the folder.
+ */
+final class Affiliation {
+    /** The id is in the name of an empty file, which cannot be torn. */
+    private static final String PREFIX = "cluster-";
+
+    private final Disk disk;
+    private final Notes notes;
+    private final long named;
+    private final long noted;
+    private long stored;
+
+    /**
+     * Only reads, and fails if the folder is of another cluster than the one that is meant.
+     *
+     * @param named by the operator, or 0
+     */
+    Affiliation(Disk disk, Notes notes, long named) {
+        this.disk = disk;
+        this.notes = notes;
+        this.named = named;
+        noted = notes.read(noteName()).orElse(0);
+        stored = disk.list().stream()
+                .filter(name -> name.startsWith(PREFIX))
+                .mapToLong(name -> Long.parseUnsignedLong(name.substring(PREFIX.length()), 16))
+                .findFirst()
+                .orElse(0);
+        check(
+                stored == 0 || named == 0 || stored == named,
+                "This node's folder has the data of cluster %s, but its --cluster-id is %s. Give it its own folder, or"
+                        + " an empty one.",
+                ClusterId.text(stored),
+                ClusterId.text(named));
+        check(
+                stored == 0 || named != 0 || noted == 0 || stored == noted,
+                "This node's folder has the data of cluster %1$s, but the node last ran in cluster %2$s. Give it that"
+                        + " one's folder, or an empty one. If you mean this folder, start it with --cluster-id %1$s,"
+                        + " or delete %3$s.",
+                ClusterId.text(stored),
+                ClusterId.text(noted),
+                notes.place(noteName()));
+    }
+
+    /** The only cluster that the node may talk to, or 0 if it may join any. */
+    long own() {
+        return stored != 0 ? stored : named;
+    }
+
+    /** The cluster whose data the folder has, or 0. */
+    long stored() {
+        return stored;
+    }
+
+    /** The cluster in which the node ran before this start, or 0. */
+    long noted() {
+        return noted;
+    }
+
+    /** Is durable on return. A node that is given its cluster's id needs no note, but must not keep a wrong one. */
+    void join(long cluster) {
+        if (noted != cluster && (named == 0 || noted != 0)) {
+            notes.write(noteName(), cluster); // First, since a folder that is ahead of its note is refused.
+        }
+        if (stored == 0) {
+            disk.open(PREFIX + ClusterId.text(cluster)).close();
+            stored = cluster;
+        }
+    }
+
+    private String noteName() {
+        return PREFIX + notes.owner();
+    }
+}
