@@ -14,6 +14,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import java.util.ArrayList;
@@ -102,7 +103,7 @@ final class MadeUpGateway implements WritePort, QueryPort, AdminPort, AutoClosea
     }
 
     @Override
-    public Optional<String> unready() {
+    public Optional<Unready> unready() {
         return Optional.empty();
     }
 

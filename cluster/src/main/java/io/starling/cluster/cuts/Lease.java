@@ -1,84 +1,132 @@
 package io.starling.cluster.cuts;
 
+import io.starling.cluster.port.Unready;
+import io.starling.cluster.port.Unready.Cause;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.View;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Whether a gateway may serve. Exactness rests on read barriers; this only decides when to stop waiting for one. */
+/**
+ * Whether a gateway may serve, and if not, why and since when. Exactness rests on read barriers; this only decides when
+ * to stop waiting for one. One actor feeds it, and any thread may ask.
+ */
 public final class Lease {
     /** Longer than an election, and short enough that a node that is cut off refuses within a second. */
     public static final long TERM_NANOS = TimeUnit.MILLISECONDS.toNanos(850);
 
     /** Longer than a slow election, which must end no stream. */
     private static final long LASTING_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** After so long without a look the node itself has been paused, and the cuts may be waiting to be read. */
+    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** After so long without a look, a refusal may be another than the last. */
-    private static final long UNSEEN_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private final LongSupplier clock;
+    private volatile State state;
 
-    private volatile long askedNanos;
-    private volatile boolean confirmed;
-    private volatile String standby = "";
-    private volatile String outage = "The node has not joined its cluster yet.";
-    private volatile String cutOff = "";
-
-    private boolean refusing;
-    private long refusingNanos;
+    private long awakeNanos;
     private long lookedNanos;
 
+    /**
+     * @param cut the newest that proves a majority
+     * @param refusingNanos when it began to refuse, or will if nothing more is heard
+     * @param unreadyNanos the same for being unready, which a drain is too
+     */
+    private record State(@Nullable View view, @Nullable Cut cut, String cutOff, long refusingNanos, long unreadyNanos) {
+        long majorityNanos() {
+            return cut == null ? 0 : cut.getAskedNanos() - cut.getMajorityAgeNanos();
+        }
+
+        Optional<Unready> unready(long nowNanos) {
+            return view != null && view.getDraining()
+                    ? because(Cause.DRAINING, "The node is being drained. Try another node.")
+                    : refusal(nowNanos);
+        }
+
+        Optional<Unready> refusal(long nowNanos) {
+            if (view == null) {
+                return because(Cause.JOINING, "The node has not joined its cluster yet.");
+            } else if (!view.getStandby().isEmpty()) {
+                return because(Cause.STANDING_BY, view.getStandby());
+            } else if (!view.getOutage().isEmpty()) {
+                return because(Cause.OUTAGE, view.getOutage());
+            } else if (cut == null) {
+                return because(Cause.NO_MAJORITY, "The node has not reached a majority of its cluster yet.");
+            } else if (nowNanos - majorityNanos() > TERM_NANOS) {
+                return because(
+                        Cause.NO_MAJORITY,
+                        "The node has not reached a majority of its cluster for "
+                                + TimeUnit.NANOSECONDS.toMillis(nowNanos - majorityNanos()) + " ms. Try another node.");
+            }
+            return cutOff.isEmpty() ? Optional.empty() : because(Cause.CUT_OFF, cutOff);
+        }
+
+        private Optional<Unready> because(Cause cause, String reason) {
+            return Optional.of(new Unready(cause, reason, unreadyNanos));
+        }
+    }
+
+    public Lease(LongSupplier clock) {
+        this.clock = clock;
+        long now = clock.getAsLong();
+        state = new State(null, null, "", now, now);
+        awakeNanos = now;
+        lookedNanos = now;
+    }
+
     public void onView(View view) {
-        outage = view.getOutage();
-        standby = view.getStandby();
+        moveTo(view, state.cut, state.cutOff);
     }
 
     public void onCut(Cut cut) {
-        cutOff = cut.getCutOff();
-        if (cut.getFloor() != 0) {
-            askedNanos = cut.getAskedNanos() - cut.getMajorityAgeNanos();
-            confirmed = true;
-        }
+        moveTo(state.view, cut.getFloor() != 0 ? cut : state.cut, cut.getCutOff());
     }
 
-    /** Whether it is a gateway that clients have had reason to use. May be called from any thread. */
+    private void moveTo(@Nullable View view, @Nullable Cut cut, String cutOff) {
+        long now = clock.getAsLong();
+        State before = state;
+        var next = new State(
+                view,
+                cut,
+                cutOff,
+                before.refusal(now).isPresent() ? before.refusingNanos : now,
+                before.unready(now).isPresent() ? before.unreadyNanos : now);
+        long endNanos = next.majorityNanos() + TERM_NANOS;
+        state = next.refusal(now).isPresent()
+                ? next
+                : new State(view, cut, cutOff, endNanos, next.unready(now).isPresent() ? next.unreadyNanos : endNanos);
+    }
+
+    /** Whether it is a gateway that clients have had reason to use. */
     public boolean hasServed() {
-        return confirmed && standby.isEmpty();
+        State now = state;
+        return now.cut != null && (now.view == null || now.view.getStandby().isEmpty());
     }
 
-    /** Whether it hears the leader, but does not reach the ledger or is far behind. Any thread may call it. */
+    /** Whether it hears the leader, but does not reach the ledger or is far behind. */
     public boolean isCutOff() {
-        return !cutOff.isEmpty();
+        return !state.cutOff.isEmpty();
     }
 
-    /**
-     * Why callers should be sent elsewhere: the node stands by, or has been refusing for a while. It knows of that only if
-     * it is asked several times a second, from any thread.
-     */
-    public synchronized Optional<String> lastingRefusal(long nowNanos) {
-        Optional<String> refusal = refusal(nowNanos);
-        if (!refusing || nowNanos - lookedNanos > UNSEEN_NANOS) {
-            refusingNanos = nowNanos;
-        }
-        refusing = refusal.isPresent();
-        lookedNanos = nowNanos;
-        return standby.isEmpty() && nowNanos - refusingNanos < LASTING_NANOS ? Optional.empty() : refusal;
+    /** Why new callers should go elsewhere, or empty if the node is ready. */
+    public Optional<Unready> unready(long nowNanos) {
+        return state.unready(nowNanos);
     }
 
-    /** Why the gateway must refuse now, or empty if it may serve. May be called from any thread. */
+    /** Why the gateway must refuse now, or empty if it may serve. */
     public Optional<String> refusal(long nowNanos) {
-        String reason = standby;
-        reason = reason.isEmpty() ? outage : reason;
-        if (!reason.isEmpty()) {
-            return Optional.of(reason);
-        }
-        if (!confirmed) {
-            return Optional.of("The node has not reached a majority of its cluster yet.");
-        }
-        long silentNanos = nowNanos - askedNanos;
-        if (silentNanos > TERM_NANOS) {
-            return Optional.of("The node has not reached a majority of its cluster for "
-                    + TimeUnit.NANOSECONDS.toMillis(silentNanos) + " ms. Try another node.");
-        }
-        reason = cutOff;
-        return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
+        return state.refusal(nowNanos).map(Unready::reason);
+    }
+
+    /** Why callers should be hung up on: the node stands by, or has been refusing for a while. Ask several times a second. */
+    public synchronized Optional<String> lastingRefusal(long nowNanos) {
+        awakeNanos = nowNanos - lookedNanos > PAUSE_NANOS ? nowNanos : awakeNanos;
+        lookedNanos = nowNanos;
+        State now = state;
+        boolean lasts = Math.min(nowNanos - now.refusingNanos, nowNanos - awakeNanos) >= LASTING_NANOS;
+        return now.refusal(nowNanos)
+                .filter(refusal -> lasts || refusal.cause() == Cause.STANDING_BY)
+                .map(Unready::reason);
     }
 }

@@ -12,8 +12,8 @@ public interface QueryPort {
 
     Stream open(Subscriber subscriber);
 
-    /** Why this node cannot answer now, or empty when it can. */
-    Optional<String> unready();
+    /** Empty while the node is ready. Any thread may ask. */
+    Optional<Unready> unready();
 
     /** One subscriber's standing queries. */
     interface Stream {

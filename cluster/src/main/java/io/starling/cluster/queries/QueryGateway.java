@@ -15,6 +15,7 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
 import io.starling.cluster.queries.follows.Follows;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Timeline;
@@ -61,7 +62,6 @@ public final class QueryGateway implements Actor, QueryPort {
     private final LongConsumer published;
     private final Timer linger;
     private final Timer tick;
-    private volatile boolean draining;
 
     private boolean cutArrived;
     private long reviewedNanos;
@@ -111,10 +111,8 @@ public final class QueryGateway implements Actor, QueryPort {
     }
 
     @Override
-    public Optional<String> unready() {
-        return draining
-                ? Optional.of("The node is being drained. Try another node.")
-                : timeline.lease.refusal(env.nanos());
+    public Optional<Unready> unready() {
+        return timeline.lease.unready(env.nanos());
     }
 
     @Override
@@ -170,7 +168,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void onView(View view) {
         timeline.lease.onView(view);
-        draining = view.getDraining();
+
         hosts.onView(view, plans);
         follows.onView(view);
     }

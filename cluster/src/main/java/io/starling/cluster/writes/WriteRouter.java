@@ -33,7 +33,7 @@ public final class WriteRouter implements Actor, WritePort {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Env env;
-    private final Lease lease = new Lease();
+    private final Lease lease;
     private final ShardMap shardMap = new ShardMap();
     private final SnapshotTimes times = new SnapshotTimes();
     private final Packers packers;
@@ -52,6 +52,7 @@ public final class WriteRouter implements Actor, WritePort {
 
     public WriteRouter(Env env) {
         this.env = env;
+        lease = new Lease(env::nanos);
         rate = new OfferedRate(env, TICK_NANOS);
         debts = new Debts(env);
         packers = new Packers(env);

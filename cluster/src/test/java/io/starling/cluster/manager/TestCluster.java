@@ -20,6 +20,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -218,7 +219,7 @@ final class TestCluster {
     }
 
     Optional<String> refusal(String node) {
-        return nodes.get(node).ports().orElseThrow().queries().unready();
+        return nodes.get(node).ports().orElseThrow().queries().unready().map(Unready::reason);
     }
 
     Optional<ClusterStatus> drain(int node) {

@@ -10,6 +10,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Unready;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -309,7 +310,7 @@ class ReadinessTest {
     }
 
     private Optional<String> unready(String node) {
-        return nodes.ports(node).queries().unready();
+        return nodes.ports(node).queries().unready().map(Unready::reason);
     }
 
     private void write(Arrival.Kind kind, int forMs, Runnable afterEach) {

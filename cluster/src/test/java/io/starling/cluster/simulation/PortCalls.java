@@ -15,6 +15,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.sim.World;
@@ -74,7 +75,7 @@ final class PortCalls {
     }
 
     private static Call watch(QueryPort queries, Caller caller, Consumer<String> refuse) {
-        Optional<String> unready = queries.unready();
+        Optional<String> unready = queries.unready().map(Unready::reason);
         if (unready.isPresent()) {
             refuse.accept(unready.get());
             return message -> {};

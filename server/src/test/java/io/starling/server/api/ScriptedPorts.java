@@ -20,6 +20,7 @@ import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.writes.EncodedReply;
@@ -192,8 +193,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     }
 
     @Override
-    public Optional<String> unready() {
-        return outage;
+    public Optional<Unready> unready() {
+        return outage.map(reason -> new Unready(Unready.Cause.OUTAGE, reason, nanos()));
     }
 
     @Override

@@ -18,7 +18,7 @@ public final class Timeline {
     private static final long LEAST_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
     private static final int KEPT_CUTS = 512;
 
-    public final Lease lease = new Lease();
+    public final Lease lease;
 
     private final Env env;
 
@@ -38,6 +38,7 @@ public final class Timeline {
 
     public Timeline(Env env) {
         this.env = env;
+        lease = new Lease(env::nanos);
     }
 
     public void onCut(Cut cut) {

@@ -9,7 +9,7 @@ import io.grpc.ServerInterceptor;
 import io.grpc.ServerInterceptors;
 import io.grpc.health.v1.HealthCheckResponse;
 import io.starling.server.api.intake.Connection;
-import io.starling.server.api.standby.StampedBytes;
+import io.starling.server.api.standby.Readiness;
 
 /** Gives bad health to the callers of a node that stands by and wants them to leave, or wants no new ones, however well this gateway is. */
 final class LeaversHealth implements ServerInterceptor {
@@ -32,8 +32,7 @@ final class LeaversHealth implements ServerInterceptor {
             public void sendMessage(A message) {
                 Connection caller = GrpcService.connectionOf(call);
                 boolean leaving = message instanceof HealthCheckResponse
-                        && (StampedBytes.isFromLeavingNode(caller)
-                                || StampedBytes.isFromNodeThatWantsNoNewCallers(caller));
+                        && Readiness.ofPassingNode(caller).isPresent();
                 super.sendMessage(leaving ? (A) NOT_SERVING : message);
             }
         };

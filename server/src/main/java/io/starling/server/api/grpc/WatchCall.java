@@ -7,7 +7,7 @@ import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.port.QueryPort;
 import io.starling.model.QueryRules;
 import io.starling.server.api.guard.Standstill;
-import io.starling.server.api.standby.Standby;
+import io.starling.server.api.standby.Readiness;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class WatchCall extends Call<WatchRequest> implements QueryPort.Subscriber
     }
 
     WatchCall open(QueryPort queries) {
-        Standby.unready(queries, connection()).ifPresentOrElse(this::ended, () -> stream = queries.open(this));
+        Readiness.objection(queries, connection()).ifPresentOrElse(this::ended, () -> stream = queries.open(this));
         return this;
     }
 

@@ -1,11 +1,12 @@
 package io.starling.server.api.http;
 
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Unready;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
-import io.starling.server.api.standby.StampedBytes;
-import io.starling.server.api.standby.Standby;
+import io.starling.server.api.standby.Readiness;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Tells balancers and monitors how this node is. */
@@ -28,16 +29,22 @@ final class Probes {
         ports.admin().awaitedInit().ifPresent(reason -> {
             throw Refusal.unavailable(reason);
         });
-        checkReady(ports, exchange);
-        if (StampedBytes.isFromNodeThatWantsNoNewCallers(exchange.channel)) {
-            throw Refusal.unavailable("The node's link to the gateways is too slow for new callers. Try another node.");
-        }
+        Readiness.ofPassingNode(exchange.channel)
+                .or(() -> ports.queries().unready().map(this::describe))
+                .ifPresent(reason -> {
+                    throw Refusal.unavailable(reason);
+                });
         exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
     }
 
     static void checkReady(Ports ports, Exchange exchange) {
-        Standby.unready(ports.queries(), exchange.channel).ifPresent(reason -> {
+        Readiness.objection(ports.queries(), exchange.channel).ifPresent(reason -> {
             throw Refusal.unavailable(reason);
         });
+    }
+
+    private String describe(Unready state) {
+        return "Not ready for " + TimeUnit.NANOSECONDS.toMillis(ports.writes().nanos() - state.sinceNanos()) + " ms. "
+                + state.reason();
     }
 }

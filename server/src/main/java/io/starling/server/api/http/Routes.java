@@ -16,7 +16,7 @@ import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Role;
-import io.starling.server.api.standby.Standby;
+import io.starling.server.api.standby.Readiness;
 import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.api.watch.WatchStream;
 import io.starling.server.api.watch.WebSocket;
@@ -89,7 +89,8 @@ final class Routes {
         AdminPort.Duty duty = ports.admin().duty();
         if (!duty.gateways().isEmpty()
                 || (!duty.leaving()
-                        && Standby.unready(ports.queries(), exchange.channel).isPresent())) {
+                        && Readiness.objection(ports.queries(), exchange.channel)
+                                .isPresent())) {
             exchange.response.closeAfterwards(); // The next connection is passed on, or balanced anew.
         }
         RequestChecks.checkMethod(exchange, route);

@@ -76,8 +76,8 @@ final class Settling {
     private void answerCaughtUp(Exchange exchange) {
         AdminPort.Duty duty = ports.admin().duty();
         if (duty.leaving() || duty.gateways().isEmpty()) {
-            ports.queries().unready().ifPresent(reason -> {
-                throw Refusal.unavailable(reason);
+            ports.queries().unready().ifPresent(state -> {
+                throw Refusal.unavailable(state.reason());
             });
         } else if (!Standby.hasFoundGateway(exchange.channel)) {
             throw Refusal.unavailable("this node stands by, and has no quick link to a gateway that serves");

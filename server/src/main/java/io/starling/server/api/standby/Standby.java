@@ -5,7 +5,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.starling.cluster.port.AdminPort;
-import io.starling.cluster.port.QueryPort;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Holdings;
 import io.starling.server.api.intake.Connection;
@@ -13,7 +12,6 @@ import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Passage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -116,13 +114,6 @@ public final class Standby {
 
     public static boolean hasFoundGateway(Connection caller) {
         return Boolean.TRUE.equals(caller.attr(FOUND_GATEWAY).get());
-    }
-
-    /** Why the caller should go to another node: for this one's sake, or for that of the one that has passed it here. */
-    public static Optional<String> unready(QueryPort queries, Connection caller) {
-        return StampedBytes.isFromLeavingNode(caller)
-                ? Optional.of("The node is being drained, or its link to the gateways is slow. Try another node.")
-                : queries.unready();
     }
 
     /** A node's metrics and its own state are its own, and one that is leaving tells its balancer so. */
