@@ -152,6 +152,24 @@ class AbsentPlacesTest {
     }
 
     @Test
+    void aChangeOfVotersThatStallsHalfWayLeavesNoMachineWithMostVotes() {
+        var site = new Site("abcd", false); site.addNode("a");
+        site.cluster
+                .world
+                .network()
+                .tap((from, to, message) -> to.node().equals(name(5)) && message.hasConsensus() ? null : message);
+        site.addNode("e");
+
+        IntStream.of(2, 3).forEach(site.cluster::drain);
+        site.cluster.world.runFor(millis(2_000));
+        assertThat(site.votes()).isIn("abc", "abd");
+
+        site.cluster.world.network().tap((from, to, message) -> message);
+        site.cluster.world.runFor(millis(2_000));
+        assertThat(site.votes()).isEqualTo("abe");
+    }
+
+    @Test
     void aNodeThatMovesToTheOnlyOtherMachineLeavesItsOwnAwaited() {
         var site = new Site("aab", false);
 

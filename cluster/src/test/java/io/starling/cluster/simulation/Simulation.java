@@ -84,7 +84,10 @@ final class Simulation {
         moments = new Moments(world);
         world.network().tap((from, to, message) -> {
             observe(from.node(), message);
-            return tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
+            Envelope passed = tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
+            // A planted bug stands for a lying disk, which is for the other checks to find.
+            spreadChecks.forEach(check -> check.observe(from.node(), passed == null ? message : passed));
+            return passed;
         });
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2));
@@ -122,7 +125,6 @@ final class Simulation {
     }
 
     private void observe(String sender, Envelope message) {
-        spreadChecks.forEach(check -> check.observe(sender, message));
         history.steps.observe(message);
         digests.observe(message);
     }
