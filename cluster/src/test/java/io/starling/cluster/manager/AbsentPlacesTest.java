@@ -152,8 +152,18 @@ class AbsentPlacesTest {
     }
 
     @Test
+    void aMachineThatStillHasANodeIsNotCalledRetired() {
+        var site = new Site("abcc", false);
+        site.cluster.world.node(name(3)).crash();
+        site.cluster.await(s -> s.getLostCount() == 1);
+
+        assertThat(site.retire("c").getLostList()).noneMatch(NodeStatus::getDrained);
+    }
+
+    @Test
     void aChangeOfVotersThatStallsHalfWayLeavesNoMachineWithMostVotes() {
-        var site = new Site("abcd", false); site.addNode("a");
+        var site = new Site("abcd", false);
+        site.addNode("a");
         site.cluster
                 .world
                 .network()

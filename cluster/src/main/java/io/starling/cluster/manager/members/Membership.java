@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
 import io.starling.cluster.wire.Absence;
 import io.starling.cluster.wire.AbsenceList;
 import io.starling.cluster.wire.CutNews;
@@ -108,9 +109,16 @@ public final class Membership {
         return !name.isEmpty() && (name.equals(Configuration.name(node)) || name.equals(node.getApi()));
     }
 
-    private static boolean isMeant(NodeRecord node, String name) {
+    private boolean isMeant(NodeRecord node, String name) {
         return isCalled(node, name)
-                || (!name.isEmpty() && (name.equals(node.getMachine()) || name.equals(node.getZone())));
+                || Stream.of(Place.values()).anyMatch(place -> name.equals(place.of(node)) && isAbsent(place, name));
+    }
+
+    /** A place that has merely lost some of its nodes is not, and must not be called retired. */
+    private boolean isAbsent(Place place, String name) {
+        return !name.isEmpty()
+                && (configuration.places().awaited(place).map(place::of).anyMatch(name::equals)
+                        || configuration.members().stream().map(place::of).noneMatch(name::equals));
     }
 
     /** As it will be once all that has been asked is committed. */
