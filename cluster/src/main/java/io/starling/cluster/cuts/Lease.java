@@ -98,17 +98,6 @@ public final class Lease {
                 : new State(view, cut, cutOff, endNanos, next.unready(now).isPresent() ? next.unreadyNanos : endNanos);
     }
 
-    /** Whether it is a gateway that clients have had reason to use. */
-    public boolean hasServed() {
-        State now = state;
-        return now.cut != null && (now.view == null || now.view.getStandby().isEmpty());
-    }
-
-    /** Whether it hears the leader, but does not reach the ledger or is far behind. */
-    public boolean isCutOff() {
-        return !state.cutOff.isEmpty();
-    }
-
     /** Why new callers should go elsewhere, or empty if the node is ready. */
     public Optional<Unready> unready(long nowNanos) {
         return state.unready(nowNanos);

@@ -302,7 +302,6 @@ final class OpenLedger {
                     .setShard(copy.shard)
                     .setStep(copy.step)
                     .setStuck(isStuck(copy))
-                    .setStranded(copy.stranded)
                     .setSize(copy.table.size())
                     .setIds(copy.table.ids());
             if (heardStep && canCatchUp(copy)) {
