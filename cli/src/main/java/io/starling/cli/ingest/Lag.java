@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +28,23 @@ final class Lag {
     private static final long UNKNOWN_NANOS = DAYS.toNanos(365);
     private static final int MOST_ENDS = 100;
 
+    private static final OffsetAndMetadata NOTHING = new OffsetAndMetadata(0);
+
     private record End(long offset, int epoch, long atNanos) {}
 
     /**
      * @param confirmedNanos when the brokers were asked who last confirmed it, or null if they do not
      * @param disputed whether they know different topics of its name
      */
-    record Leader(int epoch, @Nullable Long confirmedNanos, boolean disputed) {}
+    record Leader(String topicId, int epoch, @Nullable Long confirmedNanos, boolean disputed) {}
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
         final ArrayDeque<End> ends = new ArrayDeque<>();
 
         long firstEnd = Long.MAX_VALUE;
-        long done;
+        String topicId = "";
+        OffsetAndMetadata done = NOTHING;
         long caughtUpNanos;
         int caughtUpEpoch;
         boolean own;
@@ -68,6 +72,21 @@ final class Lag {
 
         long lagNanos(long nowNanos) {
             return Math.max(nowNanos - caughtUpNanos, nowNanos - confirmedNanos);
+        }
+
+        long doneOffset() {
+            return Topics.Layout.isOfAnotherTopic(topicId, done) ? 0 : done.offset();
+        }
+
+        /** The ends since the last topic was confirmed may be the next one's, and were compared with the wrong offset. */
+        void onTopic(String id) {
+            if (!id.equals(topicId)) {
+                topicId = id;
+                ends.clear();
+                reached = null;
+                firstEnd = Long.MAX_VALUE;
+                caughtUpNanos = caughtUpNanos - confirmedNanos > 0 ? confirmedNanos : caughtUpNanos;
+            }
         }
 
         /** What the last leader said after it was last confirmed may have been outdated. */
@@ -98,7 +117,7 @@ final class Lag {
         }
 
         void advance() {
-            while (!ends.isEmpty() && ends.element().offset <= done) {
+            while (!ends.isEmpty() && ends.element().offset <= doneOffset()) {
                 End end = ends.remove();
                 reached = end;
                 caughtUpEpoch = end.epoch;
@@ -156,7 +175,7 @@ final class Lag {
 
     /** Whether the group has done all that the partitions held when they were first looked at. */
     synchronized boolean hasReachedFirstEnds() {
-        return partitions.values().stream().allMatch(each -> each.everConfirmed && each.done >= each.firstEnd);
+        return partitions.values().stream().allMatch(each -> each.everConfirmed && each.doneOffset() >= each.firstEnd);
     }
 
     /** Takes all partitions of the topics. Each is behind until it is known not to be. */
@@ -184,6 +203,7 @@ final class Lag {
         partitions.forEach((name, partition) -> {
             Leader leader = leaders.get(name);
             if (leader != null) {
+                partition.onTopic(leader.topicId);
                 partition.onEpoch(leader.epoch);
                 partition.disputed = !allTracked || leader.disputed;
                 if (leader.confirmedNanos != null) {
@@ -218,7 +238,7 @@ final class Lag {
     }
 
     /** Takes every partition that this process reads, with the offset below which its records are done. */
-    synchronized void onOwn(Map<TopicPartition, Long> done) {
+    synchronized void onOwn(Map<TopicPartition, OffsetAndMetadata> done) {
         partitions.forEach((name, partition) -> {
             partition.own = done.containsKey(name);
             partition.done = done.getOrDefault(name, partition.done);
@@ -226,10 +246,10 @@ final class Lag {
         });
     }
 
-    synchronized void onCommitted(Map<TopicPartition, Long> committed) {
+    synchronized void onCommitted(Map<TopicPartition, OffsetAndMetadata> committed) {
         partitions.forEach((name, partition) -> {
             if (!partition.own) {
-                partition.done = committed.getOrDefault(name, 0L);
+                partition.done = committed.getOrDefault(name, NOTHING);
                 partition.advance();
             }
         });

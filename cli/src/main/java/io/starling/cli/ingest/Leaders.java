@@ -94,7 +94,11 @@ final class Leaders {
         Map<TopicPartition, Lag.Leader> confirmed = new HashMap<>();
         newest.forEach((partition, term) -> confirmed.put(
                 partition,
-                new Lag.Leader(term.epoch, confirmedNanos(partition, term), isOfTwoTopics(partition, term))));
+                new Lag.Leader(
+                        Topics.Layout.toId(term.topicId),
+                        term.epoch,
+                        confirmedNanos(partition, term),
+                        isOfTwoTopics(partition, term))));
         lag.onLeaders(confirmed);
         avoidOutdated();
     }

@@ -322,6 +322,6 @@ final class Partitions {
     }
 
     private void publish() {
-        lag.onOwn(Maps.transformValues(done, OffsetAndMetadata::offset));
+        lag.onOwn(done);
     }
 }

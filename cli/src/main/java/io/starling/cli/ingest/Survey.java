@@ -14,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -86,10 +87,10 @@ final class Survey implements AutoCloseable {
 
     private void askCommits() {
         if (!lag.areAllOwn()) {
-            Map<TopicPartition, Long> committed = new HashMap<>();
+            Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
             forCommits.committed().forEach((partition, offset) -> {
                 if (offset != null && !known.layout.isOfAnotherTopic(partition, offset)) {
-                    committed.put(partition, offset.offset());
+                    committed.put(partition, offset);
                     Partitions.epochOf(offset).ifPresent(epoch -> lag.onReplicated(partition, offset.offset(), epoch));
                 }
             });

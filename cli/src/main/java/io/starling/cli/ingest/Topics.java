@@ -26,6 +26,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -54,8 +55,15 @@ class Topics implements AutoCloseable {
         }
 
         boolean isOfAnotherTopic(TopicPartition partition, OffsetAndMetadata offset) {
-            return namesItsTopic(offset)
-                    && !offset.metadata().startsWith(ids.getOrDefault(partition.topic(), ID_PREFIX + " "));
+            return isOfAnotherTopic(ids.getOrDefault(partition.topic(), ID_PREFIX + " "), offset);
+        }
+
+        static boolean isOfAnotherTopic(String id, OffsetAndMetadata offset) {
+            return namesItsTopic(offset) && !offset.metadata().startsWith(id);
+        }
+
+        static String toId(Uuid topicId) {
+            return ID_PREFIX + topicId;
         }
     }
 
@@ -79,7 +87,7 @@ class Topics implements AutoCloseable {
         admin.describeTopics(names, options).topicNameValues().forEach((name, answer) -> {
             try {
                 TopicDescription topic = await(answer);
-                layout.ids.put(name, ID_PREFIX + topic.topicId());
+                layout.ids.put(name, Layout.toId(topic.topicId()));
                 topic.partitions().forEach(each -> layout.partitions.add(new TopicPartition(name, each.partition())));
             } catch (UnknownTopicOrPartitionException deleted) {
                 // It may be made again.

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,8 @@ class LagTest {
 
     LagTest() {
         lag.track(Set.of(FIXES), 0);
-        lag.onLeaders(Map.of(FIXES, new Lag.Leader(0, 1_000_000 * MILLI, false))); // No leader is in doubt here.
+        lag.onLeaders(Map.of(
+                FIXES, new Lag.Leader("topic-id:1", 0, 1_000_000 * MILLI, false))); // No leader is in doubt here.
     }
 
     private static Map<TopicPartition, ListOffsetsResultInfo> endAt(long offset) {
@@ -29,15 +31,15 @@ class LagTest {
 
     @Test
     void isBehindFromItsStartUntilItHasDoneWhatWasThereAMomentAgo() {
-        lag.onOwn(Map.of(FIXES, 0L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(0)));
         assertThat(lagMsAt(0)).isEmpty();
         lag.onEnds(endAt(1000), 0, 0);
         lag.onEnds(endAt(1010), 900 * MILLI, 900 * MILLI);
         lag.onEnds(endAt(1020), 1000 * MILLI, 1000 * MILLI);
 
-        lag.onOwn(Map.of(FIXES, 1000L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(1000)));
         assertThat(lagMsAt(1000)).containsExactly(1000L);
-        lag.onOwn(Map.of(FIXES, 1010L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(1010)));
         assertThat(lagMsAt(1000)).containsExactly(100L);
     }
 
@@ -49,7 +51,7 @@ class LagTest {
 
     @Test
     void aQuietPartitionIsBehindOnlyOnceTheBrokersAreSilent() {
-        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(7)));
         lag.onEnds(endAt(7), 5000 * MILLI, 5000 * MILLI);
 
         assertThat(lagMsAt(5100)).containsExactly(100L);
@@ -58,7 +60,7 @@ class LagTest {
 
     @Test
     void aQuestionsWayToDistantBrokersIsNoLagUpToABound() {
-        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(7)));
         lag.onEnds(endAt(7), 1000 * MILLI, 1200 * MILLI);
         assertThat(lagMsAt(1350)).containsExactly(300L);
 
@@ -69,7 +71,7 @@ class LagTest {
 
     @Test
     void anAnswerThatWasOvertakenTakesNothingBack() {
-        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(7)));
         lag.onEnds(endAt(7), 1000 * MILLI, 1000 * MILLI);
         lag.onEnds(endAt(6), 500 * MILLI, 1010 * MILLI);
 
@@ -79,11 +81,11 @@ class LagTest {
     @Test
     void anotherProcessIsJudgedByItsCommits() {
         lag.onEnds(endAt(7), 0, 0);
-        lag.onCommitted(Map.of(FIXES, 6L));
+        lag.onCommitted(Map.of(FIXES, new OffsetAndMetadata(6)));
         assertThat(lagMsAt(0)).isEmpty();
         assertThat(lag.hasReachedFirstEnds()).isFalse();
 
-        lag.onCommitted(Map.of(FIXES, 7L));
+        lag.onCommitted(Map.of(FIXES, new OffsetAndMetadata(7)));
         assertThat(lag.hasReachedFirstEnds()).isTrue();
         assertThat(lagMsAt(100)).containsExactly(100L);
     }
@@ -91,8 +93,8 @@ class LagTest {
     @Test
     void anAddedPartitionCountsAtOnceAndAnothersLagIsNotThatOfItsOwn() {
         var added = new TopicPartition("fixes", 1);
-        var leader = new Lag.Leader(0, 1_000_000 * MILLI, false);
-        lag.onOwn(Map.of(FIXES, 7L));
+        var leader = new Lag.Leader("topic-id:1", 0, 1_000_000 * MILLI, false);
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(7)));
         lag.onEnds(endAt(7), 900 * MILLI, 900 * MILLI);
         var own = new SourceLag("source", Duration.ofMillis(100), 2, List.of(0), true);
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -30,7 +31,8 @@ class LeadersTest {
 
     LeadersTest() {
         lag.track(Set.of(FIXES), 0);
-        lag.onOwn(Map.of(FIXES, 7L));
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(7)));
+        pass(0, List.of(OLD, OLD)); // No end is asked for before the first views.
         pass(0, List.of(OLD, OLD));
         assertThat(isBehind()).isFalse();
     }
@@ -74,6 +76,17 @@ class LeadersTest {
 
         pass(0, List.of(OLD, Map.of(FIXES, new Term(new Uuid(2, 2), 0, 2, List.of(2)))));
         assertThat(isBehind()).isTrue();
+    }
+
+    @Test
+    void whatWasDoneInATopicDoesNotCountForTheNextOfItsName() {
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(7, Topics.Layout.toId(ID))));
+        var remade = Map.of(FIXES, new Term(new Uuid(2, 2), 0, 1, List.of(1, 2)));
+
+        for (int step = 0; step < 2; step++) {
+            pass(0, List.of(remade, remade));
+            assertThat(isBehind()).isTrue();
+        }
     }
 
     @Test
