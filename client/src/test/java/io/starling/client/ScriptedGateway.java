@@ -23,6 +23,8 @@ import io.starling.api.v1.Question;
 import io.starling.api.v1.Questions;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchOp;
@@ -74,6 +76,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile UnaryOperator<Answered.Builder> onQuestion =
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
+    volatile BiConsumer<VouchRequest, StreamObserver<VouchReply>> onVouch = (request, replies) -> {};
 
     /** Each answers one question that waits. */
     final Queue<Runnable> asked = new ConcurrentLinkedQueue<>();
@@ -186,6 +189,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
                         .build());
             }
         });
+    }
+
+    @Override
+    public StreamObserver<VouchRequest> vouch(StreamObserver<VouchReply> replies) {
+        return reader(replies, () -> {}, request -> onVouch.accept(request, replies));
     }
 
     @Override

@@ -199,15 +199,6 @@ public final class Ingest {
         }
     }
 
-    /** They are sent again in their turn, and the bad ones are set aside then. */
-    private static void applyAhead(ConsumerRecords<byte[], byte[]> records, StarlingClient client, Tally tally) {
-        var batch = new PolledBatch(records, client);
-        await(batch);
-        Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
-        batch.conclude(counts);
-        tally.counts.merge(Outcome.APPLIED, counts.getOrDefault(Outcome.APPLIED, 0L), Long::sum);
-    }
-
     /** If this fails the batch stays first, so that no later one can be committed over it. */
     private void finishOldest() {
         PolledBatch batch = unsettled.element();

@@ -67,7 +67,7 @@ public final class IngestCommand implements Callable<Integer> {
         try (var unused = check.isDone() || notLive
                 ? null
                 : StarlingClient.connect(server.forJob(true).behind(() -> true))) {
-            return Uninterruptibles.getUninterruptibly(check);
+            return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(check));
         } catch (ExecutionException failure) {
             Throwable cause = Objects.requireNonNull(failure.getCause());
             Throwables.throwIfUnchecked(cause);

@@ -28,7 +28,7 @@ final class UnnamedSource {
     private Senders phase = Senders.NONE;
     private long untilNanos;
     private long resumedStep;
-    private boolean plannedAny;
+    private boolean inherited;
 
     UnnamedSource(ClusterState state) {
         this.state = state;
@@ -68,8 +68,8 @@ final class UnnamedSource {
     }
 
     private void inherit(long nowNanos) {
-        if (!plannedAny) {
-            plannedAny = true;
+        if (!inherited) {
+            inherited = true;
             enter(state.commit().getSenders(), nowNanos);
         }
     }

@@ -15,6 +15,7 @@ import io.starling.cluster.wire.SourceRecord.Phase;
 import io.starling.cluster.wire.SourceWord;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.model.BadInput;
+import io.starling.model.SourceRules;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -23,6 +24,9 @@ import java.util.Map;
  * stores just the oldest, from which the next leader starts for all, so its size does not grow with the parts.
  */
 public final class Watermarks {
+    /** Of words and their answers. The rest come again with the next beats. */
+    private static final int MOST_BYTES_PER_CUT = 512 << 10;
+
     private final ClusterState state;
     private final UnnamedSource unnamed;
     private final Map<String, Parts> sources = new HashMap<>();
@@ -65,11 +69,16 @@ public final class Watermarks {
         }
         var registrar = new Registrar(state.sources(), entry);
         gateways.keySet().removeIf(node -> state.configuration().member(node) == null);
+        int bytes = 0;
         for (Gateway gateway : gateways.values()) {
             gateway.askedNanos = gateway.beat.getSentNanos();
             var notice = SourceNotice.newBuilder().setMadeNanos(gateway.askedNanos + nowNanos - gateway.arrivedNanos);
             for (SourceWord word : gateway.beat.getSourceWordsList()) {
-                notice.putAnswers(word.getNumber(), take(word, registrar, entry.getSnapshot(), gateway.arrivedNanos));
+                if (bytes < MOST_BYTES_PER_CUT && entry.getSourcesCount() < SourceRules.SOURCES) {
+                    VouchReply answer = take(word, registrar, entry.getSnapshot(), gateway.arrivedNanos);
+                    notice.putAnswers(word.getNumber(), answer);
+                    bytes += word.getSerializedSize() + answer.getSerializedSize();
+                }
             }
             gateway.notice = notice.build();
         }

@@ -24,6 +24,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -87,7 +88,8 @@ public final class NodeMetrics {
                         .name(PREFIX + name)
                         .help(help)
                         .labelNames(label)
-                        .callback(scrape -> newest.get().forEach((key, value) -> scrape.call(value, key)))
+                        .callback(scrape ->
+                                Objects.requireNonNull(newest.get()).forEach((key, value) -> scrape.call(value, key)))
                         .register(registry);
                 return newest::set;
             }

@@ -77,7 +77,8 @@ class AccessTest {
                 assertThat(served.get(path, "Authorization", READER).statusCode())
                         .isIn(200, 404);
             }
-            for (String path : List.of("/v1/query", "/v1/watch", "/v1/watch/x", "/v1/drain", "/v1/init")) {
+            for (String path :
+                    List.of("/v1/query", "/v1/watch", "/v1/watch/x", "/v1/sources/retire", "/v1/drain", "/v1/init")) {
                 assertThat(served.post(path, "{}").statusCode()).isEqualTo(401);
                 assertThat(served.post(path, "{}", "Authorization", WRITER).statusCode())
                         .isEqualTo(403);
@@ -85,6 +86,8 @@ class AccessTest {
             assertThat(served.get("/v1/objects/a", "Authorization", WRITER).statusCode())
                     .isEqualTo(403);
             assertThat(served.post("/v1/write", UPDATE, "Authorization", READER).body())
+                    .contains("role write");
+            assertThat(served.post("/v1/sources", "{}", "Authorization", READER).body())
                     .contains("role write");
             assertThat(cluster.writes).hasValue(0);
             assertThat(served.post("/v1/write", UPDATE, "Authorization", WRITER).body())
