@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.Beat;

@@ -1,7 +1,16 @@
 /**
- * Owns a gateway's side of the ledger: admission, batches and outcomes of writes, lookups and exports. Requests are
- * admitted and packed on their callers' threads, and all else runs on the actor's. It knows the form of rows, but
- * touches no table and no disk. {@link io.starling.cluster.writes.Admission} bounds all that it holds.
+ * Owns a write's way from a gateway's port to the ledger, and its outcome's way back. It knows the form of rows, but touches
+ * no table and no disk.
+ *
+ * <ol>
+ *   <li>On the caller's thread, {@code Entrance} refuses a request, or lets it in and has {@code Packer} turn it into rows.
+ *       {@code Admission} bounds all that is under way.
+ *   <li>{@code RequestQueue} carries it to the actor, {@code WriteRouter}.
+ *   <li>Once in each round, {@code Beats} has {@code GatewayLog} send what has gathered as a batch, and tells the cutter.
+ *   <li>{@code OpenBatch} collects the ledger's outcomes, and {@code EncodedReply} lays them out for the caller.
+ * </ol>
+ *
+ * A live request that does not get through goes to {@code MissingWrites}, so that results are stale without it.
  */
 @NullMarked
 package io.starling.cluster.writes;

@@ -1,4 +1,4 @@
-package io.starling.cluster.writes;
+package io.starling.cluster.ledger;
 
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.Shard;
@@ -9,12 +9,12 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Which nodes keep which shards, by the newest view. */
-final class ShardMap {
+public final class ShardMap {
     private List<Shard> shards = List.of();
     private Map<String, Long> shardsByNode = Map.of();
 
     /** Returns whether any node has other shards than before. */
-    boolean onShards(List<Shard> next) {
+    public boolean onShards(List<Shard> next) {
         Map<String, Long> before = shardsByNode;
         shards = next;
         shardsByNode = new TreeMap<>();
@@ -26,17 +26,17 @@ final class ShardMap {
         return !shardsByNode.equals(before);
     }
 
-    Map<String, Long> shardsByNode() {
+    public Map<String, Long> shardsByNode() {
         return shardsByNode;
     }
 
     /** Where to read the shard: at its first copy, and with each further attempt at the next. */
-    Optional<String> reader(int shard, int attempt) {
+    public Optional<String> reader(int shard, int attempt) {
         return reader(shard, attempt, Set.of());
     }
 
     /** The same among the copies that are not shunned, if there are any. */
-    Optional<String> reader(int shard, int attempt, Set<String> shunned) {
+    public Optional<String> reader(int shard, int attempt, Set<String> shunned) {
         List<String> all = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
         List<String> replicas = shunned.containsAll(all)
                 ? all

@@ -1,4 +1,4 @@
-package io.starling.cluster.writes;
+package io.starling.cluster.reads;
 
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
@@ -6,6 +6,7 @@ import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Cut;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a gateway's lookups and exports. */
-final class LedgerReads {
+public final class LedgerReads {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Env env;
@@ -29,7 +30,7 @@ final class LedgerReads {
     private long snapshot;
     private boolean ticking;
 
-    LedgerReads(Env env, ShardMap shardMap, Lease lease) {
+    public LedgerReads(Env env, ShardMap shardMap, Lease lease) {
         this.env = env;
         this.shardMap = shardMap;
         this.lease = lease;
@@ -38,7 +39,7 @@ final class LedgerReads {
     }
 
     /** Any thread may call it. */
-    void get(String id, Reply<GetReply> reply) {
+    public void get(String id, Reply<GetReply> reply) {
         env.execute(() -> {
             lease.refusal(env.nanos()).ifPresentOrElse(reply::unavailable, () -> lookups.add(id, reply));
             keepTicking();
@@ -46,7 +47,7 @@ final class LedgerReads {
     }
 
     /** Any thread may call it, and use the result. */
-    WritePort.Export export() {
+    public WritePort.Export export() {
         return new WritePort.Export() {
             private @Nullable Exporter exporter;
 
@@ -71,13 +72,13 @@ final class LedgerReads {
         };
     }
 
-    void onCut(Cut cut) {
+    public void onCut(Cut cut) {
         snapshot = cut.getSnapshot();
         barrier.onCut(cut);
         lookups.advance();
     }
 
-    void onMessage(Address from, LedgerMessage message) {
+    public void onMessage(Address from, LedgerMessage message) {
         if (message.hasLookupResult()) {
             lookups.onResult(message.getLookupResult());
         } else if (message.hasExportResult()) {
