@@ -10,6 +10,7 @@ import io.grpc.stub.MetadataUtils;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.cluster.port.AdminPort.Duty;
+import io.starling.cluster.port.Arrival;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -17,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,6 +79,27 @@ class PlacesTest {
     }
 
     @Test
+    void liveWritesThatFindNoPlaceCountAsRefused() throws Exception {
+        var cluster = new ScriptedPorts();
+        cluster.writeRefusal = Optional.of("refused");
+        List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+        cluster.onArrival = arrivals::add;
+        Served node = serve(cluster, MOST);
+        hold(node, GREEDY, MOST);
+        String report = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":13,\"lat\":52}";
+
+        for (String path : List.of("/v1/write?live=false", "/v1/write")) {
+            String post = Served.rawPost(path, report).replaceFirst("\r\n", "\r\nAuthorization: " + GREEDY + "\r\n");
+            assertThat(node.raw(post)).contains("503", FULL);
+        }
+        assertThat(node.raw(Served.rawPost("/v1/write", report))).contains("401");
+
+        assertThat(arrivals)
+                .singleElement()
+                .matches(arrival -> arrival.isAwaited() && arrival.refusal().isPresent());
+    }
+
+    @Test
     void grpcHasTheSameRule() throws Exception {
         Served node = start(false);
         hold(node, GREEDY, MOST);
@@ -104,7 +128,7 @@ class PlacesTest {
 
     private Served serve(ScriptedPorts ports, int most) throws IOException {
         Path tokens = Files.writeString(
-                Files.createTempFile(folder, "tokens", ""), (GREEDY + "\n" + OTHER).replace("Bearer", "read"));
+                Files.createTempFile(folder, "tokens", ""), (GREEDY + "\n" + OTHER).replace("Bearer", "read,write"));
         var served = new Served(ports.ports(), Access.fromFile(tokens), null, 64 << 20, most);
         closer.register(served::close);
         return served;

@@ -98,7 +98,11 @@ final class Routes {
             checks.checkSite(exchange);
             checks.checkCluster(exchange); // Before the role, so that another cluster's tokens are no final error.
             checks.checkRole(exchange, route.role());
-            checks.checkPlace(exchange, path.equals(METRICS));
+            try {
+                checks.checkPlace(exchange, path.equals(METRICS));
+            } catch (Refusal full) {
+                return turnAway(exchange, path, full);
+            }
             exchange.onAdmitted();
             if (path.startsWith("/v1/")) {
                 UrlParameters.check(request, route.parameters());
@@ -110,6 +114,14 @@ final class Routes {
             }
         }
         return route.handler();
+    }
+
+    private Exchange.Use<Exchange> turnAway(Exchange exchange, String path, Refusal full) {
+        if (!path.equals(WriteBody.PATH) || !WriteBody.isLive(exchange.request)) {
+            throw full;
+        }
+        exchange.onAdmitted();
+        return writer -> writer.read(new TurnedAwayWrites(writer, ports.writes(), full));
     }
 
     private Route find(String path) throws IOException {
