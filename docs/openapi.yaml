@@ -22,8 +22,18 @@ paths:
           schema: {type: boolean, default: true}
         - name: Starling-May-Repeat
           in: header
-          description: True from a proxy that repeats requests. The outcome is then unknown wherever it would be refused.
-          schema: {type: boolean, default: false}
+          description: >-
+            True from a proxy that repeats requests. The outcome is then unknown wherever it would be refused. False says
+            that no other copy exists. Without the header, a mark that this node did not apply is unknown.
+          schema: {type: boolean}
+        - name: Starling-Sent
+          in: header
+          description: When this attempt was sent, on the clock of Starling-Time. Its time on the way then counts towards staleness.
+          schema: {type: integer, format: int64}
+        - name: Starling-Deadline
+          in: header
+          description: On the same clock, when the sender gives this attempt up. Later lines are refused. Needs Starling-Sent.
+          schema: {type: integer, format: int64}
       requestBody:
         content:
           application/x-ndjson:
@@ -35,6 +45,10 @@ paths:
       responses:
         "200":
           description: One line for each write, in order.
+          headers:
+            Starling-Time:
+              description: The cluster's clock, in milliseconds from a start of its own. Every reply of a ready node has it.
+              schema: {type: integer, format: int64}
           content:
             application/x-ndjson:
               schema:
@@ -336,6 +350,7 @@ components:
         seq: {$ref: "#/components/schemas/Count"}
         expires: {$ref: "#/components/schemas/Snapshot"}
         reason: {enum: [absent, filter, holder]}
+        until: {$ref: "#/components/schemas/Snapshot"}
         retryAfterMs: {type: integer}
         error: {type: string}
     Query:
