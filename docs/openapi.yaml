@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >
     The HTTP interface. api.md gives the meanings and the limits. For application/x-ndjson, a schema describes one line.
-    Lengths count UTF-8 bytes.
+    Lengths count UTF-8 bytes. Under /v1, a URL parameter that is not listed here gets status 400.
 servers:
   - url: http://localhost:7000
 security:
@@ -108,6 +108,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [lines], properties: {lines: {type: integer}}}
+        "409": {description: "It has no Starling-Request-Id, repeats an earlier line, and its sender has closed the connection."}
         default: {$ref: "#/components/responses/Error"}
   /v1/objects/{id}:
     get:
@@ -219,6 +220,7 @@ paths:
               properties: {node: {type: string}, undo: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Status"}
+        "409": {description: "It has no Starling-Request-Id, and its sender has closed the connection."}
         default: {$ref: "#/components/responses/Error"}
   /readyz:
     get:
@@ -274,6 +276,21 @@ components:
               leader: {type: string}
               snapshot: {$ref: "#/components/schemas/Snapshot"}
               problems: {type: array, items: {type: string}}
+              clockGapMicros:
+                type: integer
+                format: int64
+                description: How far snapshot time is ahead of the voters' clocks. 0 while they agree within a second.
+              downtimes:
+                type: array
+                description: >
+                  The latest times in which the cluster could not take writes. Each prolongs, by `to` less `from`, the marks
+                  that had not expired by `expiredThrough`.
+                items:
+                  type: object
+                  properties:
+                    from: {$ref: "#/components/schemas/Snapshot"}
+                    to: {$ref: "#/components/schemas/Snapshot"}
+                    expiredThrough: {$ref: "#/components/schemas/Snapshot"}
               nodes: {type: array, items: {type: object}}
               shards: {type: array, items: {type: object}}
               regions: {type: array, items: {type: object}}
@@ -325,7 +342,7 @@ components:
         seq: {$ref: "#/components/schemas/Count"}
     Mark:
       type: object
-      description: It needs a `key`, unless a `holder` only drops or renews.
+      description: It needs a `key`, unless a `holder` only renews.
       required: [op, id]
       additionalProperties: false
       properties:
