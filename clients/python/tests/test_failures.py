@@ -65,15 +65,17 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             if request.path == "/readyz":
                 return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
             stamps.append([round(int(request.headers[f"Starling-{name}"]), -1) for name in ("Sent", "Deadline")])
+            dialed.add(request.headers["Starling-Dialed"])
             self.now += 0.25
             return web.Response(status=502)
 
-        stamps = []
+        stamps, dialed = [], set()
         server = await self.enterAsyncContext(test_utils.RawTestServer(serve))
         self.stop_clock()
         async with Starling(str(server.make_url("")), retry_for=0.4) as starling:
             await starling.write([MARK])
         self.assertEqual(stamps, [[70_000, 71_000], [70_250, 72_250], [70_500, 74_500]])
+        self.assertEqual(dialed, {f"127.0.0.1:{server.port}"})
 
     async def test_the_rest_of_a_short_reply_goes_to_the_next_node(self):
         self.replies = [["applied"], ["applied", "conflict"]]

@@ -14,6 +14,12 @@ export class Address {
     return isIP(this.ip ?? '');
   }
 
+  /** As IP:PORT. A node whose own it is knows that no proxy can have made a copy of the request. */
+  get dialed(): string {
+    const { port, protocol } = new URL(this.url);
+    return `${this.family === 6 ? `[${this.ip}]` : (this.ip ?? '')}:${port || (protocol === 'https:' ? 443 : 80)}`;
+  }
+
   toString(): string {
     return this.ip && this.ip !== hostOf(this.url) ? `${this.url} at ${this.ip}` : this.url;
   }

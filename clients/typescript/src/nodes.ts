@@ -129,7 +129,9 @@ export class Nodes {
   }
 
   async #exchange(visit: Visit, path: string, body: string | undefined, attempt: Attempt): Promise<Reply> {
-    const stamp = path.startsWith('/v1/write') ? this.route.clock.stamp(attempt.validMs) : {};
+    const stamp = path.startsWith('/v1/write')
+      ? { 'starling-dialed': visit.address.dialed, ...this.route.clock.stamp(attempt.validMs) }
+      : {};
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), attempt.silenceMs);
     try {

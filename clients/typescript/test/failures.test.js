@@ -67,6 +67,7 @@ test('until is the latest of all attempts, and only if each has one', async () =
 test("each attempt has the cluster's time, and longer to arrive", async () => {
   [replies, requests] = [[...Array(6).fill(['refused']), ['applied']], []];
   await new Starling(nodes, { patienceMs: 20_000, retryForMs: 60_000 }).write([MARK]);
+  assert.equal(requests[0].headers['starling-dialed'], `127.0.0.1:${server.address().port}`);
   const sent = requests.map(({ headers }) => Number(headers['starling-sent']));
   assert.ok(7e12 <= sent[0] && sent[0] < sent[6] && sent[6] <= 7e12 + performance.now());
   assert.deepEqual(

@@ -1,5 +1,6 @@
 """The addresses that the given servers stand for. Each is judged by itself, so the order of DNS does not matter."""
 import asyncio
+import functools
 import ipaddress
 import random
 import socket
@@ -18,6 +19,11 @@ class Address:
     @property
     def is_ipv6(self) -> bool:
         return ":" in self.ip
+
+    @functools.cached_property
+    def dialed(self) -> str:
+        """As IP:PORT. A node whose own it is knows that no proxy can have made a copy of the request."""
+        return f"{f'[{self.ip}]' if self.is_ipv6 else self.ip}:{URL(self.url).port}"
 
     def __str__(self) -> str:
         return self.url if URL(self.url).host == self.ip else f"{self.url} at {self.ip}"

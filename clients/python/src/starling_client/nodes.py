@@ -115,7 +115,7 @@ class Nodes:
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         headers = identity.headers
         if path.startswith("/v1/write"):
-            headers |= self.route.clock.stamp(attempt.valid_seconds)
+            headers |= {"Starling-Dialed": address.dialed} | self.route.clock.stamp(attempt.valid_seconds)
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(

@@ -18,5 +18,12 @@ public final class WriteHeaders {
     public static final Metadata.Key<String> MAY_REPEAT =
             Metadata.Key.of("starling-may-repeat", Metadata.ASCII_STRING_MARSHALLER);
 
+    /**
+     * The {@code IP:PORT} that the caller has connected to. If that is the node's own, no proxy is between them, which
+     * counts as a {@link #MAY_REPEAT} of {@code false}.
+     */
+    public static final Metadata.Key<String> DIALED =
+            Metadata.Key.of("starling-dialed", Metadata.ASCII_STRING_MARSHALLER);
+
     private WriteHeaders() {}
 }

@@ -1,5 +1,6 @@
 package io.starling.client.internal.transport;
 
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.regex.Matcher;
@@ -38,6 +39,14 @@ public final class Addresses {
     public static String serverOf(String address) {
         int at = address.indexOf(AT);
         return at < 0 ? address : address.substring(0, at);
+    }
+
+    /** As {@code IP:PORT}, if the IP address is known. */
+    public static String dialed(String address) {
+        String ip = ipOf(address);
+        return ip == null
+                ? address
+                : NetUtil.toSocketAddressString(ip, split(serverOf(address)).getPort());
     }
 
     /** Null if the address is the server itself. */

@@ -13,6 +13,7 @@ import io.starling.client.internal.gateways.Directory;
 import io.starling.client.internal.gateways.Front;
 import io.starling.client.internal.gateways.Probation;
 import io.starling.client.internal.sources.BehindLinks;
+import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Link;
 import io.starling.client.internal.transport.Loop;
@@ -283,6 +284,7 @@ final class WriteLinks {
         @Override
         protected Metadata headers() {
             Metadata headers = super.headers();
+            headers.put(WriteHeaders.DIALED, Addresses.dialed(gateway));
             if (hasteNanos > 0) {
                 headers.put(WriteHeaders.PATIENCE_MS, PATIENCE_MS);
             }

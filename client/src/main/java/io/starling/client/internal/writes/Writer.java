@@ -336,9 +336,8 @@ public final class Writer implements WriteLinks.Listener {
                 && reply.getRetryAfterMs() >= LASTING_REFUSAL_MS
                 && memory.availablePermits() < maxBytes / 2
                 && reply.getOutcomesList().contains(Outcome.APPLIED)
-                // Behind a proxy, a gateway says unknown in place of refused.
-                && reply.getOutcomesList().contains(Outcome.REFUSED)
-                        != reply.getOutcomesList().contains(Outcome.UNKNOWN);
+                // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
+                && reply.getUntil() == 0;
     }
 
     private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {

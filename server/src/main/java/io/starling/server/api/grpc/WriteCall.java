@@ -49,7 +49,9 @@ final class WriteCall extends RepliedCall<Writes> {
         super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
-        copies = Repeats.possible(name -> start.headers().get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)));
+        copies = Repeats.possible(
+                name -> start.headers().get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)),
+                connection().localAddress());
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
     }
 

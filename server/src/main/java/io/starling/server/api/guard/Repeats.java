@@ -1,8 +1,10 @@
 package io.starling.server.api.guard;
 
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.NetUtil;
 import io.starling.api.WriteHeaders;
 import io.starling.cluster.port.Copies;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +27,28 @@ public final class Repeats {
         return request.headers().get(REQUEST_ID, "");
     }
 
-    /** Takes a request's headers by name. A proxy that shows itself may repeat, unless {@link WriteHeaders#MAY_REPEAT} says no. */
-    public static Copies possible(Function<String, @Nullable String> headers) {
+    /**
+     * Takes a request's headers by name. A proxy that shows itself may repeat, unless {@link WriteHeaders#MAY_REPEAT} says no.
+     *
+     * @param local where this node accepted the request's connection
+     */
+    public static Copies possible(Function<String, @Nullable String> headers, @Nullable InetSocketAddress local) {
         String said = headers.apply(WriteHeaders.MAY_REPEAT.name());
         if (said != null) {
             return said.equalsIgnoreCase("false") ? Copies.NONE : Copies.ALL;
         }
-        return SIGNS_OF_A_PROXY.stream().anyMatch(name -> headers.apply(name) != null) ? Copies.ALL : Copies.MARKS;
+        if (SIGNS_OF_A_PROXY.stream().anyMatch(name -> headers.apply(name) != null)) {
+            return Copies.ALL;
+        }
+        return isSame(headers.apply(WriteHeaders.DIALED.name()), local) ? Copies.NONE : Copies.MARKS;
+    }
+
+    private static boolean isSame(@Nullable String dialed, @Nullable InetSocketAddress local) {
+        return dialed != null
+                && local != null
+                && dialed.endsWith(":" + local.getPort())
+                && local.getAddress()
+                        .equals(NetUtil.createInetAddressFromIpAddressString(
+                                dialed.substring(0, dialed.lastIndexOf(':'))));
     }
 }

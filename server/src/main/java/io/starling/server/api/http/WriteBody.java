@@ -105,7 +105,7 @@ final class WriteBody implements Body, Lines.Taker {
         this.writes = writes;
         this.disk = disk;
         stamp = StampHeaders.read(exchange.request.headers());
-        copies = Repeats.possible(exchange.request.headers()::get);
+        copies = Repeats.possible(exchange.request.headers()::get, exchange.channel.localAddress());
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
