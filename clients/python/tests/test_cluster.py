@@ -26,7 +26,7 @@ async def first(watch, holds):
 class ClusterTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         asyncio.get_running_loop().set_debug(False)
-        self.starling = Starling(SERVER, token=os.environ["STARLING_TOKEN"], retry_for=120)
+        self.starling = Starling(SERVER, token=os.environ["STARLING_TOKEN"] + "\n", retry_for=120)  # As in a file.
         self.addAsyncCleanup(self.starling.close)
 
     async def test_a_large_area_comes_whole_and_then_as_changes(self):

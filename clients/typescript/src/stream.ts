@@ -41,6 +41,7 @@ export class Stream {
   #searchTimes: number[] = [];
   #socket: WebSocket | undefined;
   #running = false;
+  #warning = '';
   #closings = 0;
   #names = 0;
   #tokens = 0;
@@ -87,7 +88,7 @@ export class Stream {
     this.#running = true;
     while (this.#watches.size > 0) {
       const { route } = this.#nodes;
-      const visit = await route.visit().catch((failure: Error) => log('%s', failure.message));
+      const visit = await route.visit().catch((failure: Error) => this.#warn(failure.message));
       if (route.identity.conflict) this.#failAll(route.identity.conflict);
       if (visit && this.#watches.size > 0) {
         log('%s: %s', visit.address, await this.#follow(visit));
@@ -98,6 +99,11 @@ export class Stream {
       this.#pauseMs = Math.min(2 * this.#pauseMs, LONGEST_PAUSE_MS);
     }
     this.#running = false;
+  }
+
+  /** A watch that cannot start, as with a bad certificate, has no other way to say why. */
+  #warn(cause: string): void {
+    if (cause !== this.#warning) process.emitWarning(`No standing query can start yet: ${(this.#warning = cause)}`);
   }
 
   /** Returns why the stream ended. */

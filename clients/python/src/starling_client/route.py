@@ -2,6 +2,7 @@
 import asyncio
 import math
 import random
+import re
 import ssl
 import time
 from typing import Mapping, Sequence
@@ -34,7 +35,9 @@ class Route:
             [each.rstrip("/") if "://" in each else f"{scheme}://{each}" for each in map(str.strip, servers)])
         self.identity = Identity(cluster_id)
         self.clock = ClusterClock()
-        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token and token.strip() else {}
+        if not re.fullmatch("[ -~]*", token := (token or "").strip()):
+            raise ValueError("A token is one line of printable ASCII.")
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._tls = tls
         self._patience = patience
         self._visit: Visit | None = None

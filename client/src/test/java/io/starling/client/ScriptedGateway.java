@@ -15,6 +15,8 @@ import io.starling.api.CallHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
@@ -54,6 +56,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     final String address;
     final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
     final AtomicInteger streamsOpened = new AtomicInteger();
+    final AtomicInteger exportCalls = new AtomicInteger();
     final AtomicInteger statusCalls = new AtomicInteger();
 
     volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
@@ -151,6 +154,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         } else {
             answer.run();
         }
+    }
+
+    @Override
+    public void export(ExportRequest request, StreamObserver<ExportPart> parts) {
+        exportCalls.incrementAndGet();
     }
 
     @Override

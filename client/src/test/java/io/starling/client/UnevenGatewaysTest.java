@@ -85,6 +85,16 @@ class UnevenGatewaysTest extends TwoGateways {
     }
 
     @Test
+    void beginsNoExportAtAnAddressThatHasNotAnswered() {
+        first.silent = true;
+
+        connect(options(first).clusterId("c")).export();
+        time.advance(1000);
+
+        assertThat(first.exportCalls).hasValue(0);
+    }
+
+    @Test
     void startsWithoutAnAddressThatIsSilent() {
         second.silent = true;
 

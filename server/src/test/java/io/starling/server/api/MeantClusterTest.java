@@ -10,6 +10,7 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 class MeantClusterTest {
@@ -28,7 +29,11 @@ class MeantClusterTest {
             ports.cluster = 0xcd;
             assertThatThrownBy(() -> stub.status(request)).hasMessageContaining("of another cluster");
             ports.cluster = 0xab;
-            assertThat(stub.status(request).getNodesCount()).isOne();
+            var replied = new AtomicReference<Metadata>();
+            var capture = MetadataUtils.newCaptureMetadataInterceptor(replied, new AtomicReference<>());
+            assertThat(stub.withInterceptors(capture).status(request).getNodesCount())
+                    .isOne();
+            assertThat(replied).hasValueMatching(named -> "ab".equals(named.get(CallHeaders.CLUSTER)));
         }
     }
 

@@ -121,11 +121,12 @@ public final class Calls {
         return submit(new Call<>(sender, Kind.SMALL, parts -> parts.get(0)));
     }
 
-    /** Gives, on the loop, a gateway that has not been tried, or any once all have. Any thread may call. */
+    /** Gives, on the loop, a gateway that answers, and one that has not been tried if it can. Any thread may call. */
     public void withGateway(Set<Gateway> tried, Consumer<Gateway> use, Consumer<StarlingException> onNone) {
         Runnable start = () -> {
-            if (directory.conflict() == null && directory.isCallable(true)) {
-                use.accept(pick(tried));
+            Gateway gateway = directory.conflict() == null && directory.isCallable(true) ? pick(tried) : null;
+            if (gateway != null && gateway.answering) {
+                use.accept(gateway);
             } else {
                 onNone.accept(directory.notCallable());
             }
