@@ -20,6 +20,12 @@ paths:
           in: query
           description: False for a file's load, whose delays and refusals then make no result stale.
           schema: {type: boolean, default: true}
+        - name: Starling-Dialed
+          in: header
+          description: >-
+            The IP:PORT that the caller has connected to. If that is the node's own and no proxy shows itself, it counts
+            as a Starling-May-Repeat of false.
+          schema: {type: string}
         - name: Starling-May-Repeat
           in: header
           description: >-

@@ -7,9 +7,11 @@ import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.StoredObject;
 import io.starling.cli.remote.RestoreCommand;
 import io.starling.client.ClientOptions;
@@ -82,6 +84,12 @@ class BackupsTest {
     void anExportThatBreaksOffStartsAgainFiveTimes(Status.Code code, @TempDir Path folder) throws Exception {
         var exports = new AtomicInteger();
         var gateway = new StarlingGrpc.StarlingImplBase() {
+            @Override
+            public void status(StatusRequest request, StreamObserver<ClusterStatus> replies) {
+                replies.onNext(ClusterStatus.newBuilder().setClusterId("c").build());
+                replies.onCompleted();
+            }
+
             @Override
             public void export(ExportRequest request, StreamObserver<ExportPart> parts) {
                 var part = ExportPart.newBuilder().setSnapshot(exports.incrementAndGet());
