@@ -108,6 +108,9 @@ final class Cluster {
             new SpreadCheck(this::machineOf, 2, everDrained::contains),
             new SpreadCheck(this::zoneOf, 3, everDrained::contains));
 
+    /** The nodes whose drain the cluster has refused. */
+    final Set<String> refusedDrains = new HashSet<>();
+
     private final SplittableRandom random;
     private final List<String> seeds = new ArrayList<>();
     private final Operator operator = new Operator();
@@ -415,6 +418,10 @@ final class Cluster {
             @Override
             public void done(ClusterStatus value) {
                 status = value;
+                value.getNodesList().stream()
+                        .filter(node ->
+                                !node.getDraining() && !node.getDrainObstacle().isEmpty())
+                        .forEach(node -> refusedDrains.add(node.getName()));
             }
 
             @Override

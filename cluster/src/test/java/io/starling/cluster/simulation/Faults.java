@@ -307,7 +307,8 @@ final class Faults {
     /** Ends every fault, and starts the nodes that are down. */
     void mend() {
         cluster.status().getNodesList().stream()
-                .filter(node -> node.getDraining() && !drained.contains(node.getName()))
+                .filter(NodeStatus::getDraining)
+                .filter(node -> !drained.contains(node.getName()) || cluster.refusedDrains.contains(node.getName()))
                 .forEach(node -> cluster.drain(
                         DrainRequest.newBuilder().setNode(node.getName()).setUndo(true)));
         cluster.cutOffNanos.clear();
