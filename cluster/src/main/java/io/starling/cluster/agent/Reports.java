@@ -35,7 +35,7 @@ final class Reports {
             }
             case WRITES -> writes = report.getWrites();
             case QUERIES -> queries = report.getQueries();
-            case BARRIER, CUT_OFF, OF_NOT_SET -> {}
+            case BARRIER, CUT_OFF, LEADER, OF_NOT_SET -> {}
         }
         return false;
     }
