@@ -86,6 +86,9 @@ spec:
             # volume of another cluster, and founds no second one if its own volume is lost.
             - name: STARLING_CLUSTER_ID
               valueFrom: {configMapKeyRef: {name: starling-cluster, key: id, optional: true}}
+            # The root is read-only. Notes that are kept here last as long as the pod.
+            - name: XDG_STATE_HOME
+              value: /tmp/notes
             # With no CPU limit, which would pause the node, the JVM would count all the machine's cores.
             - name: STARLING_JAVA_OPTS
               value: -XX:ActiveProcessorCount=4
