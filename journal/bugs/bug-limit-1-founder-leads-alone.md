@@ -1,6 +1,6 @@
 # A founder leads alone
 
-Known before, and shown on real processes by the independent test of earlier leads, run by a model. Narrowed, and still open.
+Known before, and shown on real processes by the independent test of earlier leads, run by a model. The half about `--found` ended with [founding on the operator's word](../335-founding-on-the-operators-word.md). The rolled-back machine is an assumption.
 
 **How it shows.** The first node of a cluster that has grown starts out of the others' reach. It serves as a cluster of one, answers without
 acknowledged writes, and what it acknowledges is lost. It takes a whole machine that is rolled back, or a lost disk with `--found` left on.

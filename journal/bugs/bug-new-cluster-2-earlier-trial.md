@@ -1,6 +1,6 @@
 # The folders of an earlier trial stopped the real cluster
 
-Found by a tester of the cluster, run by a model. The stop is fixed. That the trial's folders serve is open.
+Found by a tester of the cluster, run by a model. The stop is fixed. That the trial's folders serve ended with [founding on the operator's word](../335-founding-on-the-operators-word.md).
 
 **How it showed.** A cluster had moved off its three seeds, which then started on the folders of an earlier trial, and served that trial's data. When one got its real
 folder back, it stopped the real cluster's voters as a second cluster.

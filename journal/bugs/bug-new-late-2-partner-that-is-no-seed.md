@@ -1,6 +1,6 @@
 # late-2: a voter that outlived its partner waits at each restart, if that partner is no seed
 
-**Found by** an independent try of the fix of [copies-3](bug-new-copies-3-folder-from-a-time-alone.md), run by a model. That fix caused it. **It is still open.**
+**Found by** an independent try of the fix of [copies-3](bug-new-copies-3-folder-from-a-time-alone.md), run by a model. That fix caused it. Since [founding on the operator's word](../335-founding-on-the-operators-word.md), every such voter waits, by design.
 
 **How it shows.** A is the only seed. Its partner's disk is replaced, and it returns without the role `voter`. After each restart A then waits for its operator's note.
 
