@@ -20,7 +20,7 @@ sealed interface State permits Blank, Seatless, Recovering, Seated {
 
     /** The ways out of a state, which must do nothing more once it has taken one. */
     interface Moves {
-        /** @param founder whether this node has made the group, and so calls its first election */
+        /** Runs Raft at once. A {@code founder} has made the group, and so calls its first election. */
         void takeUnusedSeat(Standing group, long id, boolean founder);
 
         /** Takes a seat whose id was on the disk at the start, so that a forgotten vote may bear it. */
