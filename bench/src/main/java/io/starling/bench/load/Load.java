@@ -126,6 +126,7 @@ public final class Load implements AutoCloseable {
         }
         if (city.traits().repeatedShare > 0) {
             start("repeats", () -> reporters.repeat(sideWriter));
+            start("late-tags", new LateTags(stage, sideWriter)::run);
         }
         if (city.traits().marksPerSecond > 0) {
             start("dispatcher", () -> new Dispatcher(stage, outcomes, subscribers.probes).run(sideWriter, client));

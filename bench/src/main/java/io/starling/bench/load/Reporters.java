@@ -160,7 +160,10 @@ final class Reporters {
         if (removals.getObjectsCount() > 0) {
             Marks.Builder settled = removals.toBuilder();
             for (int i = 0; i < removals.getObjectsCount(); i++) {
-                settled.setFates(i, Outcomes.fateOf(results, removals.getObjects(i) - timetable.firstOf(slice)));
+                int index = removals.getObjects(i) - timetable.firstOf(slice);
+                // An overtaken removal still clears a mark that is older than the report which overtook it.
+                boolean overtaken = results.outcome(index) == Outcome.SUPERSEDED;
+                settled.setFates(i, overtaken ? Fates.UNKNOWN : Outcomes.fateOf(results, index));
             }
             stage.evidence().settled(settled.build());
         }

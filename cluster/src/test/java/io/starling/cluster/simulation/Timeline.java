@@ -24,10 +24,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Timeline {
     /** A write that took effect, or a mark that conflicted, at a snapshot. */
-    record Event(Write write, long snapshot, boolean applied) {}
+    record Event(Write write, long snapshot, boolean applied) {
+        /** A report or removal that came only after a newer one, and has had its effect on the labels by then. */
+        static Event late(Write write, long snapshot) {
+            return new Event(write, snapshot, false);
+        }
+    }
 
-    /** A report with no tags or expiry or a mark with no key, which applied at some snapshot after this one, or never. */
-    record Doubt(Write report, long afterSnapshot) {}
+    /** The report or removal that gave an object its tags, and the one that was stored when it last got a mark. */
+    record Origins(Write ofTags, Write ofMarks) {}
+
+    /** A plain or late report, or a mark with no key, which applied at some snapshot after this one, or never. */
+    record Doubt(Write report, long afterSnapshot, boolean late) {
+        Doubt(Write report, long afterSnapshot) {
+            this(report, afterSnapshot, false);
+        }
+    }
 
     /** A mark's expiry and holder. */
     record Tenure(long expiry, String holder) {}
@@ -39,7 +51,13 @@ final class Timeline {
     static final long SOMETIME = -1;
 
     /** The spot is null until the first report and after a removal. */
-    record State(Write report, long reported, @Nullable Spot spot, Set<String> tags, Map<String, Tenure> expiries) {
+    record State(
+            Write report,
+            long reported,
+            @Nullable Spot spot,
+            Set<String> tags,
+            Map<String, Tenure> expiries,
+            Origins origins) {
         /** From when its age counts. */
         long taken() {
             return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
@@ -57,12 +75,28 @@ final class Timeline {
         State at(long snapshot) {
             Map<String, Tenure> left = new TreeMap<>(expiries);
             return left.values().removeIf(tenure -> tenure.expiry <= snapshot)
-                    ? new State(report, reported, spot, tags, left)
+                    ? new State(report, reported, spot, tags, left, origins)
                     : this;
         }
 
         State withMarks(Map<String, Tenure> marks) {
-            return new State(report, reported, spot, tags, marks);
+            return new State(report, reported, spot, tags, marks, origins);
+        }
+
+        State justMarked() {
+            return new State(report, reported, spot, tags, expiries, new Origins(origins.ofTags, report));
+        }
+
+        State afterLate(Write late) {
+            boolean removes = late.getOp() == Write.Op.REMOVE;
+            boolean retags = newer(late, origins.ofTags.getEpoch(), origins.ofTags.getSeq());
+            return new State(
+                    report,
+                    reported,
+                    spot,
+                    retags ? new TreeSet<>(late.getTags().getValuesList()) : tags,
+                    removes && newer(late, origins.ofMarks.getEpoch(), origins.ofMarks.getSeq()) ? Map.of() : expiries,
+                    retags ? new Origins(late, origins.ofMarks) : origins);
         }
 
         List<String> heldBy(String holder) {
@@ -102,14 +136,19 @@ final class Timeline {
     private final List<Event> events;
     private final List<Doubt> doubts;
     private final List<Doubt> doubtedMarks;
+    private final List<Doubt> doubtedLate;
     private final Map<Doubt, Event> sightings = new LinkedHashMap<>();
 
     Timeline(String id, List<Event> events, List<Doubt> doubts) {
         this.id = id;
         this.events = events;
-        this.doubts = doubts.stream().filter(doubt -> !doubt.report.hasMark()).toList();
+        this.doubts = doubts.stream()
+                .filter(doubt -> !doubt.report.hasMark() && !doubt.late)
+                .toList();
+        doubtedLate = doubts.stream().filter(Doubt::late).toList();
         doubtedMarks = doubts.stream().filter(doubt -> doubt.report.hasMark()).toList();
-        states.put(0L, List.of(new State(Write.getDefaultInstance(), 0, null, Set.of(), Map.of())));
+        Write none = Write.newBuilder().setEpoch(-1).build();
+        states.put(0L, List.of(new State(none, 0, null, Set.of(), Map.of(), new Origins(none, none))));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
         events.forEach(event -> bySnapshot
                 .computeIfAbsent(event.snapshot, unused -> new ArrayList<>())
@@ -168,7 +207,8 @@ final class Timeline {
         return new Timeline(
                 id,
                 known,
-                Stream.concat(doubts.stream(), doubtedMarks.stream())
+                Stream.of(doubts, doubtedMarks, doubtedLate)
+                        .flatMap(List::stream)
                         .filter(doubt -> !sightings.containsKey(doubt))
                         .toList());
     }
@@ -195,6 +235,11 @@ final class Timeline {
     /** What the state may have become by this snapshot, through expiries, and through drops and renewals in doubt. */
     private Set<State> variants(State state, long snapshot) {
         Set<State> variants = new LinkedHashSet<>(List.of(state));
+        for (Doubt doubt : doubtedLate) {
+            if (snapshot > doubt.afterSnapshot) {
+                variants.add(state.afterLate(doubt.report));
+            }
+        }
         for (Doubt doubt : doubtedMarks) {
             Mark mark = doubt.report.getMark();
             for (State known : snapshot > doubt.afterSnapshot ? List.copyOf(variants) : List.<State>of()) {
@@ -253,7 +298,7 @@ final class Timeline {
                     .filter(name -> mark.getHolder().isEmpty() || own.contains(name))
                     .forEach(marks::remove);
         }
-        return state.withMarks(marks);
+        return (event.applied && !added.isEmpty() ? state.justMarked() : state).withMarks(marks);
     }
 
     /** Returns null if the event could not have had its outcome in this state. */
@@ -261,12 +306,16 @@ final class Timeline {
         Write write = event.write;
         if (write.getOp() == Write.Op.MARK) {
             return mark(state, event);
+        } else if (!event.applied) {
+            return state.afterLate(write);
         } else if (state.reported != 0 && !newer(write, state.report.getEpoch(), state.report.getSeq())) {
             return null;
         } else if (write.getOp() == Write.Op.REMOVE) {
-            return new State(write, event.snapshot, null, Set.of(), Map.of());
+            return new State(write, event.snapshot, null, Set.of(), Map.of(), new Origins(write, write));
         }
         Set<String> tags = write.hasTags() ? new TreeSet<>(write.getTags().getValuesList()) : state.tags;
-        return new State(write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.expiries);
+        var origins = new Origins(write.hasTags() ? write : state.origins.ofTags, state.origins.ofMarks);
+        return new State(
+                write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.expiries, origins);
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Phones that report and services that mark. Each write is retried until it has an outcome, so the outcomes tell when
  * it applied. The exception is a plain report, which a phone's next one may overtake. A mark without a key may apply
- * at each attempt, so it gets only one.
+ * at each attempt, so it gets only one. Some removals and reports with tags are held back until the next report has applied.
  */
 final class Writers {
     private static final long TIMEOUT_NANOS = World.millis(700);
@@ -57,6 +57,15 @@ final class Writers {
 
         long bornNanos;
 
+        /** The older write that is sent once this one has its outcome. */
+        @Nullable
+        Write overtakes;
+
+        /** Whether a newer report had applied before it was first sent, and the first snapshot that said so. */
+        boolean late;
+
+        long supersededAt = Long.MAX_VALUE;
+
         Errand(Write write) {
             this.write = write;
         }
@@ -82,6 +91,7 @@ final class Writers {
                     .map(errand -> errand.write)
                     .toList();
             return open.size() < MAX_OPEN_REPORTS
+                    && reports.stream().noneMatch(errand -> errand.open && errand.overtakes != null)
                     && open.stream()
                             .allMatch(write ->
                                     write.getOp() == Write.Op.UPDATE && !write.hasTags() && !write.hasTtlSeconds());
@@ -130,6 +140,8 @@ final class Writers {
                 }
             } else if (kind == 6 && !errands.isEmpty()) {
                 reuseKey(errands.get(errands.size() - 1 - random.nextInt(Math.min(errands.size(), 200))));
+            } else if (kind == 7 && phone.reports.stream().noneMatch(errand -> errand.open)) {
+                reportOutOfOrder(phone, id);
             } else if (kind == 3 && !phone.reports.isEmpty()) {
                 Errand old = phone.reports.get(random.nextInt(phone.reports.size()));
                 if (old.snapshot != 0) {
@@ -157,6 +169,16 @@ final class Writers {
             phone.seq = -1;
         }
         phone.reports.add(begin(inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot())));
+    }
+
+    private void reportOutOfOrder(Phone phone, String id) {
+        Write first;
+        do {
+            first = inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot());
+        } while (first.getOp() == Write.Op.UPDATE && !first.hasTags());
+        Errand second = begin(inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot()));
+        second.overtakes = first;
+        phone.reports.add(second);
     }
 
     private void mark(Phone phone, String id, boolean claim) {
@@ -235,6 +257,11 @@ final class Writers {
                         new Timeline.Event(errand.write, errand.snapshot, errand.outcome == Outcome.APPLIED),
                         arrivedByNanos);
                 applied++;
+            } else if (errand.outcome == Outcome.SUPERSEDED && errand.late) {
+                history.settled(Timeline.Event.late(errand.write, errand.supersededAt), world.nanos());
+                if (errand.unrefusedAttempts > 1 || errand.hiddenAttempts) {
+                    history.doubted(new Timeline.Doubt(errand.write, errand.bornAfter, true));
+                }
             } else if (errand.outcome == Outcome.SUPERSEDED) {
                 if (phones.get(errand.write.getId()).reportsAfter(errand).stream()
                         .allMatch(later -> later.snapshot == 0)) {
@@ -279,6 +306,12 @@ final class Writers {
             open--;
             if (errand.write.getOp() == Write.Op.MARK) {
                 phones.get(errand.write.getId()).openMarks--;
+            }
+            if (errand.overtakes != null) {
+                Errand overtaken = begin(errand.overtakes);
+                overtaken.late = errand.snapshot != 0;
+                List<Errand> reports = phones.get(errand.write.getId()).reports;
+                reports.add(reports.indexOf(errand), overtaken);
             }
         }
     }
@@ -437,6 +470,7 @@ final class Writers {
                 return;
             }
             if (outcome == Outcome.SUPERSEDED && !mark) {
+                errand.supersededAt = Math.min(errand.supersededAt, snapshot);
                 onSuperseded(errand);
                 return;
             }

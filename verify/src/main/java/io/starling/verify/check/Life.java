@@ -61,10 +61,13 @@ final class Life {
         Operation operation = write.getOp() == Write.Op.MARK
                 ? marks.computeIfAbsent(name, key -> new Operation(write, attempt.event(), index))
                 : reports.computeIfAbsent(Version.of(write), key -> new Operation(write, attempt.event(), index));
-        if (operation.isMark() && !operation.write.equals(write)) {
-            findings.count("keys used again");
+        if (!operation.write.equals(write)) {
+            findings.count(operation.isMark() ? "keys used again" : "sequence numbers used again");
             if (attempt.holds() || attempt.outcome() == Outcome.CONFLICT) {
-                findings.add(Violation.WRONG_OUTCOME, attempt.event(), () -> attempt + " with the key of " + operation);
+                findings.add(
+                        Violation.WRONG_OUTCOME,
+                        attempt.event(),
+                        () -> attempt + " with the key or seq of " + operation);
             }
             return;
         }
@@ -147,7 +150,29 @@ final class Life {
             }
         } else if (report.appliedAt() != 0) {
             findings.add(Violation.SEQUENCE_WENT_BACK, report.first, () -> report + " applied over " + last.state);
+        } else {
+            replayLate(report);
         }
+    }
+
+    /** It has had its effect by the first snapshot that called it superseded, and sooner if an attempt went unanswered. */
+    private void replayLate(Operation report) {
+        var last = spans.lastEntry();
+        State after = last.getValue().state.afterLate(report.write);
+        if (after.equals(last.getValue().state)) {
+            return;
+        }
+        findings.count("late tags and removals");
+        if (report.count(Outcome.UNKNOWN) > 0
+                || report.attempts.stream()
+                        .anyMatch(attempt -> attempt.event().source().equals(Event.CLIENT))) {
+            last.getValue().doubts.add(after);
+        }
+        report.attempts.stream()
+                .filter(attempt -> attempt.outcome() == Outcome.SUPERSEDED)
+                .mapToLong(Attempt::snapshot)
+                .min()
+                .ifPresent(snapshot -> spans.put(Math.max(snapshot, last.getKey()), new Span(after)));
     }
 
     private void replayRace(List<Operation> race, Times times) {
@@ -310,12 +335,20 @@ final class Life {
                     || floor.isAbove(stored.version)
                     || overtook(stored, report, attempt.event());
         }
+        if (attempt.holds() && attempt.detail().getExpired() != hadExpired(report.write, attempt.snapshot())) {
+            findings.add(Violation.WRONG_OUTCOME, attempt.event(), () -> report + " is wrong about having expired");
+        }
         if (wrong) {
             findings.add(
                     Violation.WRONG_OUTCOME,
                     attempt.event(),
                     () -> report + " names " + attempt.stored() + "; " + floor + " was acknowledged before");
         }
+    }
+
+    private static boolean hadExpired(Write report, long snapshot) {
+        return report.getOp() == Write.Op.UPDATE
+                && !State.UNBORN.after(report, snapshot, true).mustExistAt(snapshot);
     }
 
     /** Whether a write applied before the one in front of it in their only request. */

@@ -23,7 +23,11 @@ record State(
         long reported,
         boolean dated,
         Set<String> tags,
-        Map<String, Tenure> marks) {
+        Map<String, Tenure> marks,
+        Origins origins) {
+    /** The version that gave the tags, and the one that was stored when a mark was last added or renewed. */
+    record Origins(Version ofTags, Version ofMarks) {}
+
     /**
      * @param holder empty if the mark has none
      * @param expires the first snapshot that lacks the mark
@@ -39,12 +43,22 @@ record State(
             0,
             true,
             Set.of(),
-            Map.of());
+            Map.of(),
+            new Origins(Version.NONE, Version.NONE));
 
     State after(Write write, long snapshot, boolean exactly) {
         return switch (write.getOp()) {
             case MARK -> marked(write.getMark(), exactly ? expiry(write, snapshot) : Long.MAX_VALUE);
-            case REMOVE -> new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Map.of());
+            case REMOVE ->
+                new State(
+                        Version.of(write),
+                        write,
+                        point,
+                        snapshot,
+                        exactly,
+                        Set.of(),
+                        Map.of(),
+                        new Origins(Version.of(write), origins.ofMarks));
             default ->
                 new State(
                         Version.of(write),
@@ -53,8 +67,25 @@ record State(
                         snapshot,
                         exactly,
                         write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
-                        marks);
+                        marks,
+                        write.hasTags() ? new Origins(Version.of(write), origins.ofMarks) : origins);
         };
+    }
+
+    /** For a report or removal that is older than this state's. It moves nothing, but replaces labels that are older still. */
+    State afterLate(Write write) {
+        Version late = Version.of(write);
+        boolean removes = write.getOp() == Write.Op.REMOVE;
+        boolean retags = (removes || write.hasTags()) && late.isAbove(origins.ofTags);
+        return new State(
+                version,
+                report,
+                point,
+                reported,
+                dated,
+                retags ? Set.copyOf(write.getTags().getValuesList()) : tags,
+                removes && late.isAbove(origins.ofMarks) ? Map.of() : marks,
+                retags ? new Origins(late, origins.ofMarks) : origins);
     }
 
     private State marked(Mark mark, long expires) {
@@ -69,7 +100,15 @@ record State(
                     name,
                     new Tenure(holder, mark.getRenew() && old != null ? Math.max(old.expires, expires) : expires));
         }
-        return new State(version, report, point, reported, dated, tags, Map.copyOf(changed));
+        return new State(
+                version,
+                report,
+                point,
+                reported,
+                dated,
+                tags,
+                Map.copyOf(changed),
+                granted(mark).isEmpty() ? origins : new Origins(origins.ofTags, version));
     }
 
     /** Without the marks that have expired. */
@@ -79,7 +118,7 @@ record State(
         }
         var left = new HashMap<>(marks);
         left.values().removeIf(tenure -> tenure.expires <= snapshot);
-        return new State(version, report, point, reported, dated, tags, left);
+        return new State(version, report, point, reported, dated, tags, left, origins);
     }
 
     /** Each mark that has a holder, with that holder. */

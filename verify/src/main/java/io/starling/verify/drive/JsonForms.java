@@ -65,12 +65,13 @@ final class JsonForms {
     }
 
     static void addOutcome(JsonNode line, WriteReply.Builder reply) {
-        if (line.has("seq") || line.has("expires") || line.has("reason")) {
+        if (line.has("seq") || line.has("expires") || line.has("expired") || line.has("reason")) {
             reply.addDetails(WriteDetail.newBuilder()
                     .setIndex(reply.getOutcomesCount())
                     .setEpoch(line.path("epoch").asLong())
                     .setSeq(line.path("seq").asLong())
                     .setExpires(line.path("expires").asLong())
+                    .setExpired(line.path("expired").asBoolean())
                     .setReason(WriteDetail.Reason.valueOf(
                             line.path("reason").asText("no_reason").toUpperCase(Locale.ROOT))));
         }

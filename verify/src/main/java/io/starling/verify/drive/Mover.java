@@ -80,8 +80,10 @@ final class Mover {
             release();
         } else if (follows) {
             actAsHolder();
-        } else if (draw < 65) {
+        } else if (draw < 60) {
             report(List.of(update(needsTags || inputs.chance(0.3))));
+        } else if (draw < 65) {
+            overtake();
         } else if (draw < 70) {
             report(List.of(update(true), update(true)));
         } else if (draw < 73) {
@@ -96,6 +98,13 @@ final class Mover {
         } else {
             repeat();
         }
+    }
+
+    /** Holds back a removal or a report with tags until the next report has applied. */
+    private void overtake() {
+        Write first =
+                inputs.chance(0.3) ? Writes.remove(id, ++seq).setEpoch(epoch).build() : update(true);
+        send(List.of(update(inputs.chance(0.2))), true, outcome -> insist(first));
     }
 
     private void race() {
@@ -199,7 +208,7 @@ final class Mover {
         send(List.of(write), true, outcome -> {});
     }
 
-    /** Sends what must change nothing: a settled write, an earlier phone's report, or a new mark with a used key. */
+    /** Sends what must change nothing: a settled write, an earlier phone's report, or another with a used seq or key. */
     private void repeat() {
         settled.removeIf(old -> loop.nowMicros() - old.sentMicros > REPEAT_WITHIN_MICROS);
         if (settled.isEmpty()) {
@@ -213,6 +222,8 @@ final class Mover {
                     .setEpoch(write.getEpoch() - 1)
                     .setSeq(1_000_000_000L + round)
                     .build();
+        } else if (write.hasLat() && inputs.chance(0.3)) {
+            write = write.toBuilder().setLat(write.getLat() > 0 ? -1 : 1).build();
         }
         boolean sharesKey =
                 !write.getMark().getHolder().isEmpty() && write.getMark().getDropCount() > 0;

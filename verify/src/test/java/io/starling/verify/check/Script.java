@@ -62,13 +62,21 @@ final class Script {
         return this;
     }
 
+    Script expired(Write.Builder write, long snapshot) {
+        return write(write, Outcome.APPLIED, snapshot, WriteDetail.newBuilder().setExpired(true));
+    }
+
     Script superseded(Write.Builder write, long epoch, long seq) {
+        return superseded(write, epoch, seq, 0);
+    }
+
+    Script superseded(Write.Builder write, long epoch, long seq, long snapshot) {
         var stored = WriteDetail.newBuilder().setEpoch(epoch).setSeq(seq);
         return write(
                 write,
                 WriteReply.newBuilder()
                         .addOutcomes(Outcome.SUPERSEDED)
-                        .addSnapshots(0)
+                        .addSnapshots(snapshot)
                         .addDetails(stored));
     }
 

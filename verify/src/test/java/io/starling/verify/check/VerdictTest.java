@@ -162,6 +162,27 @@ class VerdictTest {
                         WRONG_OUTCOME,
                         (s, bad) -> moved(s).superseded(update("a", 0, 1), 0, bad ? 1 : 2)),
                 new Case(
+                        "the tags of an overtaken report are lost",
+                        WRONG_MEMBER,
+                        (s, bad) -> s.write(update("a", 3, 1).clearTags(), APPLIED, 30)
+                                .superseded(update("a", bad ? 2 : 0, 1).setTags(Writes.tags("busy")), 0, 3, 40)
+                                .query(nearest(1), 40, member("a", 3, 1, 30))),
+                new Case(
+                        "a claim outlives an overtaken removal",
+                        WRONG_CLAIM,
+                        (s, bad) -> s.write(claim("1/0"), APPLIED, 30)
+                                .write(update("a", 3, 1), APPLIED, 40)
+                                .superseded(Writes.remove("a", 2), 0, 3, 50)
+                                .write(claim("2/0"), bad ? CONFLICT : APPLIED, 60)),
+                new Case(
+                        "another place is called a duplicate",
+                        WRONG_OUTCOME,
+                        (s, bad) -> s.write(update("b", 1, bad ? 3 : 2), DUPLICATE, 20)),
+                new Case(
+                        "a report is wrongly said to have expired",
+                        WRONG_OUTCOME,
+                        (s, bad) -> s.expired(update("a", 2, 1).setFixTime(0).setTtlSeconds(35e-6), bad ? 34 : 35)),
+                new Case(
                         "a retry applies again",
                         RETRY_DIFFERS,
                         (s, bad) -> s.write(update("b", 1, 2), bad ? APPLIED : DUPLICATE, 20)),

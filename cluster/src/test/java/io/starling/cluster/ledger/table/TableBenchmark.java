@@ -31,24 +31,26 @@ final class TableBenchmark {
 
     private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
             "rush",
-            new Fleet(36, 1, true, true, false),
+            new Fleet(36, 1, 100, true, false),
             "no-tags",
-            new Fleet(36, 1, false, true, false),
+            new Fleet(36, 1, 0, true, false),
+            "half-tags",
+            new Fleet(36, 1, 50, true, false),
             "no-speed",
-            new Fleet(36, 1, false, false, false),
+            new Fleet(36, 1, 0, false, false),
             "long-ids",
-            new Fleet(64, 1, false, true, false),
+            new Fleet(64, 1, 0, true, false),
             "few-sets",
-            new Fleet(64, 1, true, true, false),
+            new Fleet(64, 1, 100, true, false),
             "many-sets",
-            new Fleet(64, 5_000, true, true, false),
+            new Fleet(64, 5_000, 100, true, false),
             "own-sets",
-            new Fleet(64, IDS, true, true, false),
+            new Fleet(64, IDS, 100, true, false),
             "claims",
-            new Fleet(36, 1, false, true, true)));
+            new Fleet(36, 1, 0, true, true)));
 
     /** Ids have 20 bytes or more. Each of the families has 1 to 8 tags, and one report in 100 changes one of them. */
-    private record Fleet(int longestId, int families, boolean alwaysTags, boolean speeds, boolean claims) {}
+    private record Fleet(int longestId, int families, int taggedPercent, boolean speeds, boolean claims) {}
 
     private final Fleet fleet;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -77,7 +79,9 @@ final class TableBenchmark {
 
     private String run() {
         long heapBefore = heapBytes();
-        for (int first = 0; first < IDS; first += ENTRY_ROWS) {
+        // Each id reports twice, since its first report without tags takes a way of its own.
+        for (int row = 0; row < 2 * IDS; row += ENTRY_ROWS) {
+            int first = row % IDS;
             for (int shard = 0; shard < TABLES; shard++) {
                 List<ByteString> entry = List.of(pack(shard, IntStream.range(first, first + ENTRY_ROWS)));
                 applier.apply(tables.get(shard), new TestEntries(entry, 0), snapshot);
@@ -144,7 +148,7 @@ final class TableBenchmark {
 
     private Write update(int shard, int id) {
         String name = "vehicle-of-a-" + (1_000_000 + id) + "x".repeat(id % (fleet.longestId - 19));
-        if (fleet.claims && seq >= TABLES * IDS) {
+        if (fleet.claims && seq >= 2 * TABLES * IDS) {
             var mark = Mark.newBuilder().setKey("ride-" + ++seq);
             if (random.nextBoolean()) {
                 mark.addAdd("claimed").getConditionBuilder().addAll("busy").addNone("claimed");
@@ -164,7 +168,7 @@ final class TableBenchmark {
         }
         boolean changes = random.nextInt(100) == 0;
         free[shard][id] ^= changes;
-        if (changes || fleet.alwaysTags || seq <= TABLES * IDS) {
+        if (changes || random.nextInt(100) < fleet.taggedPercent || seq <= TABLES * IDS) {
             var tags = write.getTagsBuilder().addValues(free[shard][id] ? "free" : "busy");
             int family = id % fleet.families;
             for (int tag = fleet.families == 1 ? 0 : 1 + family % 7; tag > 0; tag--) {
