@@ -28,7 +28,8 @@ final class SlotColumn {
     }
 
     void set(int slot, long value) {
-        if (get(slot) == value) {
+        // Any other value is stored unread, so that a report does not wait for this memory.
+        if (value == 0 && get(slot) == 0) {
             return;
         }
         int number = slot / PAGE_SLOTS;
