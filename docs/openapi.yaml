@@ -372,8 +372,9 @@ components:
         epoch: {$ref: "#/components/schemas/Count"}
         seq: {$ref: "#/components/schemas/Count"}
         expires: {$ref: "#/components/schemas/Snapshot"}
-        reason: {enum: [absent, filter, holder]}
         until: {$ref: "#/components/schemas/Snapshot"}
+        expired: {const: true}
+        reason: {enum: [absent, filter, holder, forgotten]}
         retryAfterMs: {type: integer}
         error: {type: string}
     Query:

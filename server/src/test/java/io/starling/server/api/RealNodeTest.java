@@ -398,6 +398,23 @@ class RealNodeTest {
     }
 
     @Test
+    void aReportThatHasExpiredSaysSoInJsonAndInABriefReply() throws Exception {
+        long anHourAgo = System.currentTimeMillis() - 3_600_000;
+        String line = at("expired", 1, -101, 40, ",'ttlSeconds':1,'fixTime':" + anHourAgo);
+        assertThat(served.post("/v1/write", line.replace('\'', '"')).body())
+                .contains("\"outcome\":\"applied\"", "\"expired\":true");
+
+        var call = StarlingGrpc.newBlockingV2Stub(served.grpc()).write();
+        var report = Write.newBuilder().setId("expired").setSeq(2).setLon(-101).setLat(40);
+        call.write(WriteRequest.newBuilder()
+                .setBriefReply(true)
+                .addWrites(report.setTtlSeconds(1).setFixTime(anHourAgo))
+                .build());
+        call.halfClose();
+        assertThat(call.read().getDetails(0).getExpired()).isTrue();
+    }
+
+    @Test
     void whatGrpcWritesHttpReadsUnderItsEncodedId() throws Exception {
         String id = "a/b+c é?%";
         var channel = served.grpc();

@@ -64,6 +64,7 @@ final class Failover implements Route {
                         .setEpoch(result.epoch())
                         .setSeq(result.seq())
                         .setExpires(result.expires())
+                        .setExpired(result.expired())
                         .setReason(result.reason()));
             }
             loop.execute(() -> {
