@@ -89,7 +89,12 @@ public final class Row {
     }
 
     public static boolean hasPayload(byte[] bytes, int row) {
-        return (bytes[row] & PAYLOAD) != 0;
+        return payloadFlag(bytes, row) != 0;
+    }
+
+    /** Positive if the row has a payload, and else 0, for loops that must not branch. */
+    public static int payloadFlag(byte[] bytes, int row) {
+        return bytes[row] & PAYLOAD;
     }
 
     /** Where the row that starts here ends, or -1 unless it is whole by {@code limit}. */

@@ -138,7 +138,7 @@ public final class Applier {
 
     private void applyGroup(Table table, Entries entries, byte[] bytes) {
         shrinks = table.pages.shrinks();
-        fetch(table, rowCount);
+        fetch(table, bytes, rowCount);
         for (int run = 0; run < runCount; run++) {
             row.format = entries.format(runEntries[run]);
             row.limit = entries.limit(runEntries[run]);
@@ -157,7 +157,7 @@ public final class Applier {
     }
 
     /** Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once. */
-    private void fetch(Table table, int count) {
+    private void fetch(Table table, byte[] bytes, int count) {
         int sum = table.index.touch(hashes, count);
         table.index.guess(hashes, count, guesses, numbers);
         int known = 0;
@@ -166,6 +166,9 @@ public final class Applier {
             known += ~guesses[i] >>> 31;
         }
         sum += table.pages.touch(numbers, known);
+        if (ladenCount < count && table.versions.hasTagsBehind()) {
+            sum += table.versions.touchTags(numbers, findLeavingTags(table, bytes, count));
+        }
         int sets = 0;
         for (int i = 0; i < ladenCount && table.labelSets.areMany(); i++) {
             if (guesses[laden[i]] != IdIndex.ABSENT) {
@@ -173,6 +176,22 @@ public final class Applier {
             }
         }
         touched = sum + table.labelSets.touch(numbers, sets);
+    }
+
+    /** Lists the slots whose row is their first without tags, and so must store the tags' version. Returns how many. */
+    private int findLeavingTags(Table table, byte[] bytes, int count) {
+        int found = 0;
+        for (int i = 0; i < count; i++) {
+            int slot = guesses[i];
+            if (slot != IdIndex.ABSENT) {
+                numbers[found] = slot;
+                int reasonsNotTo = Row.payloadFlag(bytes, starts[i])
+                        | (table.pages.chunk(slot)[table.pages.at(slot) + ObjectRecord.STATE]
+                                & ObjectRecord.TAGS_BEHIND);
+                found += (reasonsNotTo - 1) >>> 31;
+            }
+        }
+        return found;
     }
 
     private void applyRows(Table table, byte[] bytes, int from, int to) {

@@ -92,6 +92,19 @@ final class Versions {
         }
     }
 
+    boolean hasTagsBehind() {
+        return columns[Part.TAGS.column + 1].bytes() > 0;
+    }
+
+    /** Fetches the versions of these slots' tags into the cache. */
+    int touchTags(int[] slots, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += columns[Part.TAGS.column].get(slots[i]) + columns[Part.TAGS.column + 1].get(slots[i]);
+        }
+        return (int) sum;
+    }
+
     void free(int slot) {
         for (SlotColumn column : columns) {
             column.set(slot, 0);
