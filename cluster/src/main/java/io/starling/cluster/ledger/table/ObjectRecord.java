@@ -43,11 +43,7 @@ final class ObjectRecord {
     static final int STATE = 52;
     static final int ID_LENGTH = 53;
 
-    // The tags' epoch, and their seq plus one.
-    private static final int TAGS_EPOCH = 60;
-    private static final int TAGS_SEQ = 68;
-
-    static final int ID = 76;
+    static final int ID = 60;
 
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -78,15 +74,6 @@ final class ObjectRecord {
 
     void setBehind(int part, boolean behind) {
         page[at + STATE] = (byte) (behind ? page[at + STATE] | part : page[at + STATE] & ~part);
-    }
-
-    Version tagsVersion() {
-        return new Version(getLong(TAGS_EPOCH), getLong(TAGS_SEQ) - 1);
-    }
-
-    void setTagsVersion(Version version) {
-        LONG.set(page, at + TAGS_EPOCH, version.epoch());
-        LONG.set(page, at + TAGS_SEQ, version.seq() + 1);
     }
 
     /** That of the last report or removal. */

@@ -147,17 +147,10 @@ final class Versions {
     }
 
     private Version read(int column, int slot) {
-        if (column == 0) {
-            return records.apply(slot).tagsVersion();
-        }
         return new Version(columns[column].get(slot), columns[column + 1].get(slot) - 1);
     }
 
     private void write(int column, int slot, Version version) {
-        if (column == 0) {
-            records.apply(slot).setTagsVersion(version);
-            return;
-        }
         columns[column].set(slot, version.epoch());
         columns[column + 1].set(slot, version.seq() + 1);
     }
