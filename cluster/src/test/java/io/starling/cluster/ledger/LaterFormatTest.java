@@ -1,8 +1,11 @@
 package io.starling.cluster.ledger;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.DiskFormat;
@@ -14,7 +17,29 @@ import org.junit.jupiter.api.Test;
 
 class LaterFormatTest {
     @Test
-    void aNodeStopsAtABatchOfAFormatThatItDoesNotKnow() {
+    void noCopyAppliesABatchOfAFormatThatItDoesNotKnow() {
+        var cluster = new LedgerCluster(1);
+        cluster.loaded = false;
+        cluster.tap = (from, to, message) -> {
+            if (!message.getLedger().hasBatches()) {
+                return message;
+            }
+            var later = message.toBuilder();
+            later.getLedgerBuilder()
+                    .getBatchesBuilder()
+                    .getBatchesBuilderList()
+                    .forEach(batch -> batch.setFormat(DiskFormat.CURRENT + 1));
+            return later.build();
+        };
+
+        Write report =
+                Write.newBuilder().setId("car").setSeq(1).setLon(1).setLat(2).build();
+
+        assertThat(cluster.write(report).getOutcomesList()).containsExactly(Outcome.UNKNOWN);
+    }
+
+    @Test
+    void aNodeStopsAtSuchABatchInItsOwnLog() {
         SimDisk disk = new World(1).node("a").disk(Address.LEDGER);
         var record = LogRecord.newBuilder().setFormat(DiskFormat.CURRENT).setSegment(1);
         record.addFactsBuilder().setFounded(1);

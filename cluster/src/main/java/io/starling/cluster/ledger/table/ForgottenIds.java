@@ -13,7 +13,9 @@ final class ForgottenIds {
     /** With 32 bits for each, a full filter mistakes about one other id in a million for its own. */
     static final int CAPACITY = 4096;
 
-    private static final int BITS = 32 * CAPACITY;
+    static final int FILTER_BYTES = 4 * CAPACITY;
+
+    private static final int BITS = FILTER_BYTES * Byte.SIZE;
     private static final int PROBES = 12;
 
     /** Empty if the run stands for any id. */
@@ -28,7 +30,7 @@ final class ForgottenIds {
     }
 
     static ForgottenIds named() {
-        return new ForgottenIds(new byte[BITS / Byte.SIZE]);
+        return new ForgottenIds(new byte[FILTER_BYTES]);
     }
 
     static ForgottenIds nameless() {
@@ -80,17 +82,12 @@ final class ForgottenIds {
 
     static ForgottenIds load(ImageForgotten saved, boolean named) {
         Malformed.unless(
-                saved.getFilter().size() == (named ? BITS / Byte.SIZE : 0),
-                "a filter of forgotten ids has a wrong size");
+                saved.getFilter().size() == (named ? FILTER_BYTES : 0), "a filter of forgotten ids has a wrong size");
         var run = new ForgottenIds(saved.getFilter().toByteArray());
         run.count = saved.getCount();
         run.goneBy = saved.getGoneBy();
         run.newest = Version.of(saved.getNewest());
         return run;
-    }
-
-    int bytes() {
-        return filter.length;
     }
 
     private static int bit(long idHash, int probe) {

@@ -69,7 +69,7 @@ final class Horizon {
     }
 
     long bytes() {
-        return runs.stream().mapToLong(ForgottenIds::bytes).sum();
+        return Math.max(0L, runs.size() - 1L) * ForgottenIds.FILTER_BYTES;
     }
 
     List<ImageForgotten> save() {

@@ -125,7 +125,11 @@ final class Versions {
     }
 
     long bytes() {
-        return Arrays.stream(columns).mapToLong(SlotColumn::bytes).sum();
+        long bytes = 0;
+        for (SlotColumn column : columns) {
+            bytes += column.bytes();
+        }
+        return bytes;
     }
 
     /** The versions as they are now, for these records of the same moment. */
