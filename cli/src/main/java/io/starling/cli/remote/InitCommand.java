@@ -108,10 +108,12 @@ public final class InitCommand implements Callable<Integer> {
                 && Throwables.getCausalChain(failure).stream().noneMatch(SSLException.class::isInstance);
     }
 
-    private static String describe(StatusRuntimeException failure) {
-        return String.valueOf(
-                failure.getCause() == null
-                        ? failure.getStatus().getDescription()
-                        : Throwables.getRootCause(failure).getMessage());
+    private String describe(StatusRuntimeException failure) {
+        if (failure.getCause() != null) {
+            return String.valueOf(Throwables.getRootCause(failure).getMessage());
+        }
+        String words = String.valueOf(failure.getStatus().getDescription());
+        boolean mayLackTls = !server.tls && server.authority == null && words.startsWith("Network closed");
+        return mayLackTls ? "It hangs up. If it uses TLS, give --ca or --tls." : words;
     }
 }
