@@ -174,7 +174,9 @@ class DrainTest {
 
     @Test
     void oneOfTwoMayComeBackWithAFolderFromBeforeItsSeat() {
-        var cluster = new TestCluster(4);
+        var cluster = new TestCluster(3);
+        cluster.start(3);
+        cluster.await(s -> s.getNodesCount() == 4 && s.getProblemsCount() == 0);
         cluster.place(500, 10);
         assertThat(cluster.await(s -> true).getNodes(3).getVoter()).isFalse();
         Runnable rollBack = cluster.world.node(name(3)).backUp();
