@@ -8,6 +8,8 @@ Such a member's age is now unknown, and the gateway keeps what it knew until the
 
 Never letting a peer's last sign of life go back would have been shorter, but was not built. A gateway without polls assumes that all peers live, and that guess could then never be corrected.
 
+The same happened when a node with bad links was removed and admitted again. The poll in between named no peers, so it forgot their silence, and was ready until it had counted its pings anew. `ReadinessTest` showed that once other changes had shifted its timing. Such a poll is now ignored.
+
 ## One type
 
 The causes of being unready were sentences in several fields, which other threads read one by one. A lease now publishes one immutable state. It gives the cause, the words and the start of the unbroken spell. The start follows from the views and cuts, where it used to be the time of the first look. What a node that stands by adds is decided in one class, for HTTP and gRPC.

@@ -36,6 +36,7 @@ final class Reach {
     private List<Peer> witnesses = List.of();
     private String told = "";
     private long polledNanos;
+    private boolean standsBy;
 
     private static final class Peer {
         /** When it last answered the leader. */
@@ -73,9 +74,13 @@ final class Reach {
 
     void onView(View view) {
         shards = view.getShardsList();
+        standsBy = !view.getStandby().isEmpty();
     }
 
     void onPoll(Poll poll) {
+        if (poll.getWitnessAgesCount() == 0 && !standsBy) {
+            return; // A gateway that was removed rejoins with the links that it had.
+        }
         polledNanos = env.nanos();
         Map<String, Long> ages = new HashMap<>(poll.getKeeperAgesMap());
         ages.putAll(poll.getWitnessAgesMap());

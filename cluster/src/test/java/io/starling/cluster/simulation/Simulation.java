@@ -83,7 +83,7 @@ final class Simulation {
         }
         moments = new Moments(world);
         world.network().tap((from, to, message) -> {
-            observe(from.node(), message);
+            observe(message);
             Envelope passed = tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
             // A planted bug stands for a lying disk, which is for the other checks to find.
             spreadChecks.forEach(check -> check.observe(from.node(), passed == null ? message : passed));
@@ -124,7 +124,7 @@ final class Simulation {
         }
     }
 
-    private void observe(String sender, Envelope message) {
+    private void observe(Envelope message) {
         history.steps.observe(message);
         digests.observe(message);
     }
