@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.wire.Beat;
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the cutter has heard from one gateway's process. */
 final class Gateway {
-    private static final long REFUSING_NANOS = MILLISECONDS.toNanos(300);
-
     final long incarnation;
     final AnswerTimes answers = new AnswerTimes();
 
