@@ -57,7 +57,8 @@ class AddressesTest(unittest.IsolatedAsyncioTestCase):
                 self.at[failing], self.writes = turned, []
                 for _ in range(20):
                     self.assertEqual(await self.write(), "applied")
-                self.assertEqual([index for index, _ in self.writes], [failing] + [1 - failing] * 20)
+                await asyncio.gather(*(self.write() for _ in range(20)))
+                self.assertEqual([index for index, _ in self.writes], [failing] + [1 - failing] * 40)
                 self.assertEqual(set(self.applied), {"ours"})
 
     async def test_a_return_to_an_address_takes_new_connections(self):

@@ -72,9 +72,11 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
             if line["op"] == "watch" and "circle" in line and self.streams == 1:
                 await socket.send_json(result_of(line))
                 changes = {**result_of(line), "entered": [], "moved": [], "left": []}
-                while len(whole) < 3 and await trickle(changes, transport):
-                    whole.append(changes)
-                ended.set()
+                try:
+                    while len(whole) < 3 and await trickle(changes, transport):
+                        whole.append(changes)
+                finally:
+                    ended.set()  # A newer aiohttp cancels this handler when the client leaves.
 
         whole, ended = [], asyncio.Event()
         starling = await self.connect(on_line, patience=2)
