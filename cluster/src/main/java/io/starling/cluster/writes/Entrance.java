@@ -59,7 +59,7 @@ final class Entrance implements PackedRequest.Listener {
         long now = env.nanos();
         offered.add(count);
         long ageNanos = clock.ageNanos(request.stamp(), now);
-        long sentNanos = now - Math.max(ageNanos, now - arrival.earliestNanos());
+        long sentNanos = now - ageNanos;
         Optional<String> outage = lease.refusal(now);
         Optional<String> refusal = outage.or(arrival::refusal);
         boolean givenUp = request.stamp().isGivenUp(ageNanos);
@@ -69,7 +69,9 @@ final class Entrance implements PackedRequest.Listener {
         }
         refused.accept(count);
         if (arrival.isAwaited()) {
-            missing.onRefused(request, sentNanos, now);
+            // Other refusals may follow a pause of this node, after which even a new request seems as old as the pause.
+            boolean byArrival = ageNanos == 0 && (refusal.isEmpty() || arrival.kind() == Arrival.Kind.DELAYED);
+            missing.onRefused(request, byArrival ? arrival.earliestNanos() : sentNanos, now);
         }
         reply.accept(EncodedReply.refusal(
                 request,

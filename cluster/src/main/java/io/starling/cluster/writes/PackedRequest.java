@@ -16,7 +16,7 @@ final class PackedRequest {
     final Arrival arrival;
     final long admittedNanos;
 
-    /** When it left its sender, if its stamp tells, and else when it may have arrived. */
+    /** When it left its sender, if its stamp tells, and else when it was let in. */
     final long sentNanos;
 
     /** Valid until the reply. */

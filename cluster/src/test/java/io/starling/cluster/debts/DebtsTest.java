@@ -199,6 +199,21 @@ class DebtsTest {
         assertThat(senders.run(5000)).containsOnly(true);
     }
 
+    /** The node cannot tell that this write came only at the end of its pause. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 2000})
+    void aWriteThatANodeRefusesAsItWakesHasTimeForItsRetry(int pauseMs) {
+        var senders = new Senders(3);
+        senders.world.node(senders.victim).pause();
+        senders.run(pauseMs);
+        var reply = senders.send(senders.victim, Kind.LIVE, pauseMs, request(report("car", 1)));
+        senders.world.node(senders.victim).resume();
+        assertThat(senders.run(300)).containsOnly(false);
+        assertThat(reply.get(0).getOutcomes(0)).isEqualTo(Outcome.REFUSED);
+        senders.apply(report("car", 1));
+        assertThat(senders.run(1000)).containsOnly(false);
+    }
+
     /** Its own copies have not got the retries yet when it is asked about them. */
     @ParameterizedTest
     @ValueSource(ints = {600, 3000, 9000})
