@@ -19,6 +19,8 @@ final class Region implements PartialSink {
     final List<WatchPart> starting = new ArrayList<>();
     final List<WatchPart> ending = new ArrayList<>();
 
+    Playback.Tap tap = new Playback.Tap() {};
+
     long spareNanos;
     long putNanos;
     long settleNanos;
@@ -74,6 +76,7 @@ final class Region implements PartialSink {
     }
 
     void settle(long snapshot) {
+        tap.onFeed(snapshot, queued.subList(0, queuedRows), removals);
         warmRows();
         long allocated = THREADS.getCurrentThreadAllocatedBytes();
         long began = THREADS.getCurrentThreadCpuTime();
@@ -104,6 +107,7 @@ final class Region implements PartialSink {
     @Override
     public void partial(
             long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length) {
+        tap.onChange(change, offset, length);
         changes++;
         bytes += length;
         if (tag >= firstTag) {
