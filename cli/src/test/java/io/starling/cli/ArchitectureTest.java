@@ -5,9 +5,12 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +21,7 @@ class ArchitectureTest {
             .withImportOption(file -> !file.contains("/api/v1/") && !file.contains("/cluster/wire/"))
             .importPackages("io.starling");
 
+    private static final String CLIENT = "io.starling.client";
     private static final String[] PROTOCOLS = {"io.starling.model..", "io.starling.index..", "io.starling.cluster.."};
 
     private static final Pattern CLOCK_OR_CHANCE = Pattern.compile(String.join(
@@ -30,7 +34,26 @@ class ArchitectureTest {
 
     @Test
     void packagesDependOneWay() {
-        slices().matching("io.starling.(**)").should().beFreeOfCycles().check(CLASSES);
+        slices().assignedFrom(new Packages()).should().beFreeOfCycles().check(CLASSES);
+    }
+
+    @Test
+    void soDoTheClientsInternals() {
+        slices().matching(CLIENT + ".internal.(**)").should().beFreeOfCycles().check(CLASSES);
+    }
+
+    /** The client counts as one, since its public package has both the entry point and the types that it returns. */
+    private static final class Packages implements SliceAssignment {
+        @Override
+        public SliceIdentifier getIdentifierOf(JavaClass type) {
+            String name = type.getPackageName();
+            return SliceIdentifier.of(name.startsWith(CLIENT + ".internal.") ? CLIENT : name);
+        }
+
+        @Override
+        public String getDescription() {
+            return "packages";
+        }
     }
 
     @Test
