@@ -1,0 +1,18 @@
+# The journal
+
+Each file records one decision: the problem, every option that was tried with its numbers, and the choice. Files are not updated when the design moves on,
+so start from this list of the decisions that hold today. [bugs/](bugs) has a file for each bug, with its cause and the cost of its fix.
+
+| Area | Decisions |
+|---|---|
+| The ledger | [No primaries](100-a-ledger-without-primaries.md), [one log for a node](10-shared-log.md), [catching up by image](11-catch-up-by-image.md), [logs and images in place](233-logs-and-images-in-place.md), [a ceiling on memory](115-a-ceiling-in-every-row.md), [finding copies that differ](322-copies-that-differ.md) |
+| What a write means | [Versions for tags](315-versions-for-tags-and-marks.md), [forgetting](316-the-horizon-of-forgetting.md), [claims](230-claims-with-a-holder.md), [downtime and wrong clocks](320-downtime-and-wrong-clocks.md), [late copies](321-late-copies.md), [an unknown write's last snapshot](326-a-last-snapshot-for-unknown-writes.md) |
+| Freshness | [Without clocks](02-freshness-without-clocks.md), [time in sockets](120-time-in-sockets.md), [refused writes](325-debts.md), [stamps](327-stamps.md), [sources](330-sources-with-watermarks.md) |
+| Consensus and members | [A Raft of our own](110-a-raft-of-our-own.md), [quick elections](111-electing-in-100-ms.md), [a voter's states](336-four-states-of-a-voter.md), [founding](335-founding-on-the-operators-word.md), [absent machines and zones](310-absent-machines-and-zones.md), [roles and health](263-roles-health-and-links.md), [readiness](311-readiness.md) |
+| The index | [Incremental upkeep](20-incremental-upkeep.md), [grids for selections](200-grids-for-selections.md), [flat arrays](201-flat-arrays-in-the-index.md), [polygons](202-polygons-of-any-shape.md), [speed classes](203-speed-classes-again.md) |
+| Regions and queries | [Twins](220-twins-and-one-reconciler.md), [bounded feeds](221-feeds-bounded-in-bytes.md), [a late host](212-one-test-for-a-late-host.md), [how far to reach](213-how-far-to-reach.md), [relays](56-relays.md), [feeds from the own zone](261-feeds-from-the-own-zone.md) |
+| Threads and the port | [Rounds](241-rounds-on-a-fixed-beat.md), [one thread for a round](242-one-thread-for-a-round.md), [any node behind a balancer](122-any-node-behind-a-balancer.md), [who pays for buffers](253-who-pays-for-buffers.md) |
+| Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) |
+| Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md) |
+
+Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
