@@ -290,6 +290,16 @@ final class Cluster {
         return alive.isEmpty() ? Optional.empty() : Optional.of(alive.get(random.nextInt(alive.size())));
     }
 
+    /** Where a caller of this node ends up. One that stands by passes its callers on, as long as it finds a gateway. */
+    Gateway behind(Gateway called) {
+        List<String> apis = called.ports.admin().duty().gateways();
+        List<Gateway> listed = settings.values().stream()
+                .filter(node -> apis.contains(node.api()))
+                .flatMap(node -> Optional.ofNullable(gatewayAt(node.name())).stream())
+                .toList();
+        return listed.isEmpty() ? called : listed.get(random.nextInt(listed.size()));
+    }
+
     /** The newest status that has come back. */
     ClusterStatus status() {
         return status;

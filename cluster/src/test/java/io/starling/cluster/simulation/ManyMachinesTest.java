@@ -47,6 +47,7 @@ class ManyMachinesTest {
             }
             return message;
         });
+        writers.givesUp = false;
         keepWriting();
         awaitSettled();
         world.runFor(millis(5_000));

@@ -112,6 +112,10 @@ final class Writers {
     private final List<Errand> queue = new ArrayList<>();
     private final List<Gateway> awaited = new ArrayList<>();
     private final @Nullable StarlingClient library;
+
+    /** Whether some refused writes are never sent again. Results are then rightly stale for a while. */
+    boolean givesUp = true;
+
     private int libraryCalls;
     private int open;
 
@@ -218,7 +222,7 @@ final class Writers {
             queue.clear();
             return;
         }
-        cluster.anyGateway().ifPresent(gateway -> {
+        cluster.anyGateway().map(cluster::behind).ifPresent(gateway -> {
             new Attempt(List.copyOf(queue)).sendTo(gateway);
             queue.clear();
         });
@@ -437,7 +441,7 @@ final class Writers {
             if (!errand.appliedByKnownAttempt) {
                 errand.arrivals.remove(Long.valueOf(arrivedNanos));
             }
-            if (--errand.unrefusedAttempts == 0 && !errand.queued && random.nextBoolean()) {
+            if (--errand.unrefusedAttempts == 0 && !errand.queued && givesUp && random.nextBoolean()) {
                 close(errand);
             }
             requeue(errand);
