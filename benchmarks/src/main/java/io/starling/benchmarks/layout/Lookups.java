@@ -102,13 +102,13 @@ final class Lookups {
         }
         touched += sum;
         for (int row = 0; row < sheet.rows; row++) {
-            found[row] = (int) index[match(home(hashes[row]), row)] - 1;
+            found[row] = (int) index[match(home(hashes[row]), row)] - 1L;
         }
         touchRecords(found, sheet.rows, stride);
         for (int row = 0; row < sheet.rows; row++) {
             for (int cell = home(hashes[row]); !holds((int) found[row], sheet.ids, row); cell = next(cell)) {
                 cell = match(cell, row);
-                found[row] = (int) index[cell] - 1;
+                found[row] = (int) index[cell] - 1L;
             }
         }
         return fold(found, sheet.rows);
@@ -140,7 +140,7 @@ final class Lookups {
             while (hints[HINT_INTS * cell] != (int) hash || hints[HINT_INTS * cell + 1] != (int) (hash >> 32)) {
                 cell = next(cell);
             }
-            found[row] = hints[HINT_INTS * cell + 2] - 1;
+            found[row] = hints[HINT_INTS * cell + 2] - 1L;
         }
         return fold(found, sheet.rows);
     }
