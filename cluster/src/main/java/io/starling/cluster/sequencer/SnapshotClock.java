@@ -32,10 +32,18 @@ final class SnapshotClock {
         wallOffsetMicros =
                 advice.hasWallOffsetMicros() ? OptionalLong.of(advice.getWallOffsetMicros()) : OptionalLong.empty();
         if (offsetMicros.isEmpty() && advice.hasStartOffsetMicros()) {
-            offsetMicros = OptionalLong.of(advice.getStartOffsetMicros());
-            startsFromClocks = offsetMicros.equals(wallOffsetMicros);
+            long start = advice.getStartOffsetMicros();
+            startsFromClocks = OptionalLong.of(start).equals(wallOffsetMicros);
+            offsetMicros = OptionalLong.of(
+                    start + (startsFromClocks ? lastingGap(start + NANOSECONDS.toMicros(nowNanos)) : 0));
             steeredNanos = nowNanos;
         }
+    }
+
+    /** Clocks that were behind the snapshots before a stop, and have not been set since, still tell how long it was. */
+    private long lastingGap(long wallMicros) {
+        long gap = Math.max(0, state.commit().getClockGapMicros());
+        return 1000 * ClockGap.shiftMillis(wallMicros / 1000, state.snapshot(), gap);
     }
 
     void onCommitted() {
