@@ -4,19 +4,21 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageForgotten;
+import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * A run of ids that a table has forgotten: a Bloom filter of them, and how late and how new the last of them was. All
  * of its arithmetic is part of the disk format.
  */
 final class ForgottenIds {
-    /** With 32 bits for each, a full filter mistakes about one other id in a million for its own. */
+    /** With 32 bits for each, a full filter mistakes about one other id in five million for its own. */
     static final int CAPACITY = 4096;
 
     static final int FILTER_BYTES = 4 * CAPACITY;
 
     private static final int BITS = FILTER_BYTES * Byte.SIZE;
-    private static final int PROBES = 12;
+    private static final int PROBES = 22;
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     /** Empty if the run stands for any id. */
     private final byte[] filter;
@@ -90,7 +92,8 @@ final class ForgottenIds {
         return run;
     }
 
+    /** Probes at even steps would make two ids with the same step share most of their bits. */
     private static int bit(long idHash, int probe) {
-        return ((int) idHash + probe * ((int) (idHash >>> Integer.SIZE) | 1)) & (BITS - 1);
+        return (int) HashCommon.murmurHash3(idHash + probe * GOLDEN_RATIO) & (BITS - 1);
     }
 }

@@ -8,6 +8,7 @@ import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.WriteDetail;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,19 @@ class HorizonTest {
                 .containsOnly(APPLIED);
         assertThat(table.write(many("id:'trip-%d' lon:1 lat:2 epoch:1 seq:1" + early, 10_000)))
                 .containsOnly(APPLIED);
+    }
+
+    /** A table asks one filter for each 4,096 ids that it has forgotten, so their mistakes add up. */
+    @Test
+    void aFullFilterMistakesUnderOneIdInTwoMillion() {
+        var hashes = new SplittableRandom(1);
+        ForgottenIds run = ForgottenIds.named();
+        hashes.longs(ForgottenIds.CAPACITY).forEach(hash -> run.add(hash, 0, Version.NONE));
+
+        assertThat(hashes.longs(20_000_000)
+                        .filter(hash -> run.mayOutlast(hash, 0, Version.NONE))
+                        .count())
+                .isLessThan(10);
     }
 
     @Test
