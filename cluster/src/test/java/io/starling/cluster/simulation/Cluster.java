@@ -343,12 +343,15 @@ final class Cluster {
                 && status.getShardsList().stream().allMatch(shard -> shard.getCopies() >= copies);
     }
 
-    /** Nothing mends a clock that has jumped, so the status goes on naming the gap. Some voter's clock must show it. */
+    /** Nothing mends a clock that has jumped, so the status goes on naming the gap. The voters' middle clock must show it. */
     private boolean isClockGapTrue() {
         long claimed = status.getSnapshot() - status.getClockGapMicros();
-        return status.getNodesList().stream()
+        long[] clocks = status.getNodesList().stream()
                 .filter(NodeStatus::getVoter)
-                .anyMatch(voter -> Math.abs(world.node(voter.getName()).wallMicros() - claimed) < 1_000_000);
+                .mapToLong(voter -> world.node(voter.getName()).wallMicros())
+                .sorted()
+                .toArray();
+        return Math.abs(clocks[(clocks.length - 1) / 2] - claimed) < 1_000_000;
     }
 
     /** Whether drains have taken whole machines out, and left so many or fewer. */
