@@ -261,7 +261,13 @@ public final class WriteRules {
     }
 
     private static void checkKey(StoredObject stored) {
-        if (!stored.toBuilder().clearId().clearKey().build().equals(StoredObject.getDefaultInstance())) {
+        if (!stored.toBuilder()
+                .clearId()
+                .clearKey()
+                .clearExported()
+                .clearClockGapMicros()
+                .build()
+                .equals(StoredObject.getDefaultInstance())) {
             throw new BadInput("stored.key goes with no field but stored.id; restore the object in a write of its own");
         }
         MarkKey key = stored.getKey();

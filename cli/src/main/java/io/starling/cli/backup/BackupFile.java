@@ -31,7 +31,7 @@ public final class BackupFile {
     private static final int BUFFER_BYTES = 1 << 16;
 
     /** What a whole backup holds. Removed and expired ids count as objects. */
-    public record Summary(long snapshot, long objects) {}
+    public record Summary(long snapshot, long clockGapMicros, long objects) {}
 
     /** Takes a part, with its bytes and where those lie in the file. */
     interface RecordReader {
@@ -41,6 +41,7 @@ public final class BackupFile {
     private final CRC32C checksum = new CRC32C();
     private final DataOutputStream out;
     private long snapshot;
+    private long clockGapMicros;
     private long objects;
 
     /** Starts a backup on this stream. */
@@ -56,6 +57,7 @@ public final class BackupFile {
             throw new IOException("The export went from snapshot " + snapshot + " to " + part.getSnapshot());
         }
         snapshot = part.getSnapshot();
+        clockGapMicros = part.getClockGapMicros();
         objects += part.getObjectsCount();
         if (!isEmpty(part)) {
             write(part);
@@ -64,9 +66,12 @@ public final class BackupFile {
     }
 
     Summary finish() throws IOException {
-        write(ExportPart.newBuilder().setSnapshot(snapshot).build());
+        write(ExportPart.newBuilder()
+                .setSnapshot(snapshot)
+                .setClockGapMicros(clockGapMicros)
+                .build());
         out.flush();
-        return new Summary(snapshot, objects);
+        return new Summary(snapshot, clockGapMicros, objects);
     }
 
     /** Passes on each part once its checksum holds. Only a return shows that the file is whole. */
@@ -103,7 +108,7 @@ public final class BackupFile {
                     if (in.read() >= 0) {
                         throw broken(file, "longer than its end mark says", objects);
                     }
-                    return new Summary(part.getSnapshot(), objects);
+                    return new Summary(part.getSnapshot(), part.getClockGapMicros(), objects);
                 }
                 objects += part.getObjectsCount();
                 records.read(offset + Integer.BYTES, encoded, part);

@@ -82,10 +82,16 @@ public final class Restore {
             write(
                     objects,
                     part.getObjectsList().stream()
-                            .map(object -> dated(object, checked))
+                            .map(object -> dated(object, checked)
+                                    .setRevive(overruled.contains(Cause.FORGOTTEN))
+                                    .build())
                             .toList());
             if (part.getKeysCount() > 0) {
-                others.write(part.getKeysList().stream().map(Restore::restoring).toList(), i -> name(part.getKeys(i)));
+                others.write(
+                        part.getKeysList().stream()
+                                .map(key -> restoring(dated(key, checked).build()))
+                                .toList(),
+                        i -> name(part.getKeys(i)));
             }
             progress.accept("Restored " + objects.settled() + " of " + checked.objects() + " objects");
         });
@@ -102,11 +108,8 @@ public final class Restore {
                         .toList());
     }
 
-    private StoredObject dated(StoredObject object, BackupFile.Summary backup) {
-        return object.toBuilder()
-                .setExported(backup.snapshot())
-                .setRevive(overruled.contains(Cause.FORGOTTEN))
-                .build();
+    private static StoredObject.Builder dated(StoredObject stored, BackupFile.Summary backup) {
+        return stored.toBuilder().setExported(backup.snapshot()).setClockGapMicros(backup.clockGapMicros());
     }
 
     private void write(Tally tally, List<StoredObject> objects) {

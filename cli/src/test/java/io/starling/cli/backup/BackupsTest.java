@@ -92,7 +92,9 @@ class BackupsTest {
 
             @Override
             public void export(ExportRequest request, StreamObserver<ExportPart> parts) {
-                var part = ExportPart.newBuilder().setSnapshot(exports.incrementAndGet());
+                var part = ExportPart.newBuilder()
+                        .setSnapshot(exports.incrementAndGet())
+                        .setClockGapMicros(-7);
                 parts.onNext(part.clone()
                         .addObjects(StoredObject.newBuilder().setId("car"))
                         .build());
@@ -114,6 +116,8 @@ class BackupsTest {
 
             assertThat(saved.snapshot()).isEqualTo(6);
             assertThat(saved.objects()).isEqualTo(1);
+            assertThat(BackupFile.read(folder.resolve("fleet.backup"), part -> {}))
+                    .isEqualTo(new BackupFile.Summary(6, -7, 1));
         } finally {
             server.shutdownNow();
         }

@@ -8,6 +8,7 @@ import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
 import io.starling.cluster.wire.ExportSlice;
@@ -48,6 +49,7 @@ final class Exporter {
     /** 0 between attempts. */
     private long snapshot;
 
+    private long clockGapMicros;
     private boolean atKeys;
     private int shard;
     private int slot;
@@ -86,14 +88,14 @@ final class Exporter {
         }
     }
 
-    /** Takes the newest snapshot that the gateway has heard of. */
-    void advance(long newest) {
+    /** Takes the newest cut that the gateway has heard of. */
+    void advance(Cut newest) {
         long nowNanos = env.nanos();
         if (nowNanos - activeNanos > (reader != null ? PATIENCE_NANOS : ABANDONED_NANOS)) {
             fail("The export has made no progress for too long. Start it again.");
         } else if (snapshot == 0) {
             attempt(newest);
-        } else if (!allHeld() && attempts < MOST_ATTEMPTS && newest - snapshot > HOLD_WITHIN_MICROS) {
+        } else if (!allHeld() && attempts < MOST_ATTEMPTS && newest.getSnapshot() - snapshot > HOLD_WITHIN_MICROS) {
             goRoundTheSilent();
         } else if (nowNanos - holdNanos > ASK_AGAIN_NANOS) {
             tell(ExportAsk.Action.HOLD);
@@ -130,7 +132,7 @@ final class Exporter {
                 && shardsByNode.getOrDefault(node, List.of()).contains(shard);
     }
 
-    private void attempt(long newest) {
+    private void attempt(Cut newest) {
         if (!barrier.hasPassed(startNanos)) {
             barrier.want();
             return;
@@ -145,7 +147,8 @@ final class Exporter {
             shardsByNode.computeIfAbsent(node.get(), key -> new ArrayList<>()).add(each);
         }
         token = env.random().nextLong();
-        snapshot = newest + (FIRST_LEAD_MICROS << attempts++);
+        snapshot = newest.getSnapshot() + (FIRST_LEAD_MICROS << attempts++);
+        clockGapMicros = newest.getClockGapMicros();
         tell(ExportAsk.Action.HOLD);
     }
 
@@ -217,7 +220,7 @@ final class Exporter {
     }
 
     private ExportPart.Builder part() {
-        return ExportPart.newBuilder().setSnapshot(snapshot);
+        return ExportPart.newBuilder().setSnapshot(snapshot).setClockGapMicros(clockGapMicros);
     }
 
     private void tell(ExportAsk.Action action) {

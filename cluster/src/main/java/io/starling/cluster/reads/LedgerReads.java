@@ -27,7 +27,7 @@ public final class LedgerReads {
     private final Lookups lookups;
     private final List<Exporter> exporters = new ArrayList<>();
 
-    private long snapshot;
+    private Cut newest = Cut.getDefaultInstance();
     private boolean ticking;
 
     public LedgerReads(Env env, ShardMap shardMap, Lease lease) {
@@ -73,7 +73,7 @@ public final class LedgerReads {
     }
 
     public void onCut(Cut cut) {
-        snapshot = cut.getSnapshot();
+        newest = cut;
         barrier.onCut(cut);
         lookups.advance();
     }
@@ -102,7 +102,7 @@ public final class LedgerReads {
         lookups.expire(env.nanos());
         lookups.advance();
         exporters.removeIf(Exporter::isOver);
-        exporters.forEach(exporter -> exporter.advance(snapshot));
+        exporters.forEach(exporter -> exporter.advance(newest));
         if (!lookups.isIdle() || !exporters.isEmpty()) {
             keepTicking();
         }

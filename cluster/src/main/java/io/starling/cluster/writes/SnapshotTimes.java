@@ -40,6 +40,7 @@ final class SnapshotTimes {
             cut.setCoveredNanos(asked.removeFirst().nanos);
         }
         return cut.setSnapshot(notice.getSnapshot())
+                .setClockGapMicros(notice.getClockGapMicros())
                 .setShedding(notice.getRefusing() || (notice.getNewCutter() && cut.getShedding()))
                 .setCutOff(notice.getTrailing() ? TRAILING : cutOff)
                 .build();

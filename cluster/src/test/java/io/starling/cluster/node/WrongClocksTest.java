@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
@@ -15,6 +16,7 @@ import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +79,31 @@ class WrongClocksTest {
         assertThat(status().getClockGapMicros()).isCloseTo(-aheadSeconds * SECOND, within(SECOND));
     }
 
+    @Test
+    void aStopCountsTowardsAgesWhileSnapshotsAreAhead() {
+        runAhead(3600);
+
+        assertThat(ageAfterRestart(0)).isBetween(37 * SECOND, 39 * SECOND);
+        assertAgesAreRight(0, 45);
+    }
+
+    @Test
+    void clocksThatAreNearlyPutRightDuringAStopExpireNothing() {
+        jumpClocks(-86_400);
+        world.runFor(millis(1000));
+
+        assertThat(ageAfterRestart(86_400 - 100)).isLessThan(39 * SECOND);
+    }
+
+    @Test
+    void anExportNamesTheGap() {
+        runAhead(3600);
+
+        ExportPart part = nodes.ask(nodes.ports("a").writes().export()::next).orElseThrow();
+
+        assertThat(part.getClockGapMicros()).isCloseTo(3600 * SECOND, within(SECOND));
+    }
+
     @ParameterizedTest
     @EnumSource
     void aClaimHasTheRestOfItsTimeAfterAnOutage(Outage outage) {
@@ -126,6 +153,20 @@ class WrongClocksTest {
         awaitWrites();
     }
 
+    private long ageAfterRestart(long aheadSeconds) {
+        var report = Write.newBuilder().setId("parked").setSeq(1).setLon(13).setLat(52);
+        assertThat(nodes.write("a", report.build())).isEqualTo(Outcome.APPLIED);
+        restart(aheadSeconds);
+        GetReply parked = get("parked");
+        return parked.getSnapshot() - parked.getObject().getReported();
+    }
+
+    private void runAhead(long seconds) {
+        restart(seconds);
+        jumpClocks(-seconds);
+        world.runFor(millis(1000));
+    }
+
     private void awaitWrites() {
         for (int tries = 0; nodes.place("a", 10 + ++seq) != Outcome.APPLIED; tries++) {
             assertThat(tries).isLessThan(300);
@@ -166,7 +207,11 @@ class WrongClocksTest {
     }
 
     private GetReply car() {
-        return nodes.<GetReply>ask(reply -> nodes.ports("a").writes().get("car", reply))
+        return get("car");
+    }
+
+    private GetReply get(String id) {
+        return nodes.<GetReply>ask(reply -> nodes.ports("a").writes().get(id, reply))
                 .orElseThrow();
     }
 

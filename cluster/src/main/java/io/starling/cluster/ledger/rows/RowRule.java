@@ -33,7 +33,10 @@ public enum RowRule {
     VERSIONED_LABELS(5),
 
     /** Forgetting leaves a horizon, from behind which no report or restore brings an id back. */
-    HORIZON(5);
+    HORIZON(5),
+
+    /** A restore moves the times of its backup into this cluster's snapshot time. */
+    TRANSLATED_BACKUPS(5);
 
     final int since;
 

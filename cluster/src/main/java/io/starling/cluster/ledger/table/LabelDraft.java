@@ -153,11 +153,10 @@ final class LabelDraft {
      */
     boolean addMarksOf(StoredObject stored, Table table, boolean dropsForgotten) {
         long now = table.markClock.timeAt(table.snapshot);
-        MarkClock clock = table.markClockFor(stored);
         boolean doubtful = (dropsForgotten || drops == Drops.UNKNOWN) && !stored.getInsist();
         Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
-            long expires = clock.timeAt(stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER));
+            long expires = table.markClock.timeAt(stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER));
             if (expires > now && drops != Drops.ALL && !dropped.contains(mark) && !marks.containsKey(mark)) {
                 missing.put(mark, new Tenure(expires, stored.getMarkHoldersOrDefault(mark, "")));
             }

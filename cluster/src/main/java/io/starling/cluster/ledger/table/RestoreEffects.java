@@ -28,6 +28,9 @@ final class RestoreEffects {
     /** Takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
     void restore(Table table, int found, Row row, byte[] bytes) {
         StoredObject stored = EarlierRows.stored(row, bytes);
+        if (row.follows(RowRule.TRANSLATED_BACKUPS)) {
+            stored = BackupTimes.translate(stored, table);
+        }
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());
         } else if (isForgotten(table, found, row, bytes, stored)) {
@@ -113,7 +116,7 @@ final class RestoreEffects {
     }
 
     private static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
-        long exported = Math.max(stored.getExported(), stored.getReported());
+        long exported = BackupTimes.exported(stored);
         return row.follows(RowRule.HORIZON)
                 && (exported < table.horizon.untracedUntil() || table.horizon.hides(row, bytes, exported, version));
     }

@@ -7,7 +7,6 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.TableSize;
-import io.starling.model.ClockGap;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import java.util.BitSet;
@@ -122,13 +121,6 @@ public final class Table implements ShardWatcher.Contents {
         }
         keys.clock.onStep(last, next.getSnapshot());
         clockGapMicros = next.getClockGapMicros();
-    }
-
-    /** The clock by which to read the expiries of a backup, whose cluster need not have shared this one's gap. */
-    MarkClock markClockFor(StoredObject stored) {
-        long shiftMillis = ClockGap.shiftMillis(
-                Math.max(stored.getExported(), stored.getReported()) / 1000, snapshot, clockGapMicros);
-        return new MarkClock(markClock.downMicros() - 1000 * shiftMillis);
     }
 
     /** How many objects lose a mark when the table reaches this snapshot. */

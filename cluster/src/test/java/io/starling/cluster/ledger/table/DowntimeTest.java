@@ -4,9 +4,11 @@ import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.wire.Step;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DowntimeTest {
@@ -54,6 +56,39 @@ class DowntimeTest {
         other.apply(table.backup().stream().map(TestTable::restoring).toList());
 
         assertThat(other.object("car").getMarkExpiresMap()).isEqualTo(Map.of("claimed", other.snapshot + 20 * SECOND));
+    }
+
+    @ParameterizedTest(name = "snapshots {0} s ahead with a gap of {1} s, restored where they are {2} s ahead")
+    @CsvSource({
+        "3600, 3600, 0, 10",
+        "0, 0, 3600, 10",
+        "3600, 3600, 3600, 10",
+        "7200, 7200, 3600, 10",
+        "3600, 0, 0, 0",
+        "0, 3600, 0, 10",
+        "0, -3600, 0, 10"
+    })
+    void aRestoreCountsOnlyTheTimeSinceItsBackup(long ahead, long gap, long aheadHere, long counted) {
+        step(table, ahead, 0, gap);
+        String report = REPORT + " ttl_seconds:60 fix_time:" + (table.snapshot / 1000 - 5000);
+        table.apply(List.of(TestTable.parse(report), TestTable.parse(CLAIM)));
+        var other = new TestTable();
+        other.snapshot = table.snapshot - ahead * SECOND;
+        step(other, 10 + aheadHere, 0, aheadHere);
+
+        other.apply(table.backup().stream()
+                .map(stored -> stored.toBuilder()
+                        .setExported(table.snapshot)
+                        .setClockGapMicros(gap * SECOND)
+                        .build())
+                .map(TestTable::restoring)
+                .toList());
+
+        long then = other.snapshot - counted * SECOND;
+        assertThat(other.object("car").getFixTime()).isEqualTo(then / 1000 - 5000);
+        assertThat(other.object("car").getExpires()).isEqualTo(then + 55 * SECOND);
+        assertThat(other.results(CLAIM).get(0).snapshot()).as("of a retry").isEqualTo(then);
+        assertThat(other.object("car").getMarkExpiresMap()).isEqualTo(Map.of("claimed", then + 30 * SECOND));
     }
 
     /** As in a replay, which does not let a table reach the steps that bring it no rows. */
