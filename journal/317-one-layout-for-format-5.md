@@ -14,6 +14,8 @@ format, which stays open until it is released, so it has no fixture yet. Only th
 
 ## Planned
 
+This was a first sketch. [360](360-layouts-compared.md) to 364 replace it.
+
 | Feature | Row | Table and image | Feed |
 |---|---|---|---|
 | Fields | The flag byte is full, but the ops 5 to 7 are free. One of them announces a second byte. | A third `Versions.Part`, with the record's bit 16. One `SlotColumn` for each name that is in use. They stay out of the shared sets of labels, since each new value would make a set. | Values follow a row that flags them. |
