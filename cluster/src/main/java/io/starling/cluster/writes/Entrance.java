@@ -91,7 +91,6 @@ final class Entrance implements PackedRequest.Listener {
         if (rows.count() == 0) {
             packed.reply(0); // None of its writes is valid.
         } else {
-            missing.onAdmitted(packed);
             queue.add(packed);
         }
     }
@@ -108,6 +107,7 @@ final class Entrance implements PackedRequest.Listener {
         ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {
             failed.accept(request.refusedRows());
+            missing.onSettled(request, now);
         } else if (request.rows.count() > 0) {
             failed.accept(request.writes());
             missing.onFailed(request, now);

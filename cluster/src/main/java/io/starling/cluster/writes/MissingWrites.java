@@ -60,12 +60,15 @@ final class MissingWrites {
         }
     }
 
-    /** If it was too long on its way here, its sender's next one is presumably on that way now. */
-    void onAdmitted(PackedRequest request) {
+    /**
+     * The ledger has answered. If the request was too long on its way here, its sender's next one is presumably on that way
+     * now. But if the ledger had it all already, the sender has found a quicker way.
+     */
+    void onSettled(PackedRequest request, long nowNanos) {
         long wayNanos = request.arrival.earliestNanos() - request.sentNanos;
-        if (request.isLive() && wayNanos > Stamp.LATE_NANOS) {
+        if (request.isLive() && wayNanos > Stamp.LATE_NANOS && request.broughtNews()) {
             long forNanos = Math.min(wayNanos, Debts.GIVEN_UP_NANOS) + Debts.GRACE_NANOS;
-            debts.add(List.of(Owed.UNNAMED), request.admittedNanos, request.admittedNanos + forNanos);
+            debts.add(List.of(Owed.UNNAMED), nowNanos, nowNanos + forNanos);
         }
     }
 

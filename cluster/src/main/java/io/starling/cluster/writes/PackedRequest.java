@@ -27,6 +27,8 @@ final class PackedRequest {
     private final Consumer<ByteString> reply;
     private boolean answered;
     private int refusedRows;
+    private long committedAt;
+    private int newRows;
 
     interface Listener {
         /** Comes just before the reply. The snapshot is 0 unless the ledger gave the outcomes. */
@@ -69,8 +71,15 @@ final class PackedRequest {
         return refusedRows;
     }
 
+    /** Whether any of its writes has applied by this request, and not by an earlier copy. */
+    boolean broughtNews() {
+        return newRows > 0;
+    }
+
     /** Gives all rows the usual outcome. */
     void applied(long snapshot) {
+        committedAt = snapshot;
+        newRows = rows.count();
         fill(Outcome.APPLIED, snapshot);
     }
 
@@ -78,6 +87,7 @@ final class PackedRequest {
     void except(int shard, int row, RowResult result) {
         int index = rows.write(shard, row);
         refusedRows += result.outcome == Outcome.REFUSED ? 1 : 0;
+        newRows -= result.outcome == Outcome.APPLIED && result.snapshot == committedAt ? 0 : 1;
         outcomes.set(index, result.outcome.getNumber(), result.snapshot);
         if (result.hasDetail()) {
             outcomes.add(result.detail().setIndex(index));

@@ -52,6 +52,22 @@ class StampsTest {
         assertThat(senders.run(3000)).endsWith(false);
     }
 
+    /** As when a link is back after a short cut, and TCP delivers what its sender has taken elsewhere meanwhile. */
+    @Test
+    void lateCopiesOfWritesThatHaveAppliedElsewhereMakeNothingStale() {
+        Write claim = mark(Mark.newBuilder().addAdd("busy").setKey("claim"));
+        WriteRequest.Builder attempt =
+                stamped(report("car", 1), 5000).addWrites(report("van", 1)).addWrites(claim);
+        senders.apply(report("car", 1), report("van", 2), claim);
+        senders.run(1500);
+        assertThat(senders.call(senders.victim, attempt).getOutcomesList())
+                .containsExactly(Outcome.DUPLICATE, Outcome.SUPERSEDED, Outcome.APPLIED);
+        assertThat(senders.run(1000)).containsOnly(false);
+
+        senders.call(senders.victim, attempt.addWrites(report("bus", 1)));
+        assertThat(senders.run(100)).endsWith(true);
+    }
+
     @Test
     void aWayThatIsQuickEnoughMakesNothingStaleWhateverTheDeadline() {
         WriteRequest.Builder attempt = stamped(report("car", 1), 1);
