@@ -37,8 +37,15 @@ public final class Audit {
     /** While nothing gets paid, results are stale anyhow, and the ledger may be overloaded. */
     private static final int LEAST_PER_ROUND = 32;
 
+    /** @param behind the debtor, if the sender has only passed its debts on, and else empty */
+    private record Debtor(Address sender, String behind) {
+        String node() {
+            return behind.isEmpty() ? sender.node() : behind;
+        }
+    }
+
     private static final class Open {
-        final Address debtor;
+        final Debtor debtor;
         final Debt debt;
         final long lapseNanos;
 
@@ -47,7 +54,7 @@ public final class Audit {
 
         boolean unpaid;
 
-        Open(Address debtor, Debt debt, long floor, long nowNanos) {
+        Open(Debtor debtor, Debt debt, long floor, long nowNanos) {
             this.floor = floor;
             this.debtor = debtor;
             this.debt = debt;
@@ -96,7 +103,10 @@ public final class Audit {
     }
 
     public void onMessage(Address from, DebtMessage message) {
-        take(from, message.getDebtsList());
+        take(new Debtor(from, message.getDebtor()), message.getDebtsList());
+        if (message.getDebtsCount() > 0 && message.getDebtor().isEmpty()) {
+            send(from, DebtMessage.newBuilder()); // So that it looks for no detour.
+        }
         settle(message.getPaidList());
         for (Unpaid unpaid : message.getUnpaidList()) {
             Open found = open.get(unpaid.getToken());
@@ -106,7 +116,7 @@ public final class Audit {
         }
     }
 
-    private void take(Address debtor, List<Debt> debts) {
+    private void take(Debtor debtor, List<Debt> debts) {
         for (Debt debt : debts) {
             if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
                 var added = new Open(debtor, debt, state.snapshot(), env.nanos());
@@ -124,7 +134,7 @@ public final class Audit {
     }
 
     private void settle(List<Long> tokens) {
-        Map<Address, DebtMessage.Builder> receipts = new LinkedHashMap<>();
+        Map<Debtor, DebtMessage.Builder> receipts = new LinkedHashMap<>();
         for (long token : tokens) {
             Open paid = open.remove(token);
             if (paid != null) {
@@ -133,7 +143,7 @@ public final class Audit {
                 perRound = Math.min(MOST_PER_ROUND, perRound + LEAST_PER_ROUND);
             }
         }
-        receipts.forEach(this::send);
+        receipts.forEach((debtor, receipt) -> send(debtor.sender, receipt.setDebtor(debtor.behind)));
     }
 
     private void onUnpaid(Open debt) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's debts. It hands those that are due to the leader, oldest first and a limited number at a time. */
@@ -39,6 +40,16 @@ public final class Debts {
     /** A message may be lost, and a new leader knows of no debts. */
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
 
+    /** The leader answers each message, so after this long it has missed a whole round. */
+    private static final long SILENCE_NANOS = RESEND_NANOS * 3 / 2;
+
+    /**
+     * Until a debt is this old, a node that has lost the leader counts as lost itself. Senders take about a second to leave
+     * it, and that failover should not make all results stale.
+     */
+    private static final long FAILOVER_NANOS = SECONDS.toNanos(2);
+
+    private static final int DETOURS_PER_PACKET = 4;
     private static final int MOST_WAITING_BYTES = 2 << 20;
     private static final int MOST_HANDED_BYTES = 64 << 10;
     private static final int OVERHEAD_BYTES = 100;
@@ -64,6 +75,7 @@ public final class Debts {
     }
 
     private final Env env;
+    private final Supplier<Set<String>> peers;
 
     // Guarded by this.
     private final PriorityQueue<Entry> waiting =
@@ -79,9 +91,14 @@ public final class Debts {
     private volatile int handedCount;
     private @Nullable Address leader;
     private long resendNanos;
+    private long answeredNanos;
+    private int detourTurn;
 
-    public Debts(Env env) {
+    /** @param peers nodes through which to try when the leader does not answer */
+    public Debts(Env env, Supplier<Set<String>> peers) {
         this.env = env;
+        this.peers = peers;
+        answeredNanos = env.nanos();
         lastToken = env.incarnation();
         resendNanos = env.nanos();
     }
@@ -120,8 +137,15 @@ public final class Debts {
         handOver();
     }
 
-    public void onFindings(DebtMessage findings) {
-        findings.getPaidList().forEach(handed::remove);
+    /** Takes the leader's findings, and passes on what goes between the leader and a node that cannot reach it. */
+    public void onMessage(DebtMessage message) {
+        String debtor = message.getDebtor();
+        if (debtor.isEmpty() || debtor.equals(env.self().node())) {
+            answeredNanos = debtor.isEmpty() ? env.nanos() : answeredNanos;
+            message.getPaidList().forEach(handed::remove);
+        } else {
+            send(message.getDebtsCount() > 0 ? leader : new Address(debtor, Address.WRITES), message);
+        }
     }
 
     private void tick() {
@@ -151,16 +175,37 @@ public final class Debts {
         takeDue(now);
         handedCount = handed.size();
         int bytes = 0;
+        boolean lasting = false;
         for (Iterator<Entry> next = unsent.iterator(); next.hasNext() && bytes < PACKET_BYTES; next.remove()) {
             Entry entry = next.next();
             if (handed.containsKey(entry.token)) {
                 Debt debt = entry.at(now).build();
                 message.addDebts(debt);
                 bytes += debt.getSerializedSize();
+                lasting |= now - entry.dueNanos >= FAILOVER_NANOS - GRACE_NANOS;
             }
         }
-        if (leader != null && message.getDebtsCount() > 0) {
-            env.send(leader, Envelope.newBuilder().setDebts(message).build());
+        if (message.getDebtsCount() > 0) {
+            send(leader, message.build());
+        }
+        if (lasting && now - answeredNanos > SILENCE_NANOS) {
+            sendByDetours(message.setDebtor(env.self().node()).build());
+        }
+    }
+
+    private void sendByDetours(DebtMessage message) {
+        List<String> others = peers.get().stream()
+                .filter(node -> !node.equals(env.self().node()))
+                .toList();
+        for (int sent = 0; sent < Math.min(DETOURS_PER_PACKET, others.size()); sent++) {
+            detourTurn = (detourTurn + 1) % others.size();
+            send(new Address(others.get(detourTurn), Address.WRITES), message);
+        }
+    }
+
+    private void send(@Nullable Address to, DebtMessage message) {
+        if (to != null) {
+            env.send(to, Envelope.newBuilder().setDebts(message).build());
         }
     }
 

@@ -4,7 +4,8 @@
  * <p>The node that refuses a write cannot know whether a retry applies elsewhere. The ledger can. So that node keeps the
  * write as a <i>debt</i> in {@link io.starling.cluster.debts.Debts}, and the leader's
  * {@link io.starling.cluster.debts.Audit} asks the ledger whether it has been <i>paid</i>. It is the leader that asks,
- * since a node that refuses may reach nobody else. Nothing here is stored.
+ * since a node that refuses may reach nobody else. One that reaches others, but not the leader, goes through those.
+ * Nothing here is stored.
  */
 @NullMarked
 package io.starling.cluster.debts;

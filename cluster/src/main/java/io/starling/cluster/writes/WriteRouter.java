@@ -56,7 +56,7 @@ public final class WriteRouter implements Actor, WritePort {
         this.env = env;
         lease = new Lease(env::nanos);
         rate = new OfferedRate(env, TICK_NANOS);
-        debts = new Debts(env);
+        debts = new Debts(env, () -> shardMap.shardsByNode().keySet());
         packers = new Packers(env);
         missing = new MissingWrites(debts, packers);
         requests = new RequestQueue(env, this::onArrivals);
@@ -121,7 +121,7 @@ public final class WriteRouter implements Actor, WritePort {
             case VIEW -> onView(message.getView());
             case CUTS -> onNotice(from, message.getCuts());
             case REPORT -> onReport(message.getReport());
-            case DEBTS -> debts.onFindings(message.getDebts());
+            case DEBTS -> debts.onMessage(message.getDebts());
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}

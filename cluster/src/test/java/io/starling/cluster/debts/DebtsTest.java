@@ -165,8 +165,32 @@ class DebtsTest {
         assertThat(senders.run(25_000, drive)).containsOnly(true);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneWhoStaysOnANodeThatReachesOnlyAFollowerDoesSoAfterTwoSeconds(boolean hearsTheOthers) {
+        var senders = new Senders(5);
+        cutFromAllBut(senders.bystander, hearsTheOthers, senders);
+        Runnable drive = () -> senders.send(senders.victim, Kind.LIVE, 0, request(fleet("car", 20, ++seq)));
+        senders.run(2300, drive);
+        assertThat(senders.run(25_000, drive)).containsOnly(true);
+        assertThat(senders.nodes.status(senders.bystander).orElseThrow().getProblemsList())
+                .anyMatch(problem -> problem.startsWith("Live writes that were sent to " + senders.victim));
+        senders.apply(fleet("car", 20, seq));
+        assertThat(senders.run(1000)).endsWith(false);
+    }
+
     @Test
-    void soDoesOneWhomANodeThatStandsByRefusesItself() {
+    void oneWhoLeavesSuchANodeAfterASecondMakesNothingStale() {
+        var senders = new Senders(5);
+        cutFromAllBut(senders.bystander, false, senders);
+        senders.send(senders.victim, Kind.LIVE, 0, request(report("car", 1)));
+        assertThat(senders.run(1400)).containsOnly(false);
+        senders.apply(report("car", 1));
+        assertThat(senders.run(5000)).containsOnly(false);
+    }
+
+    @Test
+    void oneWhomANodeThatStandsByRefusesItselfMakesResultsStale() {
         var senders = new Senders(10);
         String standby =
                 senders.all.stream().filter(senders::standsBy).findFirst().orElseThrow();
@@ -230,10 +254,16 @@ class DebtsTest {
     }
 
     private static void cutFromAllButTheLeader(Senders senders) {
+        cutFromAllBut(senders.leader, false, senders);
+    }
+
+    private static void cutFromAllBut(String reached, boolean hearsTheOthers, Senders senders) {
         for (String other : senders.all) {
-            if (!other.equals(senders.victim) && !other.equals(senders.leader)) {
+            if (!other.equals(senders.victim) && !other.equals(reached)) {
                 senders.world.network().cut(senders.victim, other);
-                senders.world.network().cut(other, senders.victim);
+                if (!hearsTheOthers) {
+                    senders.world.network().cut(other, senders.victim);
+                }
             }
         }
     }
