@@ -11,6 +11,7 @@ import io.starling.cluster.wire.RaftEntry;
 import io.starling.cluster.wire.RaftPacket;
 import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Shard;
+import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriterRecord;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,6 +63,10 @@ final class SpreadCheck {
             viewVersion = message.getView().getVersion();
             onShards(message.getView().getShardsList());
         }
+        // A sole voter sends its entries to nobody until another joins, so its commits first show as steps.
+        for (Step step : message.getCuts().getSteps().getStepsList()) {
+            step.getWritersList().forEach(run -> onLength(run.getWriter(), run.getThrough()));
+        }
         RaftPacket raft = message.getConsensus().getRaft();
         if (raft.getEntriesCount() > 0 && raft.getTerm() >= term) {
             term = raft.getTerm();
@@ -89,12 +94,16 @@ final class SpreadCheck {
                             .toList());
         }
         for (WriterRecord writer : Wire.commitOf(entry).getWritersList()) {
-            long checked = checkedLengths.getOrDefault(writer.getId(), writer.getLength());
-            for (long number = checked + 1; number <= writer.getLength(); number++) {
-                checkCommit(new Batch(writer.getId(), number));
-            }
-            checkedLengths.put(writer.getId(), Math.max(checked, writer.getLength()));
+            onLength(writer.getId(), writer.getLength());
         }
+    }
+
+    private void onLength(long writer, long length) {
+        long checked = checkedLengths.getOrDefault(writer, length);
+        for (long number = checked + 1; number <= length; number++) {
+            checkCommit(new Batch(writer, number));
+        }
+        checkedLengths.put(writer, Math.max(checked, length));
     }
 
     private void onVoters(RaftEntry entry, List<String> voters) {
