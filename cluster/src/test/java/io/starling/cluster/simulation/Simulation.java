@@ -32,6 +32,9 @@ final class Simulation {
     /** A large cluster takes as long to simulate as fifteen small ones. */
     private static final int SEEDS_PER_LARGE = 100;
 
+    /** A write that is given up makes results stale for 10 s, in which no claim of freshness can be judged. */
+    private static final int SEEDS_PER_GIVING_UP = 8;
+
     /** Of CPU time. */
     private static final Duration LONGEST_TURN = Duration.ofSeconds(20);
 
@@ -101,6 +104,7 @@ final class Simulation {
                         .timeout(Duration.ofSeconds(2)));
         libraryRider = library == null ? null : new LibraryRider(library, world, inputs, history);
         writers = new Writers(cluster, inputs, history, library);
+        writers.givesUp = seed % SEEDS_PER_GIVING_UP == 0;
         readers = new Readers(world, inputs, history);
         faults = new Faults(cluster, this::note);
         for (int count = random.nextInt(1, 4); count > 0; count--) {

@@ -52,8 +52,8 @@ final class Writers {
         /** The library has sent it more than once in one call. */
         boolean hiddenAttempts;
 
-        /** The newest snapshot that any client had seen when the write was made. */
-        long bornAfter;
+        /** The newest snapshot that any client had seen when the write was made, or sent after nothing but refusals. */
+        long absentAt;
 
         long bornNanos;
 
@@ -204,7 +204,7 @@ final class Writers {
 
     private Errand begin(Write write) {
         var errand = new Errand(write);
-        errand.bornAfter = history.newestSnapshot();
+        errand.absentAt = history.newestSnapshot();
         errand.bornNanos = world.nanos();
         errands.add(errand);
         queue.add(errand);
@@ -245,11 +245,14 @@ final class Writers {
         for (Errand errand : errands) {
             if (errand.lacksKey()
                     && (errand.hiddenAttempts || (errand.snapshot == 0 && errand.unrefusedAttempts > 0))) {
-                history.doubted(new Timeline.Doubt(errand.write, errand.bornAfter));
+                history.doubted(new Timeline.Doubt(errand.write, errand.absentAt));
             }
             if (errand.snapshot != 0) {
                 if (errand.arrivals.isEmpty()) {
                     throw broken(errand, "was called a duplicate, but no attempt can have applied it");
+                }
+                if (errand.snapshot <= errand.absentAt) {
+                    throw broken(errand, "can only have applied by an attempt that was refused");
                 }
                 if (errand.lastChances.size() == errand.attempts
                         && errand.snapshot > Collections.max(errand.lastChances)) {
@@ -264,7 +267,7 @@ final class Writers {
             } else if (errand.outcome == Outcome.SUPERSEDED && errand.late) {
                 history.settled(Timeline.Event.late(errand.write, errand.supersededAt), world.nanos());
                 if (errand.unrefusedAttempts > 1 || errand.hiddenAttempts) {
-                    history.doubted(new Timeline.Doubt(errand.write, errand.bornAfter, true));
+                    history.doubted(new Timeline.Doubt(errand.write, errand.absentAt, true));
                 }
             } else if (errand.outcome == Outcome.SUPERSEDED) {
                 if (phones.get(errand.write.getId()).reportsAfter(errand).stream()
@@ -272,7 +275,7 @@ final class Writers {
                     throw broken(errand, "was overtaken by no report that applied");
                 }
                 if (!errand.arrivals.isEmpty()) {
-                    history.doubted(new Timeline.Doubt(errand.write, errand.bornAfter));
+                    history.doubted(new Timeline.Doubt(errand.write, errand.absentAt));
                 }
             }
         }
@@ -335,7 +338,9 @@ final class Writers {
                 Errand errand = batch.get(i);
                 errand.queued = false;
                 errand.attempts++;
-                errand.unrefusedAttempts++;
+                if (errand.unrefusedAttempts++ == 0) {
+                    errand.absentAt = history.newestSnapshot();
+                }
                 settledBefore[i] = errand.snapshot != 0;
             }
         }
