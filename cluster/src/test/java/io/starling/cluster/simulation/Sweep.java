@@ -1,6 +1,7 @@
 package io.starling.cluster.simulation;
 
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -13,38 +14,46 @@ public final class Sweep {
     private final LongAdder regions = new LongAdder();
     private final LongAdder faults = new LongAdder();
     private final LongAdder failures = new LongAdder();
+    private final LongAdder ended = new LongAdder();
+    private final long startNanos = System.nanoTime();
+
+    /** Each seed that ends lets one more run. Threads that share code which is still being profiled slow each other down. */
+    private final Semaphore mayRun = new Semaphore(3);
 
     private Sweep() {}
 
     public static void main(String[] args) {
         long first = Long.parseLong(args[0]);
         long count = Long.parseLong(args[1]);
-        long startNanos = System.nanoTime();
         var sweep = new Sweep();
+        Runtime.getRuntime().addShutdownHook(new Thread(sweep::printTotals)); // So also when it is interrupted.
         var taken = new AtomicLong();
         IntStream.range(0, Runtime.getRuntime().availableProcessors())
                 .parallel()
                 .forEach(worker -> {
                     for (long index = taken.getAndIncrement(); index < count; index = taken.getAndIncrement()) {
-                        if (index > 0 && index % 5_000 == 0) {
+                        if (index > 0 && index % 1_000 == 0) {
                             System.out.println(index + " seeds begun");
                         }
                         long seed = first + index;
                         sweep.run(args.length > 2 ? special(seed, args[2]) : new Simulation(seed), count == 1);
                     }
                 });
+        System.exit(sweep.failures.sum() == 0 ? 0 : 1);
+    }
+
+    private void printTotals() {
         System.out.printf(
                 "%d of %d seeds failed, in %d s. The others ran %d simulated s, with %d faults and repairs, %d regions,"
                         + " %d writes and %d checked answers.%n",
-                sweep.failures.sum(),
-                count,
+                failures.sum(),
+                ended.sum(),
                 (System.nanoTime() - startNanos) / 1_000_000_000,
-                sweep.millis.sum() / 1_000,
-                sweep.faults.sum(),
-                sweep.regions.sum(),
-                sweep.writes.sum(),
-                sweep.answers.sum());
-        System.exit(sweep.failures.sum() == 0 ? 0 : 1);
+                millis.sum() / 1_000,
+                faults.sum(),
+                regions.sum(),
+                writes.sum(),
+                answers.sum());
     }
 
     private static Simulation special(long seed, String name) {
@@ -54,6 +63,7 @@ public final class Sweep {
     }
 
     private void run(Simulation simulation, boolean withStack) {
+        mayRun.acquireUninterruptibly();
         try {
             Simulation.Summary summary = simulation.run();
             millis.add(summary.simulatedMillis());
@@ -69,5 +79,7 @@ public final class Sweep {
                 System.out.println(failure.getMessage());
             }
         }
+        ended.increment();
+        mayRun.release(2);
     }
 }
