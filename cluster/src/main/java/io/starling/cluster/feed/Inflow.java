@@ -168,9 +168,11 @@ final class Inflow {
     }
 
     private void subscribe(String node, long shards) {
-        sessions.put(node, new LedgerSession(env, node, ++lastSession, shards, wanted(shards)));
+        LedgerSession before = sessions.put(node, new LedgerSession(env, node, ++lastSession, shards, wanted(shards)));
         if (shards != 0) {
-            sources.onOpened(shards, openings.onOpened(node, lastSession, env.nanos()), env.nanos());
+            // Each copy that moves off a node takes a new session. A dead node must not get more time with each.
+            long unanswered = before == null ? 0 : before.unansweredShards();
+            sources.onOpened(shards & ~unanswered, openings.onOpened(node, lastSession, env.nanos()), env.nanos());
         }
     }
 

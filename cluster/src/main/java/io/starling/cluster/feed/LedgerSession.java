@@ -27,6 +27,7 @@ final class LedgerSession {
     private long takenShards;
     private long amendment;
     private long received;
+    private boolean answered;
 
     /** The changes of messages that are continued. They count only once they are whole. */
     private @Nullable Buffer fragments;
@@ -56,6 +57,7 @@ final class LedgerSession {
 
     /** Returns false if a message has been lost. */
     boolean receive(FeedMessage message) {
+        answered = true;
         if (!message.hasData()) {
             return message.getLastNumber() == received;
         }
@@ -80,6 +82,11 @@ final class LedgerSession {
         all.add(data.getChanges());
         fragments = data.getContinued() ? all : null;
         return data.getContinued() ? null : new Bytes(all.bytes, 0, all.size);
+    }
+
+    /** All its shards until the node has said anything in this session, and then none. */
+    long unansweredShards() {
+        return answered ? 0 : shards;
     }
 
     /** The shards of amendments that the node had not taken when it sent its last data. */

@@ -89,6 +89,21 @@ class FeedTest {
     }
 
     @Test
+    void aSilentSourceIsLeftAlsoWhileItsCopiesMoveAwayOneByOne() {
+        startWithRegion();
+        onHost(() -> reader.onView(viewWithCopiesMovedOffA(0)));
+        cutFor(10);
+        world.network().cut("a", "host");
+        for (int moved = 1; moved <= 5; moved++) {
+            cutFor(3);
+            View view = viewWithCopiesMovedOffA(moved);
+            onHost(() -> reader.onView(view));
+        }
+
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
     void aRegionLoadsWhileItsHostWaitsForOtherShards() {
         startWithRegion();
         world.network().cut("a", "host");
@@ -552,6 +567,16 @@ class FeedTest {
             List<String> replicas = new ArrayList<>(LEDGERS);
             Collections.rotate(replicas, random.nextInt(3));
             view.addShards(Shard.newBuilder().addAllReplicas(replicas));
+        }
+        return view.build();
+    }
+
+    /** Half of the shards were read from that node at first. */
+    private static View viewWithCopiesMovedOffA(int moved) {
+        View.Builder view = View.newBuilder();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            boolean onA = shard >= moved && shard < Shards.COUNT / 2;
+            view.addShards(Shard.newBuilder().addAllReplicas(onA ? LEDGERS : List.of("b", "c")));
         }
         return view.build();
     }

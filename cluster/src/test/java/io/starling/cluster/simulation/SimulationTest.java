@@ -11,8 +11,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class SimulationTest {
     static LongStream seeds() {
-        // The last two once failed. Seeds drift as the code changes, so they are a weak guard.
-        return LongStream.concat(LongStream.range(0, 40), LongStream.of(3028482, 4067321));
+        // The last three once failed. Seeds drift as the code changes, so they are a weak guard.
+        return LongStream.concat(LongStream.range(0, 40), LongStream.of(921100, 3028482, 4067321));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -21,16 +21,6 @@ class SimulationTest {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();
         assertThat(summary.answers()).isPositive();
-    }
-
-    /** It shows by chance, in one seed of 2,000, and seeds drift. So this passes whether it shows or not. */
-    @Test
-    void aLossWhileCopiesMoveToANewNodeBreaksNoPromiseButThatOfOneSecond() {
-        assertThat(catchThrowable(new Simulation(921100)::run))
-                .satisfiesAnyOf(
-                        failure -> assertThat(failure).isNull(),
-                        failure -> assertThat(failure)
-                                .hasMessageContainingAll("after the loss of", "stale for over 1000 ms"));
     }
 
     @Test
