@@ -15,7 +15,7 @@ public final class Lacks {
         }
         return switch (row.op) {
             case Write.Op.UPDATE_VALUE -> lacksReport(table, found, row, bytes);
-            case Write.Op.REMOVE_VALUE -> isNewerThanTags(table, found, row);
+            case Write.Op.REMOVE_VALUE -> lacksRemoval(table, found, row);
             case Write.Op.MARK_VALUE -> lacksKey(table, row, bytes);
             default -> false;
         };
@@ -33,6 +33,16 @@ public final class Lacks {
                 ? Growth.allows(
                         table, found, row, table.labels(found).withTags(bytes, row.payloadOffset, row.payloadLength), 0)
                 : moves;
+    }
+
+    /** One under the stored report's version never changes anything. */
+    private static boolean lacksRemoval(Table table, int found, Row row) {
+        if (found != IdIndex.ABSENT && table.pages.record(found).version().equals(Version.of(row))) {
+            return false;
+        }
+        return isNewerThanTags(table, found, row)
+                || (table.labels(found).hasMarks()
+                        && Version.of(row).isAfter(table.versions.of(Versions.Part.MARKS, found)));
     }
 
     /** The tags are never newer than the stored report. */

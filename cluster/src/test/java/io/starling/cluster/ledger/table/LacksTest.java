@@ -6,6 +6,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +49,7 @@ class LacksTest {
                 CAR + "seq:4 tags{values:'free'}",
                 CAR + "seq:1 tags{values:'busy'}",
                 "id:'car' op:REMOVE seq:1",
+                "id:'car' op:REMOVE seq:5",
                 "id:'car' op:MARK ttl_seconds:9 mark{holder:'ride' renew:true}"
             })
     void oneThatWouldChangeNoResultIsNot(String write) {
@@ -61,6 +63,13 @@ class LacksTest {
         assertThat(table.write(write)).containsExactly(Outcome.REFUSED);
         assertThat(isMissing(write)).isFalse();
         assertThat(isMissing(CAR + "seq:6 tags{values:'free'}")).isTrue();
+    }
+
+    @Test
+    void aLateRemovalIsMissingIfItWouldEndOnlyMarks() {
+        table.write(CLAIM, CAR + "seq:7 tags{values:'free'}");
+
+        aWriteIsMissingUntilItHasHadItsOutcome("id:'car' op:REMOVE seq:6");
     }
 
     private boolean isMissing(String write) {
