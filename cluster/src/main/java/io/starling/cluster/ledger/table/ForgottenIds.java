@@ -24,6 +24,7 @@ final class ForgottenIds {
     private final byte[] filter;
 
     private int count;
+    private long reportedBy = Long.MIN_VALUE;
     private long goneBy = Long.MIN_VALUE;
     private Version newest = Version.NONE;
 
@@ -43,25 +44,27 @@ final class ForgottenIds {
         return count >= CAPACITY;
     }
 
-    void add(long idHash, long gone, Version version) {
+    void add(long idHash, long reported, long gone, Version version) {
         for (int probe = 0; probe < PROBES; probe++) {
             int bit = bit(idHash, probe);
             filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
         }
         count++;
+        reportedBy = Math.max(reportedBy, reported);
         goneBy = Math.max(goneBy, gone);
         newest = newest.max(version);
     }
 
     /** For a nameless run. */
     void absorb(ForgottenIds other) {
+        reportedBy = Math.max(reportedBy, other.reportedBy);
         goneBy = Math.max(goneBy, other.goneBy);
         newest = newest.max(other.newest);
     }
 
     /** Whether the id may be among these, and may have outlasted this time and this version. */
-    boolean mayOutlast(long idHash, long micros, Version version) {
-        if (micros > goneBy || version.isAfter(newest)) {
+    boolean mayOutlast(long idHash, Horizon.Of what, long micros, Version version) {
+        if (micros > (what == Horizon.Of.REPORT ? reportedBy : goneBy) || version.isAfter(newest)) {
             return false;
         }
         for (int probe = 0; probe < PROBES && filter.length > 0; probe++) {
@@ -77,6 +80,7 @@ final class ForgottenIds {
         return ImageForgotten.newBuilder()
                 .setFilter(isFull() ? UnsafeByteOperations.unsafeWrap(filter) : ByteString.copyFrom(filter))
                 .setCount(count)
+                .setReportedBy(reportedBy)
                 .setGoneBy(goneBy)
                 .setNewest(newest.stored())
                 .build();
@@ -87,6 +91,7 @@ final class ForgottenIds {
                 saved.getFilter().size() == (named ? FILTER_BYTES : 0), "a filter of forgotten ids has a wrong size");
         var run = new ForgottenIds(saved.getFilter().toByteArray());
         run.count = saved.getCount();
+        run.reportedBy = saved.getReportedBy();
         run.goneBy = saved.getGoneBy();
         run.newest = Version.of(saved.getNewest());
         return run;

@@ -14,6 +14,15 @@ import java.util.List;
  * those before them are merged into one time.
  */
 final class Horizon {
+    /** What may be outdated. */
+    enum Of {
+        /** It is if it was taken before the id's last report or removal applied. */
+        REPORT,
+
+        /** It is if it was taken before the id went away, since marks may have been dropped until then. */
+        BACKUP
+    }
+
     /** Unlike the one that picks the shard, since a table's ids all agree in some bits of that hash. */
     private static final long SEED = 1 << 16;
 
@@ -49,14 +58,14 @@ final class Horizon {
             runs.get(0).absorb(runs.remove(1));
         }
         long hash = IdBytes.longHash(record.page, record.at + ObjectRecord.ID, record.idLength(), SEED);
-        runs.get(runs.size() - 1).add(hash, gone, record.version());
+        runs.get(runs.size() - 1).add(hash, record.applied(), gone, record.version());
     }
 
     /** Whether the table may have forgotten something about the row's id that is no older than this time and version. */
-    boolean hides(Row row, byte[] bytes, long micros, Version version) {
+    boolean hides(Row row, byte[] bytes, Of what, long micros, Version version) {
         long hash = IdBytes.longHash(bytes, row.idOffset, row.idLength, SEED);
         for (int run = 0; run < runs.size(); run++) {
-            if (runs.get(run).mayOutlast(hash, micros, version)) {
+            if (runs.get(run).mayOutlast(hash, what, micros, version)) {
                 return true;
             }
         }

@@ -227,7 +227,8 @@ final class ReportEffects {
     static boolean isBehindHorizon(Table table, Row row, byte[] bytes) {
         return row.follows(RowRule.HORIZON)
                 && row.fixTime != Row.NO_FIX_TIME
-                && table.horizon.hides(row, bytes, row.fixTime * 1000 - CLOCK_LEAD_MICROS, Version.of(row));
+                && table.horizon.hides(
+                        row, bytes, Horizon.Of.REPORT, row.fixTime * 1000 - CLOCK_LEAD_MICROS, Version.of(row));
     }
 
     /** Stores a new id or new tags, and returns the slot, or {@link IdIndex#ABSENT} if there is no room for them. */

@@ -118,7 +118,8 @@ final class RestoreEffects {
     private static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
         long exported = BackupTimes.exported(stored);
         return row.follows(RowRule.HORIZON)
-                && (exported < table.horizon.untracedUntil() || table.horizon.hides(row, bytes, exported, version));
+                && (exported < table.horizon.untracedUntil()
+                        || table.horizon.hides(row, bytes, Horizon.Of.BACKUP, exported, version));
     }
 
     void restoreReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {

@@ -73,6 +73,23 @@ class HorizonTest {
     }
 
     @Test
+    void theBacklogOfAnObjectThatExpiredMeanwhileApplies() {
+        table.write(REPORT + 1 + " ttl_seconds:3600", "id:'other' lon:1 lat:2 seq:9 ttl_seconds:3600", BAN);
+        long meanwhile = table.snapshot + 60 * SECOND;
+        table.snapshot += 120 * SECOND;
+        table.write(PARDON);
+        table.snapshot += 3600 * SECOND;
+        forget();
+
+        assertThat(table.write(
+                        REPORT + 1 + early,
+                        REPORT + 2 + " tags{values:'busy'} fix_time:" + meanwhile / 1000,
+                        "id:'car' op:RESTORE stored{seq:1 placed:true marks:'banned' exported:" + meanwhile + "}"))
+                .containsExactly(INVALID, APPLIED, CONFLICT);
+        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+    }
+
+    @Test
     void newIdsAndAHigherEpochPassHoweverOldTheirReportsAre() {
         table.write(many("id:'trip-%d' op:REMOVE seq:5", 10_000));
         forget();
@@ -90,10 +107,10 @@ class HorizonTest {
     void aFullFilterMistakesUnderOneIdInTwoMillion() {
         var hashes = new SplittableRandom(1);
         ForgottenIds run = ForgottenIds.named();
-        hashes.longs(ForgottenIds.CAPACITY).forEach(hash -> run.add(hash, 0, Version.NONE));
+        hashes.longs(ForgottenIds.CAPACITY).forEach(hash -> run.add(hash, 0, 0, Version.NONE));
 
         assertThat(hashes.longs(20_000_000)
-                        .filter(hash -> run.mayOutlast(hash, 0, Version.NONE))
+                        .filter(hash -> run.mayOutlast(hash, Horizon.Of.REPORT, 0, Version.NONE))
                         .count())
                 .isLessThan(10);
     }
