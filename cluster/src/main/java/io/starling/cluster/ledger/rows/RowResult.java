@@ -27,7 +27,7 @@ public final class RowResult {
                 + " give each operation a key of its own"),
         TOO_MANY_MARKS("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first"),
         FORGOTTEN(
-                "the cluster has forgotten this id since the report's fixTime, so it cannot tell whether the report is"
+                "the cluster may have forgotten this id since the report's fixTime, so it cannot tell whether the report is"
                         + " outdated; leave the report out, or send it with a higher epoch to bring the object back");
 
         private final String error;
