@@ -124,7 +124,7 @@ final class Leadership {
         return silent.isEmpty()
                 ? "All the voters and seeds that it knows of answer it, so they may be cut off from each other."
                 : "It waits for " + String.join(", ", silent) + ", which do not answer. To elect a leader, most voters"
-                        + " must be up; after a restart, all three, or four of five. One that is gone for good may be"
+                        + " must be up; after a crash, or a restart of most, all three, or four of five. One that is gone for good may be"
                         + " started under its name with an empty folder."
                         + (voters.isEmpty() ? "" : " The voters are " + String.join(", ", voters) + ".");
     }

@@ -41,7 +41,10 @@ public interface Consensus {
     /** On the leader, tells a new member how far the log has come. It remembers that, which dates its folder. */
     void introduceTo(String node);
 
-    /** How many of so many voters must answer one that has restarted, itself included. */
+    /** Prepares for the end of the process. It never calls back if most voters are out of reach. */
+    void leave(Runnable done);
+
+    /** How many of so many voters must answer one that has restarted without {@link #leave}, itself included. */
     static int neededForRestart(int voters) {
         // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.
         return Math.min(voters, voters / 2 + 2);

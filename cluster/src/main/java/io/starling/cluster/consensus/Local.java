@@ -28,6 +28,7 @@ final class Local {
     final GrowthNote growth;
     final Freshness freshness;
 
+    private final Receipts receipts;
     private final long startedNanos;
 
     Local(Env env, List<String> seeds) {
@@ -37,6 +38,7 @@ final class Local {
         file = new RaftFile(env.disk());
         growth = new GrowthNote(env.notes(), warnings);
         freshness = new Freshness(env.notes(), warnings);
+        receipts = new Receipts(env.incarnation());
         startedNanos = env.nanos();
     }
 
@@ -115,8 +117,12 @@ final class Local {
     /** Answers by the disk alone. */
     void answerProbe(String from, Standing heard) {
         if (heard.getProbe() != 0) {
-            send(from, standing().setEcho(heard.getProbe()));
+            answerProbe(from, heard, standing());
         }
+    }
+
+    void answerProbe(String from, Standing probe, Standing.Builder answer) {
+        send(from, answer.setEcho(probe.getProbe()).setReceipt(receipts.issue(from, probe.getProbe())));
     }
 
     void send(Collection<String> nodes, Standing.Builder standing) {

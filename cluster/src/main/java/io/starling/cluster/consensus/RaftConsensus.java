@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps this node's place in the Raft group, which is one of four {@link State}s, and passes each event to it.
+ * Keeps this node's place in the Raft group, which is one of five {@link State}s, and passes each event to it.
  *
  * <pre>
  * From        To          When
@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Recovering  Seated      Enough voters have compared their logs with its own.
  * Recovering  Seatless    Its seat has been removed, or the group has outgrown a disk on which it was alone.
  * Seated      Seatless    Its seat has been removed.
+ * Seated      Leaving     The node is being stopped.
  * </pre>
  *
  * A node starts in the state that its disk shows, and never as {@link Seated}.
@@ -166,6 +167,18 @@ public final class RaftConsensus implements Consensus {
     public void introduceTo(String node) {
         if (state instanceof Seated seated) {
             seated.introduceTo(node);
+        }
+    }
+
+    @Override
+    public void leave(Runnable done) {
+        Optional<Leaving> next = state instanceof Seated seated ? seated.leaving(done) : Optional.empty();
+        if (next.isPresent()) {
+            leaveRaft();
+            state = next.get();
+            startChores();
+        } else {
+            done.run();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.consensus;
 
+import io.starling.cluster.wire.Farewell;
 import io.starling.cluster.wire.Standing;
 import java.util.List;
 
@@ -15,7 +16,13 @@ final class Recovering implements State {
         this.moves = moves;
         file = local.file;
         recovery = new Recovery(
-                local.name, local.claim(), local.maybeRemoved(file.snapshot().getIndex()), file.term());
+                local.name, local.claim(), local.maybeRemoved(file.snapshot().getIndex()), file.term(), farewell());
+    }
+
+    /** It speaks only for the log beside which it was written. */
+    private Farewell farewell() {
+        Farewell stored = Leaving.farewellOn(local.env.disk());
+        return stored.getLog().equals(file.last()) ? stored : Farewell.getDefaultInstance();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.starling.cluster.consensus;
 
 import io.starling.cluster.wire.Claim;
+import io.starling.cluster.wire.Farewell;
 import io.starling.cluster.wire.Roster;
 import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
@@ -16,11 +17,13 @@ import java.util.function.Predicate;
  * A restarted member's comparison of logs. Its disk may have been rolled back, so it may have forgotten votes and
  * acknowledgements. It stays out of Raft until it has heard from enough voters that every quorum includes two of
  * them, itself counted. One bad disk can then hide nothing, and a voter that answers with an empty disk is that one.
+ * Fewer are enough if they show that the disk is as its {@link Leaving} left it.
  *
  * <p>The comparison goes on beside Raft for as long as it may lower the member's {@link Floor}.
  */
 final class Recovery {
     private final String self;
+    private final Farewell farewell;
     private final Map<String, Standing> answers = new TreeMap<>();
     private final Map<String, Claim> claims = new TreeMap<>();
     private final Map<String, List<String>> maybeRemoved = new TreeMap<>();
@@ -30,8 +33,9 @@ final class Recovery {
 
     private Floor floor = Floor.NONE;
 
-    Recovery(String self, Claim own, List<String> ownMaybeRemoved, int term) {
+    Recovery(String self, Claim own, List<String> ownMaybeRemoved, int term, Farewell farewell) {
         this.self = self;
+        this.farewell = farewell;
         claims.put(self, own);
         maybeRemoved.put(self, ownMaybeRemoved);
         this.term = term;
@@ -79,6 +83,10 @@ final class Recovery {
 
     /** Returns the member's floor, if enough voters have answered. It may raise a fence. */
     Optional<Floor> conclude() {
+        if (isFirstLifeSinceFarewell()) {
+            floor = new Floor(newest(), Math.max(term, farewell.getSpentTerm()));
+            return Optional.of(lowerFloor());
+        }
         List<String> voters = Rosters.voterNames(newest().getRoster());
         int needed = Consensus.neededForRestart(voters.size());
         int heard = answered(voters, 0);
@@ -99,6 +107,17 @@ final class Recovery {
         // An unheard candidate may hold a forgotten vote. It canvassed first, so it is one term ahead at most.
         floor = new Floor(newest(), term + 1);
         return Optional.of(lowerFloor());
+    }
+
+    /** After a change of voters, another life might have needed none of those that gave the receipts. */
+    private boolean isFirstLifeSinceFarewell() {
+        return farewell.getReceiptsCount() > 0
+                && farewell.getLog().getRoster().equals(newest().getRoster())
+                && farewell.getReceiptsMap().entrySet().stream()
+                        .allMatch(given -> given.getValue()
+                                == answers.getOrDefault(given.getKey(), Standing.getDefaultInstance())
+                                        .getReceipt()
+                                        .getPrevious());
     }
 
     /** Either of two voters can promote a learner and commit with that one, while the other knows nothing of it. */

@@ -4,6 +4,8 @@ import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.RaftPacket;
 import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,15 @@ final class Seated implements State {
     void close() {
         closed = true;
         member.close();
+    }
+
+    /** None for a learner, for one of one or two voters, or while the log may lack something that it once had. */
+    Optional<Leaving> leaving(Runnable done) {
+        Floor floor = recovery == null ? Floor.NONE : recovery.lowerFloor();
+        List<Seat> voters = file.roster().getVotersList();
+        return voters.size() > 2 && voters.contains(local.seat()) && !Rosters.behind(file.last(), floor.log())
+                ? Optional.of(new Leaving(local, Math.max(file.term(), floor.spentTerm()), done))
+                : Optional.empty();
     }
 
     void onPacket(String from, RaftPacket packet) {
@@ -90,7 +101,7 @@ final class Seated implements State {
     public void answer(String from, Standing heard) {
         if (heard.getProbe() != 0) {
             member.fence(heard.getFence());
-            local.send(from, standing().setEcho(heard.getProbe()));
+            local.answerProbe(from, heard, standing());
         } else if (heard.getSeat() != 0 && !heard.getLeads() && !isSeated(from, heard)) {
             introduceTo(from); // It was removed, and misses the leader.
         }

@@ -3,7 +3,7 @@ package io.starling.cluster.consensus;
 import io.starling.cluster.wire.Standing;
 
 /** What a node does while it has one kind of place in the Raft group. {@link RaftConsensus} lists the moves. */
-sealed interface State permits Blank, Seatless, Recovering, Seated {
+sealed interface State permits Blank, Seatless, Recovering, Seated, Leaving {
     /** Takes or gives up a seat, if what a node of the group says calls for that. */
     void reconsiderSeat(Standing heard);
 

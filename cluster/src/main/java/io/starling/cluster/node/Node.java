@@ -16,13 +16,15 @@ import io.starling.cluster.relay.Relayed;
 import io.starling.cluster.sequencer.Sequencer;
 import io.starling.cluster.writes.WriteRouter;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * A running node's ways in.
  *
  * @param ports present on a gateway
+ * @param leave ends its voting just before a stop, and runs what it is given once the other voters know
  */
-public record Node(AdminPort admin, Optional<Ports> ports) {
+public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> leave) {
     /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
     public static Node start(NodeSettings settings, Platform platform) {
         var border = new Border(platform);
@@ -36,13 +38,13 @@ public record Node(AdminPort admin, Optional<Ports> ports) {
             border.spawn(Address.RELAY, Forwarder::new);
         }
         if (!settings.gateway()) {
-            return new Node(startAgent(settings, platform, border, sequencer), Optional.empty());
+            return new Node(startAgent(settings, platform, border, sequencer), Optional.empty(), sequencer::leave);
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         QueryGateway queries =
                 Relayed.spawn(border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
         AdminPort admin = startAgent(settings, platform, border, sequencer);
-        return new Node(admin, Optional.of(new Ports(writes, queries, admin)));
+        return new Node(admin, Optional.of(new Ports(writes, queries, admin)), sequencer::leave);
     }
 
     private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border, Sequencer sequencer) {

@@ -46,6 +46,11 @@ public final class Sequencer implements Actor {
         return consensus.log();
     }
 
+    /** Any thread may call {@link Consensus#leave} through this. */
+    public void leave(Runnable done) {
+        env.execute(() -> consensus.leave(done));
+    }
+
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.getConsensus().hasPulse()) {

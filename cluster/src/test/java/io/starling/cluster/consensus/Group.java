@@ -80,6 +80,11 @@ final class Group {
         replicas.put(name, world.node(name).boot().spawn(Address.SEQUENCER, Replica::new));
     }
 
+    void leave(String name, Runnable done) {
+        Consensus consensus = replicas.get(name).consensus;
+        world.node(name).env(Address.SEQUENCER).execute(() -> consensus.leave(done));
+    }
+
     Optional<String> leader() {
         return replicas.entrySet().stream()
                 .filter(entry ->

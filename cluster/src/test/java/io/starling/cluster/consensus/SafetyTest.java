@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -32,6 +34,20 @@ class SafetyTest {
         group.world.network().delay(millis(1), millis(3));
         for (int bout = 0; bout < 4; bout++) {
             new Bout(group, 3, 5).run();
+            assertThat(group.settlesWithin(30_000))
+                    .as("seed %d, bout %d: %s", seed, bout, group)
+                    .isTrue();
+        }
+    }
+
+    /** A voter that was stopped in good order needs fewer others, and its disk may be rolled back to such a stop. */
+    @ParameterizedTest
+    @MethodSource("io.starling.cluster.consensus.Group#seeds")
+    void doesSoWithCleanStopsToo(long seed) {
+        Group group = Group.running(seed, seed % 2 == 0 ? 3 : 5);
+        group.world.network().delay(millis(1), millis(3));
+        for (int bout = 0; bout < 4; bout++) {
+            new Bout(group, 3, 5).withCleanStops().run();
             assertThat(group.settlesWithin(30_000))
                     .as("seed %d, bout %d: %s", seed, bout, group)
                     .isTrue();
@@ -86,6 +102,7 @@ class SafetyTest {
         private final int manyVoters;
         private final List<Runnable> pastDisks = new ArrayList<>();
         private final Set<Long> seen = new HashSet<>();
+        private final Map<String, Group.Replica> stopping = new TreeMap<>();
 
         /** Each bout leaves some kinds of fault out, so that the others can go deep. */
         private final List<Fault> faults = new ArrayList<>();
@@ -131,6 +148,25 @@ class SafetyTest {
             faults.add((sender, receiver) -> network.heal());
         }
 
+        Bout withCleanStops() {
+            List<Runnable> stoppedDisks = new ArrayList<>(pastDisks);
+            faults.add((sender, receiver) -> stopCleanly(sender, () -> {}));
+            faults.add((sender, receiver) -> stopCleanly(
+                    badDisk, () -> stoppedDisks.add(world.node(badDisk).backUp())));
+            faults.add((sender, receiver) -> soon(() -> restart(badDisk, stoppedDisks.get(stoppedDisks.size() - 1))));
+            return this;
+        }
+
+        private void stopCleanly(String name, Runnable left) {
+            if (world.node(name).up()) {
+                stopping.put(name, group.replicas.get(name));
+                group.leave(name, () -> {
+                    left.run();
+                    soon(() -> restart(name, world.node(name)::powerLoss));
+                });
+            }
+        }
+
         void run() {
             network.tap(this::onSend);
             for (int step = 0; step < 12; step++) {
@@ -145,6 +181,10 @@ class SafetyTest {
             }
             network.tap((from, to, message) -> message);
             world.runFor(millis(100));
+            // A process that has got no receipts ends all the same.
+            stopping.keySet().stream()
+                    .filter(name -> stopping.get(name).equals(group.replicas.get(name)))
+                    .forEach(name -> world.node(name).powerLoss());
             mend();
         }
 

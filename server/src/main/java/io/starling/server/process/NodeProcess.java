@@ -1,5 +1,6 @@
 package io.starling.server.process;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
@@ -12,7 +13,9 @@ import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     private static final int FAILED_EXIT_CODE = 70;
+    private static final Duration LEAVING = Duration.ofSeconds(1);
 
     private final NodeSettings settings;
     private final DataFolder folder;
@@ -80,8 +84,17 @@ public final class NodeProcess {
     public void stop() throws IOException {
         LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name(), System::nanoTime).run());
         publicPorts.ifPresent(PublicPorts::close);
+        leaveTheVoters();
         platform.close();
         folder.close();
+    }
+
+    private void leaveTheVoters() {
+        var left = new CountDownLatch(1);
+        node.leave().accept(left::countDown);
+        if (!Uninterruptibles.awaitUninterruptibly(left, LEAVING)) {
+            LOG.info("Most voters are out of reach, so the next start is like one after a crash.");
+        }
     }
 
     private static void halt(String where, Throwable failure) {
