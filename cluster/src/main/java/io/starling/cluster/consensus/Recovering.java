@@ -73,7 +73,11 @@ final class Recovering implements State {
         return local.hasListened()
                 && (!local.isSoleFounder() || recovery.heardFromAll(local.seeds))
                 && !local.growth.outdates(local.group(), file.roster())
-                && (!file.roster().getOutlived() || local.freshness.isKnown());
+                && (!hasHadCompany() || local.freshness.isKnown());
+    }
+
+    private boolean hasHadCompany() {
+        return Rosters.isOutlived(file.roster()) || !local.isSoleFounder();
     }
 
     private void enter(int term) {
