@@ -32,8 +32,12 @@ public final class WatermarkTimes {
         if (!notice.getSources().hasWatermark()) {
             return cut;
         }
+        long watermark = notice.getSources().getWatermark();
+        // A reader that counts back from a snapshot may name a time that a jump has skipped, between two recent cuts.
+        long leastNanos = MICROSECONDS.toNanos(Snapshots.atLeast(notice.getSnapshot() - watermark));
         return cut.toBuilder()
-                .setWatermarkNanos(nowNanos - ageNanos(notice.getSources().getWatermark(), nowNanos))
+                .setWatermarkNanos(
+                        nowNanos - Math.max(Math.min(leastNanos, UNKNOWN_AGE_NANOS), ageNanos(watermark, nowNanos)))
                 .setWatermarkFrom(notice.getPrevious())
                 .build();
     }

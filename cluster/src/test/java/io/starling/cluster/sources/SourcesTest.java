@@ -144,6 +144,28 @@ class SourcesTest {
     }
 
     @Test
+    void aBacklogStaysStaleWhenSnapshotTimeJumpsToClocksThatAreSetRight() {
+        Reader reader = settled(new Reader(word()));
+        reader.lagMs = 30_000;
+        ALL.forEach(name -> world.node(name).powerLoss());
+        world.runFor(millis(60_000));
+        ALL.forEach(name -> world.node(name).jumpClock(-HOUR_MICROS));
+        ALL.forEach(name -> nodes.start(name, ALL));
+        world.runFor(millis(10_000));
+        told.clear();
+        subscribe();
+        long before = snapshot();
+
+        ALL.forEach(name -> world.node(name).jumpClock(HOUR_MICROS));
+        world.runFor(millis(2000));
+
+        assertThat(snapshot() - before).isGreaterThan(60_000_000);
+        assertThat(told).isNotEmpty().allMatch(Told::stale);
+        reader.lagMs = 100;
+        settled(reader);
+    }
+
+    @Test
     void aRepeatedWordAndOneFromTheFutureVouchForNothing() {
         Watermark.Builder once = word().setSnapshot(snapshot());
         for (int repeat = 0; repeat < 12; repeat++) {
