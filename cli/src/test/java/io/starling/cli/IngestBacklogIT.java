@@ -28,16 +28,32 @@ class IngestBacklogIT extends WithKafka {
 
         running.destroyForcibly().waitFor();
         sendCars(0, 100);
+        Thread.sleep(500);
+        assertThat(isStale()).isTrue();
         while (sources().get(0).getPartsBehind() == 0) {
             Thread.sleep(50);
         }
 
         String name = sources().get(0).getName();
-        assertThat(isStale()).isTrue();
         assertThat(client.status().join().getProblemsList()).anyMatch(problem -> problem.contains(name));
         assertThat(starling.run(sources)).contains("starling/fixes@");
         assertThat(starling.run(sources + " --retire starling", 1)).contains("no source 'starling'");
         starling.run(sources + " --retire " + name);
+        while (isStale()) {
+            Thread.sleep(50);
+        }
+    }
+
+    @Test
+    void aFirstCommandThatItsGroupRefusesLeavesNoSource() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+
+        for (String wrong : List.of("session.timeout.ms=4000", "auto.offset.reset=none")) {
+            Files.writeString(folder.resolve("client.properties"), wrong);
+            starling.run(ingest, 1);
+            assertThat(sources()).as(wrong).isEmpty();
+        }
         while (isStale()) {
             Thread.sleep(50);
         }
@@ -56,6 +72,7 @@ class IngestBacklogIT extends WithKafka {
         sendCars(0, 100);
         sendCars(1, 100);
         until(first, () -> count() == 300);
+        Thread.sleep(500); // A partition that it took for its own is behind by now.
         until(first, () -> !isStale() && committed() == 300);
     }
 

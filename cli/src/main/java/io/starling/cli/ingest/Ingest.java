@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Producer;
@@ -62,40 +63,37 @@ public final class Ingest {
      *
      * @param client must retry for {@link #RETRY_FOR}, and stop at a failure
      * @param live whether the topics are sources, for which results wait
+     * @param sayBehind connects a client that is behind until it is closed
      */
     public static String run(
-            Preflight found, StarlingClient client, boolean live, boolean untilCaughtUp, BooleanSupplier stopped)
+            Preflight found,
+            StarlingClient client,
+            Supplier<StarlingClient> sayBehind,
+            boolean live,
+            boolean untilCaughtUp,
+            BooleanSupplier stopped)
             throws IOException {
-        List<String> topics = found.kafka().topics;
-        Map<String, String> sources = Maps.toMap(topics, found::sourceOf);
+        Map<String, String> sources = live ? Maps.toMap(found.kafka().topics, found::sourceOf) : Map.of();
         var lag = new Lag();
-        if (live) {
-            client.sources()
-                    .report(() -> sources.entrySet().stream()
-                            .flatMap(each -> lag.of(each.getKey(), each.getValue(), System.nanoTime()).stream())
-                            .toList());
-        }
         var calls = new ClusterCalls(stopped);
         var bookmarks = new Bookmarks(client.sources(), found::sourceOf, calls);
-        Tally tally = readUntil(
-                found,
-                client,
-                lag,
-                bookmarks,
-                reader -> stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()),
-                () -> {
-                    if (live && !stopped.getAsBoolean()) {
-                        sources.values()
-                                .forEach(source ->
-                                        calls.await(() -> client.sources().end(source)));
-                    }
-                });
-        bookmarks.awaitSaved();
-        if (live && stopped.getAsBoolean()) {
-            System.err.println("Results are stale while no process reads " + String.join(" and ", sources.values())
-                    + ". If none is to, run `starling sources --retire NAME`.");
+        try (var vouching = new Vouching(sources, lag, client, calls, sayBehind)) {
+            Tally tally = readUntil(
+                    found,
+                    client,
+                    lag,
+                    bookmarks,
+                    vouching,
+                    reader ->
+                            stopped.getAsBoolean() || (untilCaughtUp && lag.hasReachedFirstEnds() && reader.isAtEnd()),
+                    () -> {
+                        if (!stopped.getAsBoolean()) {
+                            vouching.end();
+                        }
+                    });
+            bookmarks.awaitSaved();
+            return tally.inWords();
         }
-        return tally.inWords();
     }
 
     /** @param onCommitted runs after the last commit, while the lag is still kept up to date */
@@ -104,6 +102,7 @@ public final class Ingest {
             StarlingClient client,
             Lag lag,
             Bookmarks bookmarks,
+            Vouching vouching,
             Predicate<Reader> enough,
             Runnable onCommitted)
             throws IOException {
@@ -133,7 +132,7 @@ public final class Ingest {
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
                     survey.start();
                     reader.subscribe(kafka.topics, ingest::finishAll);
-                    if (ingest.runUntil(enough, () -> !Objects.equals(detour, leaders.detour()))) {
+                    if (ingest.runUntil(vouching, enough, () -> !Objects.equals(detour, leaders.detour()))) {
                         onCommitted.run();
                         return tally;
                     }
@@ -151,13 +150,14 @@ public final class Ingest {
     }
 
     /** Returns false if it must go on at other brokers. */
-    private boolean runUntil(Predicate<Reader> enough, BooleanSupplier rerouted) {
+    private boolean runUntil(Vouching vouching, Predicate<Reader> enough, BooleanSupplier rerouted) {
         while (!enough.test(reader)) {
             if (rerouted.getAsBoolean()) {
                 reader.finishBriefly();
                 return false;
             }
             turn();
+            vouching.review();
         }
         reader.finishAndCommit();
         return true;

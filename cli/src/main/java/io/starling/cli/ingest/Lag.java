@@ -132,6 +132,7 @@ final class Lag {
     private Set<TopicPartition> led = Set.of();
 
     private @Nullable Long listedNanos;
+    private boolean assigned;
 
     /**
      * What this process can vouch for in a topic. Another's partitions are judged by its commits, which come late. So they
@@ -192,6 +193,11 @@ final class Lag {
         }
     }
 
+    /** Whether this process is a member of its group, and the group has a place in some partition. */
+    synchronized boolean hasJoined() {
+        return assigned && partitions.values().stream().anyMatch(each -> !each.done.equals(NOTHING));
+    }
+
     synchronized boolean areAllOwn() {
         return partitions.values().stream().allMatch(each -> each.own);
     }
@@ -239,6 +245,7 @@ final class Lag {
 
     /** Takes every partition that this process reads, with the offset below which its records are done. */
     synchronized void onOwn(Map<TopicPartition, OffsetAndMetadata> done) {
+        assigned = true;
         partitions.forEach((name, partition) -> {
             partition.own = done.containsKey(name);
             partition.done = done.getOrDefault(name, partition.done);

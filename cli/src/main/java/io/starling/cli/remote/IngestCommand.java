@@ -51,11 +51,16 @@ public final class IngestCommand implements Callable<Integer> {
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
             var client = StarlingClient.connect(server.forJob(!notLive).retryFor(Ingest.RETRY_FOR));
             new ClusterCalls(() -> stopped).await(client::status);
-            System.out.println(Ingest.run(checkBrokers(), client, !notLive, untilCaughtUp, () -> stopped));
+            System.out.println(
+                    Ingest.run(checkBrokers(), client, this::sayBehind, !notLive, untilCaughtUp, () -> stopped));
         } finally {
             ended.countDown();
         }
         return 0;
+    }
+
+    private StarlingClient sayBehind() {
+        return StarlingClient.connect(server.forJob(true).behind(() -> true));
     }
 
     /** A source is named after its Kafka cluster. So while the brokers are slow to answer, it is behind without a name. */
@@ -64,9 +69,7 @@ public final class IngestCommand implements Callable<Integer> {
         var thread = new Thread(check, "preflight");
         thread.start();
         Uninterruptibles.joinUninterruptibly(thread, USUAL_START);
-        try (var unused = check.isDone() || notLive
-                ? null
-                : StarlingClient.connect(server.forJob(true).behind(() -> true))) {
+        try (var unused = check.isDone() || notLive ? null : sayBehind()) {
             return Objects.requireNonNull(Uninterruptibles.getUninterruptibly(check));
         } catch (ExecutionException failure) {
             Throwable cause = Objects.requireNonNull(failure.getCause());
