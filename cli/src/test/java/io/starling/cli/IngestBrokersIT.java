@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 class IngestBrokersIT extends WithKafka {
     @Test
     @Timeout(120)
-    void theWatermarkCanBeInTimeWithDistantBrokers() throws Exception {
+    void resultsCanBeFreshWithDistantBrokers() throws Exception {
         upWithTopic(1);
         sendCars(0, 100);
         try (var unused = broker.openFarLink(100)) {
@@ -25,6 +25,7 @@ class IngestBrokersIT extends WithKafka {
             until(running, () -> committed() == 100);
 
             until(running, () -> sources().stream().anyMatch(source -> source.getPartsBehind() == 0));
+            until(running, () -> !isStale());
         }
     }
 

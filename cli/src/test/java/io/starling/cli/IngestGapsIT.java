@@ -36,7 +36,8 @@ class IngestGapsIT extends WithKafka {
                 .contains("deleted the records 100 to 249 of fixes-0", "--reset-offsets");
         assertThat(committed()).isEqualTo(100);
 
-        admin.alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(1000)))
+        onceGroupIsEmpty()
+                .alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(1000)))
                 .all()
                 .get();
         assertThat(starling.run(ingest + " --until-caught-up")).contains("read again from offset 250");
@@ -79,7 +80,8 @@ class IngestGapsIT extends WithKafka {
                 .contains("deleted records of fixes-0 unread, first at offset 104", "--to-offset 104");
         assertThat(committed()).isEqualTo(104);
 
-        admin.alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(104)))
+        onceGroupIsEmpty()
+                .alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(104)))
                 .all()
                 .get();
         assertThat(starling.run(ingest + " --until-caught-up")).contains("fixes-0 is compacted below");
@@ -111,12 +113,12 @@ class IngestGapsIT extends WithKafka {
         sendCars(0, 100);
         starling.run(ingest + " --until-caught-up");
         Files.writeString(folder.resolve("client.properties"), "auto.offset.reset=latest");
-        admin.deleteConsumerGroups(List.of("starling")).all().get();
+        onceGroupIsEmpty().deleteConsumerGroups(List.of("starling")).all().get();
         sendCars(0, 100);
 
         assertThat(starling.run(ingest + " --until-caught-up")).contains("has lost the group's offsets", "100 applied");
 
-        admin.deleteConsumerGroups(List.of("starling")).all().get();
+        onceGroupIsEmpty().deleteConsumerGroups(List.of("starling")).all().get();
         sendCars(0, 100);
         admin.deleteRecords(Map.of(FIXES, RecordsToDelete.beforeOffset(250)))
                 .all()

@@ -141,6 +141,19 @@ abstract class WithKafka extends EndToEnd {
                 .sum();
     }
 
+    /** A process does not wait long for the broker to see it leave, and only an empty group can be changed. */
+    Admin onceGroupIsEmpty() throws Exception {
+        while (!admin.describeConsumerGroups(List.of("starling"))
+                .all()
+                .get()
+                .get("starling")
+                .members()
+                .isEmpty()) {
+            Thread.sleep(50);
+        }
+        return admin;
+    }
+
     void until(Process running, Callable<Boolean> condition) throws Exception {
         while (!condition.call()) {
             assertThat(running.isAlive()).as(starling.output()).isTrue();
