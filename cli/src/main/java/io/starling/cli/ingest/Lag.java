@@ -63,6 +63,10 @@ final class Lag {
         @Nullable
         End reached;
 
+        /** It was done in a log that Kafka has since cut short, so other records take its offsets. */
+        @Nullable
+        OffsetAndMetadata truncated;
+
         void confirm(long nanos) {
             if (!disputed) {
                 confirmedNanos = nanos - confirmedNanos > 0 ? nanos : confirmedNanos;
@@ -75,7 +79,7 @@ final class Lag {
         }
 
         long doneOffset() {
-            return Topics.Layout.isOfAnotherTopic(topicId, done) ? 0 : done.offset();
+            return Topics.Layout.isOfAnotherTopic(topicId, done) || done.equals(truncated) ? 0 : done.offset();
         }
 
         /** The ends since the last topic was confirmed may be the next one's, and were compared with the wrong offset. */
@@ -116,7 +120,16 @@ final class Lag {
             }
         }
 
+        /** A later leader that lacks a record that is done has lost it. The consumer may learn that much later. */
+        boolean showsTruncation(End end) {
+            return end.offset < doneOffset()
+                    && Partitions.epochOf(done).orElse(Integer.MAX_VALUE) < Math.min(end.epoch, epoch);
+        }
+
         void advance() {
+            if (!ends.isEmpty() && showsTruncation(ends.element())) {
+                truncated = done;
+            }
             while (!ends.isEmpty() && ends.element().offset <= doneOffset()) {
                 End end = ends.remove();
                 reached = end;

@@ -96,7 +96,7 @@ final class Partitions {
     }
 
     static Optional<Integer> epochOf(OffsetAndMetadata offset) {
-        return numberAfter(EPOCH, offset).map(Long::intValue).or(offset::leaderEpoch);
+        return offset.leaderEpoch().or(() -> numberAfter(EPOCH, offset).map(Long::intValue));
     }
 
     static Optional<Long> numberAfter(String label, OffsetAndMetadata offset) {

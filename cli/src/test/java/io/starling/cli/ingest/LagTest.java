@@ -29,6 +29,10 @@ class LagTest {
         return Map.of(FIXES, new ListOffsetsResultInfo(offset, -1, Optional.of(0)));
     }
 
+    private static Map<TopicPartition, ListOffsetsResultInfo> endAt(long offset, int epoch) {
+        return Map.of(FIXES, new ListOffsetsResultInfo(offset, -1, Optional.of(epoch)));
+    }
+
     @Test
     void isBehindFromItsStartUntilItHasDoneWhatWasThereAMomentAgo() {
         lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(0)));
@@ -76,6 +80,21 @@ class LagTest {
         lag.onEnds(endAt(6), 500 * MILLI, 1010 * MILLI);
 
         assertThat(lagMsAt(1200)).containsExactly(200L);
+    }
+
+    @Test
+    void whatWasDoneBeyondTheEndOfANewLeadersLogCountsForNothing() {
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(100, Optional.of(0), "")));
+        lag.onEnds(endAt(90, 0), 0, 0);
+
+        lag.onLeaders(Map.of(FIXES, new Lag.Leader("topic-id:1", 1, 1_000_000 * MILLI, false)));
+        lag.onEnds(endAt(60, 1), 1000 * MILLI, 1000 * MILLI);
+        lag.onEnds(endAt(100, 1), 2000 * MILLI, 2000 * MILLI);
+        assertThat(lagMsAt(2000)).containsExactly(2000L);
+        assertThat(lag.hasReachedFirstEnds()).isFalse();
+
+        lag.onOwn(Map.of(FIXES, new OffsetAndMetadata(100, Optional.of(1), "")));
+        assertThat(lagMsAt(2000)).containsExactly(0L);
     }
 
     @Test
