@@ -1,9 +1,11 @@
 package io.starling.cli.ingest;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.api.v1.SourceStatus;
 import io.starling.client.SourceLag;
 import io.starling.client.StarlingClient;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -14,12 +16,15 @@ import org.jspecify.annotations.Nullable;
  * this process read in its group. Until then it is behind without a name, and a wrong command leaves nothing to retire.
  */
 final class Vouching implements AutoCloseable {
+    private static final Duration PAUSE = Duration.ofMillis(50);
+
     private final Map<String, String> sourceByTopic;
     private final Lag lag;
     private final StarlingClient client;
     private final ClusterCalls calls;
     private volatile Map<String, String> reported;
     private @Nullable StarlingClient unnamed;
+    private int pausesLeft = 100;
 
     /** @param sayBehind connects a client that is behind until it is closed */
     Vouching(
@@ -37,14 +42,19 @@ final class Vouching implements AutoCloseable {
         client.sources().report(this::lags);
     }
 
-    /** Comes after each poll. */
+    /** Comes after each poll. It waits once for the registration, so that a stop at the first record leaves a source. */
     void review() {
-        if (unnamed != null && lag.hasJoined()) {
-            reported = sourceByTopic;
-            if (registered().containsAll(reported.values())) {
-                closeUnnamed();
-            }
+        if (unnamed == null || !lag.hasJoined()) {
+            return;
         }
+        reported = sourceByTopic;
+        for (; !registered().containsAll(reported.values()); pausesLeft--) {
+            if (pausesLeft == 0) {
+                return;
+            }
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+        closeUnnamed();
     }
 
     void end() {
