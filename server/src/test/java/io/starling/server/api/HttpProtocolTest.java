@@ -254,6 +254,8 @@ class HttpProtocolTest {
             assertThat(response.statusCode()).isEqualTo(503);
             assertThat(response.body()).isEqualTo("{\"error\":\"cut off\"}\n");
         }
+        assertThat(served.get("/readyz").headers().firstValueAsLong("starling-unready-ms"))
+                .isPresent();
     }
 
     @Test

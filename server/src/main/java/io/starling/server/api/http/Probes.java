@@ -1,7 +1,6 @@
 package io.starling.server.api.http;
 
 import io.starling.cluster.port.Ports;
-import io.starling.cluster.port.Unready;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.standby.Readiness;
@@ -29,11 +28,14 @@ final class Probes {
         ports.admin().awaitedInit().ifPresent(reason -> {
             throw Refusal.unavailable(reason);
         });
-        Readiness.ofPassingNode(exchange.channel)
-                .or(() -> ports.queries().unready().map(this::describe))
-                .ifPresent(reason -> {
-                    throw Refusal.unavailable(reason);
-                });
+        Readiness.ofPassingNode(exchange.channel).ifPresent(reason -> {
+            throw Refusal.unavailable(reason);
+        });
+        ports.queries().unready().ifPresent(state -> {
+            long nanos = ports.writes().nanos() - state.sinceNanos();
+            exchange.response.headers().set("starling-unready-ms", TimeUnit.NANOSECONDS.toMillis(nanos));
+            throw Refusal.unavailable(state.reason());
+        });
         exchange.response.end("{\"ready\":true}\n".getBytes(StandardCharsets.UTF_8));
     }
 
@@ -41,10 +43,5 @@ final class Probes {
         Readiness.objection(ports.queries(), exchange.channel).ifPresent(reason -> {
             throw Refusal.unavailable(reason);
         });
-    }
-
-    private String describe(Unready state) {
-        return "Not ready for " + TimeUnit.NANOSECONDS.toMillis(ports.writes().nanos() - state.sinceNanos()) + " ms. "
-                + state.reason();
     }
 }
