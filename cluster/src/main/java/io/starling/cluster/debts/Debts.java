@@ -44,10 +44,13 @@ public final class Debts {
     private static final long SILENCE_NANOS = RESEND_NANOS * 3 / 2;
 
     /**
-     * Until a debt is this old, a node that has lost the leader counts as lost itself. Senders take about a second to leave
+     * Until a debt is this old, a node that pauses or has lost the leader counts as lost. Senders take about a second to leave
      * it, and that failover should not make all results stale.
      */
     private static final long FAILOVER_NANOS = SECONDS.toNanos(2);
+
+    /** A node that has had no turn for this long was paused. */
+    private static final long PAUSE_NANOS = MILLISECONDS.toNanos(200);
 
     private static final int DETOURS_PER_PACKET = 4;
     private static final int MOST_WAITING_BYTES = 2 << 20;
@@ -61,6 +64,10 @@ public final class Debts {
     }
 
     private record Entry(long token, Owed owed, long dueNanos, long lapseNanos) {
+        boolean outlastsFailover(long nowNanos) {
+            return nowNanos - dueNanos >= FAILOVER_NANOS - GRACE_NANOS;
+        }
+
         int bytes() {
             return OVERHEAD_BYTES + owed.row.size();
         }
@@ -93,12 +100,16 @@ public final class Debts {
     private long resendNanos;
     private long answeredNanos;
     private int detourTurn;
+    private long turnNanos;
+    private long wokeNanos;
 
     /** @param peers nodes through which to try when the leader does not answer */
     public Debts(Env env, Supplier<Set<String>> peers) {
         this.env = env;
         this.peers = peers;
         answeredNanos = env.nanos();
+        turnNanos = env.nanos();
+        wokeNanos = env.nanos();
         lastToken = env.incarnation();
         resendNanos = env.nanos();
     }
@@ -128,6 +139,13 @@ public final class Debts {
             ticking = true;
             env.execute(this::tick);
         }
+    }
+
+    /** Call it at each cut, and ten times a second while there are writes, so that a pause of this node shows. */
+    public void onTurn() {
+        long now = env.nanos();
+        wokeNanos = now - turnNanos > PAUSE_NANOS ? now : wokeNanos;
+        turnNanos = now;
     }
 
     /** That node leads now, or has been elected again. */
@@ -161,6 +179,7 @@ public final class Debts {
     }
 
     private void handOver() {
+        onTurn();
         long now = env.nanos();
         var message = DebtMessage.newBuilder();
         handed.values().removeIf(entry -> now - entry.lapseNanos >= 0);
@@ -182,7 +201,7 @@ public final class Debts {
                 Debt debt = entry.at(now).build();
                 message.addDebts(debt);
                 bytes += debt.getSerializedSize();
-                lasting |= now - entry.dueNanos >= FAILOVER_NANOS - GRACE_NANOS;
+                lasting |= entry.outlastsFailover(now);
             }
         }
         if (message.getDebtsCount() > 0) {
@@ -217,7 +236,7 @@ public final class Debts {
 
     private synchronized void takeDue(long nowNanos) {
         int bytes = handed.values().stream().mapToInt(Entry::bytes).sum();
-        while (bytes < MOST_HANDED_BYTES && !waiting.isEmpty() && nowNanos - waiting.element().dueNanos >= 0) {
+        while (bytes < MOST_HANDED_BYTES && !waiting.isEmpty() && isDue(waiting.element(), nowNanos)) {
             Entry entry = takeOldest();
             if (nowNanos - entry.lapseNanos < 0) {
                 handed.put(entry.token, entry);
@@ -225,6 +244,11 @@ public final class Debts {
                 bytes += entry.bytes();
             }
         }
+    }
+
+    /** The senders who waited through a pause learn only at its end that they must try again. */
+    private boolean isDue(Entry entry, long nowNanos) {
+        return nowNanos - wokeNanos < GRACE_NANOS ? entry.outlastsFailover(nowNanos) : nowNanos - entry.dueNanos >= 0;
     }
 
     private Entry takeOldest() {

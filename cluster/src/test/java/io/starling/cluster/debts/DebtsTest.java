@@ -238,6 +238,40 @@ class DebtsTest {
         assertThat(senders.run(1000)).containsOnly(false);
     }
 
+    /** Its sender has waited for the reply all that time, and tries again only after the delay that the reply asks for. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 700})
+    void soHasOneThatItHeldThroughAShortPause(int pauseMs) {
+        var senders = new Senders(3);
+        senders.world.network().isolate(List.of(senders.victim));
+        var reply = senders.send(senders.victim, Kind.LIVE, 0, request(report("car", 1)));
+        senders.world.node(senders.victim).pause();
+        List<Boolean> marks = senders.run(pauseMs);
+        senders.world.network().heal();
+        senders.world.node(senders.victim).resume();
+        while (reply.isEmpty()) {
+            marks.addAll(senders.run(Senders.STEP_MS));
+        }
+        assertThat(reply.get(0).getOutcomes(0)).isIn(Outcome.REFUSED, Outcome.UNKNOWN);
+        marks.addAll(senders.run(reply.get(0).getRetryAfterMs() + 50));
+        senders.apply(report("car", 1));
+        marks.addAll(senders.run(2000));
+        assertThat(marks).containsOnly(false);
+    }
+
+    @Test
+    void aNodeThatPausesAgainAndAgainHidesASenderForNoLongerThanAFailover() {
+        var senders = new Senders(3);
+        senders.refuse(report("car", 1));
+        for (int ms = 0; ms < 6000; ms += 400) {
+            senders.world.node(senders.victim).pause();
+            senders.run(300);
+            senders.world.node(senders.victim).resume();
+            senders.run(100);
+            assertThat(senders.stale || ms < 2000).isTrue();
+        }
+    }
+
     /** Its own copies have not got the retries yet when it is asked about them. */
     @ParameterizedTest
     @ValueSource(ints = {600, 3000, 9000})
