@@ -108,8 +108,8 @@ final class Cluster {
             new SpreadCheck(this::machineOf, 2, everDrained::contains),
             new SpreadCheck(this::zoneOf, 3, everDrained::contains));
 
-    /** The nodes whose drain the cluster has refused. */
-    final Set<String> refusedDrains = new HashSet<>();
+    /** The nodes whose drain for good the cluster has accepted. */
+    final Set<String> acceptedDrains = new HashSet<>();
 
     private final SplittableRandom random;
     private final List<String> seeds = new ArrayList<>();
@@ -313,7 +313,7 @@ final class Cluster {
     void drain(DrainRequest.Builder change) {
         DrainRequest request = change.build();
         noteDrain(request);
-        onAnyNode(node -> node.admin().drain(request, keepStatus()));
+        onAnyNode(node -> node.admin().drain(request, keepStatus(() -> noteReply(request))));
     }
 
     /** Asks through this node, if it is up. */
@@ -325,6 +325,16 @@ final class Cluster {
     private void noteDrain(DrainRequest request) {
         if (!request.getBrief() && !request.getUndo()) {
             everDrained.add(request.getNode());
+        }
+    }
+
+    /** As at the public port, an obstacle in the reply is a refusal. */
+    private void noteReply(DrainRequest request) {
+        if (!request.getBrief() && !request.getUndo()) {
+            status.getNodesList().stream()
+                    .filter(node -> node.getName().equals(request.getNode()))
+                    .filter(node -> node.getDrainObstacle().isEmpty())
+                    .forEach(node -> acceptedDrains.add(node.getName()));
         }
     }
 
@@ -427,14 +437,15 @@ final class Cluster {
     }
 
     private Reply<ClusterStatus> keepStatus() {
+        return keepStatus(() -> {});
+    }
+
+    private Reply<ClusterStatus> keepStatus(Runnable then) {
         return new Reply<>() {
             @Override
             public void done(ClusterStatus value) {
                 status = value;
-                value.getNodesList().stream()
-                        .filter(node ->
-                                !node.getDraining() && !node.getDrainObstacle().isEmpty())
-                        .forEach(node -> refusedDrains.add(node.getName()));
+                then.run();
             }
 
             @Override

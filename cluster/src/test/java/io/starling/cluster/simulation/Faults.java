@@ -308,7 +308,8 @@ final class Faults {
     void mend() {
         cluster.status().getNodesList().stream()
                 .filter(NodeStatus::getDraining)
-                .filter(node -> !drained.contains(node.getName()) || cluster.refusedDrains.contains(node.getName()))
+                .filter(node -> !drained.contains(node.getName())
+                        || (node.getStopping() && !cluster.acceptedDrains.contains(node.getName())))
                 .forEach(node -> cluster.drain(
                         DrainRequest.newBuilder().setNode(node.getName()).setUndo(true)));
         cluster.cutOffNanos.clear();
