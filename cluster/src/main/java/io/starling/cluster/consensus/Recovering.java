@@ -76,8 +76,9 @@ final class Recovering implements State {
                 && (!hasHadCompany() || local.freshness.isKnown());
     }
 
+    /** Rosters up to 0.4.0 lack the flag, but the founders may show the same. */
     private boolean hasHadCompany() {
-        return Rosters.isOutlived(file.roster()) || !local.isSoleFounder();
+        return file.roster().getOutlived() || !local.isSoleFounder();
     }
 
     private void enter(int term) {

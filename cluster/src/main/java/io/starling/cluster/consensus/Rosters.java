@@ -55,11 +55,6 @@ final class Rosters {
         return 2 * count > roster.getVotersCount();
     }
 
-    /** Up to 0.4.0, only its term showed that a survivor had made the roster. */
-    static boolean isOutlived(Roster roster) {
-        return roster.getOutlived() || roster.getTerm() != 0;
-    }
-
     /** Whether a log that ends with this entry is older than the claim, by Raft's rule for elections. */
     static boolean behind(int term, long index, Claim claim) {
         return term != claim.getTerm() ? term < claim.getTerm() : index < claim.getIndex();

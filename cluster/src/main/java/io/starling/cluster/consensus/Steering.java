@@ -157,8 +157,7 @@ final class Steering {
         roster.getLearnersList().stream()
                 .filter(learner -> !learner.equals(seat))
                 .forEach(rest::addLearners);
-        return rest.setOutlived(
-                rest.getVotersCount() == 1 && (Rosters.isOutlived(roster) || roster.getVotersCount() > 1));
+        return rest.setOutlived(rest.getVotersCount() == 1 && (roster.getOutlived() || roster.getVotersCount() > 1));
     }
 
     private boolean isWorse(Seat seat, @Nullable Seat other) {
