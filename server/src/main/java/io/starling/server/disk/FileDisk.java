@@ -117,7 +117,11 @@ public final class FileDisk implements Disk {
 
     /** Gives a small file this content, durably and all at once. */
     void replace(String name, byte[] content) {
-        String draft = name + ".new";
+        replace(name, name + ".new", content);
+    }
+
+    /** Processes that share the folder each need a draft of their own. */
+    void replace(String name, String draft, byte[] content) {
         try (File file = open(draft)) {
             file.truncate(0);
             file.write(0, ByteBuffer.wrap(content));

@@ -42,7 +42,7 @@ public record NoteFiles(Path folder, String owner) implements Notes {
     @Override
     public void write(String name, long number) {
         try {
-            new FileDisk(folder).replace(name, (number + "\n").getBytes(US_ASCII));
+            new FileDisk(folder).replace(name, name + "." + owner + ".new", (number + "\n").getBytes(US_ASCII));
         } catch (UncheckedIOException e) {
             LoggerFactory.getLogger(NoteFiles.class)
                     .warn("{}. Set XDG_STATE_HOME to a lasting folder outside the data folder.", e.getMessage());

@@ -4,7 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class NoteFilesTest {
@@ -16,6 +23,21 @@ class NoteFilesTest {
         notes.write("a", 12_345);
         notes.write("a", 7);
         assertThat(new NoteFiles(notes.folder(), "").read("a")).hasValue(7);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void nodesOfOneMachineDoNotShareADraft(@TempDir Path folder) throws Exception {
+        Set<Object> drafts = new HashSet<>();
+        for (String owner : List.of("one", "other")) {
+            try (WatchService watch = folder.getFileSystem().newWatchService()) {
+                folder.register(watch, StandardWatchEventKinds.ENTRY_CREATE);
+                new NoteFiles(folder, owner).write("a", 7);
+                drafts.add(watch.take().pollEvents().get(0).context());
+            }
+        }
+        assertThat(drafts).hasSize(2);
+        assertThat(folder.toFile().list()).containsExactly("a");
     }
 
     @Test
