@@ -12,11 +12,15 @@ import java.util.Iterator;
  * travels in the cut, so that all copies and every replay agree.
  *
  * <p>The cluster is down once it has shown no sign of taking writes for a second, and then since the last sign. It is up
- * again with the first write, so no write ever applies within a downtime.
+ * again with the first write, so no write ever applies within a downtime. The only other sign is a stored step,
+ * once a second has passed without a break: between short breaks a cut can get through where no write does.
  */
 final class DowntimeJudge {
     /** Longer than a failover, and than the time between the syncs of an idle ledger. */
     private static final long PATIENCE_MICROS = 1_000_000;
+
+    /** Without a cut for so long, even an idle cluster has missed one. */
+    private static final long BREAK_MICROS = 250_000;
 
     private final ClusterState state;
 
@@ -28,7 +32,7 @@ final class DowntimeJudge {
 
     DowntimeJudge(ClusterState state) {
         this.state = state;
-        served = state.snapshot();
+        served = state.snapshot() - state.commit().getDoubtedMicros();
         unable = state.snapshot();
     }
 
@@ -40,14 +44,19 @@ final class DowntimeJudge {
             served = previous == 0 ? snapshot : previous;
         }
         long able = isOpen(state.commit()) ? storedUntil(commit) : 0;
-        served = Math.max(served, able);
-        if (snapshot - able > PATIENCE_MICROS) {
+        if (snapshot - able > PATIENCE_MICROS || snapshot - previous > BREAK_MICROS) {
             unable = snapshot;
         }
         // Gateways learn a little later than the cutter that they may serve again.
-        boolean staysDown = wasDown && !state.hasJustWritten() && snapshot - unable < PATIENCE_MICROS;
+        boolean steady = snapshot - unable >= PATIENCE_MICROS;
+        if (steady) {
+            served = Math.max(served, able);
+        }
+        boolean staysDown = wasDown && !state.hasJustWritten() && !steady;
         if (staysDown || snapshot - served > PATIENCE_MICROS) {
             commit.setDownMicros(snapshot - served);
+        } else if (!steady) {
+            commit.setDoubtedMicros(snapshot - served);
         }
     }
 

@@ -10,7 +10,9 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.List;
@@ -18,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -117,6 +120,33 @@ class WrongClocksTest {
         GetReply car = car();
         assertThat(car.getObject().getMarkExpiresOrThrow("claimed") - car.getSnapshot())
                 .isCloseTo(5 * SECOND, within(SECOND));
+        world.runFor(millis(6000));
+        assertThat(claim("ride-3")).isEqualTo(Outcome.APPLIED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"950,1", "900,5", "850,20", "850,80", "600,2", "400,1", "400,5", "400,50", "260,1", "150,1", "150,5"})
+    void aClaimOutlivesShortStallsThatKeepItsHolderFromRenewing(long stalledMillis, long runningMillis) {
+        var mark = Mark.newBuilder().addAdd("claimed").setHolder("ride-1");
+        var write = Write.newBuilder().setOp(Write.Op.MARK).setId("car").setTtlSeconds(4);
+        assertThat(nodes.write("a", write.setMark(mark.clone().setKey("1")).build()))
+                .isEqualTo(Outcome.APPLIED);
+        var renewal = WriteRequest.newBuilder()
+                .addWrites(write.setMark(mark.setRenew(true)))
+                .build();
+        var writes = nodes.ports("a").writes();
+
+        for (long end = world.nanos() + millis(12_000); world.nanos() < end; ) {
+            onAll(SimNode::pause);
+            var arrival = new Arrival(writes.nanos(), Arrival.Kind.LIVE);
+            world.runFor(millis(stalledMillis));
+            onAll(SimNode::resume);
+            writes.write(renewal, arrival, reply -> {});
+            world.runFor(millis(runningMillis));
+        }
+
+        awaitWrites();
+        assertThat(claim("ride-2")).isEqualTo(Outcome.CONFLICT);
         world.runFor(millis(6000));
         assertThat(claim("ride-3")).isEqualTo(Outcome.APPLIED);
     }
