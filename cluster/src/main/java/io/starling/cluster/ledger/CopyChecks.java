@@ -12,10 +12,11 @@ import io.starling.cluster.wire.CopyDigest;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * Finds copies of a shard that differ, which only a bug or failing hardware can bring about. The shards take turns by
  * snapshot time, so all copies of one digest the same step without being asked. Each sends its digest to the others, and
  * judges only itself.
+ *
+ * <p>A clone has the faults of its source, so the two share one vote until a comparison has confirmed the clone.
  */
 final class CopyChecks {
     private static final Logger LOG = LoggerFactory.getLogger(CopyChecks.class);
@@ -70,6 +73,9 @@ final class CopyChecks {
 
         long step;
 
+        /** The table that was digested has this source. */
+        String clonedFrom = "";
+
         /** Once set, only a majority clears it. */
         boolean differs;
 
@@ -99,6 +105,7 @@ final class CopyChecks {
             stop(check);
             check.copy = copy;
             check.step = copy.step;
+            check.clonedFrom = copy.table.clonedFrom;
             check.making = new TableDigest(copy.table);
         }
     }
@@ -156,6 +163,7 @@ final class CopyChecks {
                     .setShard(copy.shard)
                     .setStep(check.step)
                     .setDigest(making.value())
+                    .setClonedFrom(check.clonedFrom)
                     .build();
             copy.peers.forEach(peer -> send(peer, check.own));
         }
@@ -163,21 +171,25 @@ final class CopyChecks {
     }
 
     private void judge(Check check, ShardCopy copy) {
-        long own = check.own.getDigest();
-        List<Long> digests = new ArrayList<>(List.of(own));
+        Map<Long, Set<String>> votes = new HashMap<>();
+        Set<String> forOwn = vote(votes, env.self().node(), check.own);
         List<String> unheard = new ArrayList<>();
         for (String peer : copy.peers) {
             CopyDigest heard = check.ofPeers.get(peer);
             if (heard != null && heard.getStep() == check.step) {
-                digests.add(heard.getDigest());
+                vote(votes, peer, heard);
             } else {
                 unheard.add(peer);
             }
         }
-        if (Collections.frequency(digests, own) >= MAJORITY) {
+        boolean unanimous = votes.size() == 1 && unheard.isEmpty() && !copy.peers.isEmpty();
+        if (unanimous || forOwn.size() >= MAJORITY) {
+            if (copy.installed < check.step) {
+                copy.table.clonedFrom = "";
+            }
             confirmedCounter.accept(1);
             stop(check);
-        } else if (digests.stream().anyMatch(digest -> Collections.frequency(digests, digest) >= MAJORITY)) {
+        } else if (votes.values().stream().anyMatch(voters -> voters.size() >= MAJORITY)) {
             LOG.error(
                     "This copy of shard {} differs from those of {} at step {}, so it is replaced.",
                     copy.shard,
@@ -188,7 +200,7 @@ final class CopyChecks {
             discardedAt = Math.max(discardedAt + 1, copy.snapshot);
             discardedNanos = env.nanos();
             discard.accept(copy);
-        } else if (Collections.frequency(digests, own) < digests.size()) {
+        } else if (votes.size() > 1) {
             if (!check.differs) {
                 LOG.error("The copies of shard {} differ at step {}.", copy.shard, check.step);
                 check.differs = true;
@@ -197,6 +209,13 @@ final class CopyChecks {
             unheard.forEach(
                     peer -> send(peer, check.own.toBuilder().setAsks(true).build()));
         }
+    }
+
+    /** Returns all who have voted for this digest. */
+    private static Set<String> vote(Map<Long, Set<String>> votes, String node, CopyDigest digest) {
+        Set<String> voters = votes.computeIfAbsent(digest.getDigest(), unused -> new HashSet<>());
+        voters.add(digest.getClonedFrom().isEmpty() ? node : digest.getClonedFrom());
+        return voters;
     }
 
     private static void stop(Check check) {

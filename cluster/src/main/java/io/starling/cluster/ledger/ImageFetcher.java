@@ -119,10 +119,20 @@ final class ImageFetcher {
         fetch.whole = chunk.getLast();
         pace(fetch, chunk.getSerializedSize());
         if (fetch.whole) {
+            noteSource(fetch);
             long hashSeed = env.random().nextLong();
             lane.submit(() -> load(fetch, hashSeed), () -> save(fetch));
         } else {
             ask(fetch);
+        }
+    }
+
+    /** The clone of a clone stems from the same node. A table that never held an id has no fault to pass on. */
+    private static void noteSource(Fetch fetch) {
+        ImagePart.Builder first = fetch.parts.get(0).toBuilder();
+        if (first.getHead().getSlots() > 0 && first.getHead().getClonedFrom().isEmpty()) {
+            first.getHeadBuilder().setClonedFrom(fetch.source);
+            fetch.parts.set(0, first.build());
         }
     }
 

@@ -27,6 +27,8 @@ final class ShardCopy {
     long saved = NONE;
     /** The step that it would reach after a power cut, or {@link #NONE}. */
     long stored = NONE;
+    /** The step of the image that last replaced its table, or {@link #NONE}. */
+    long installed = NONE;
 
     /** It is so far behind that it has stopped taking steps, and waits for an image. */
     boolean stranded;
@@ -80,6 +82,7 @@ final class ShardCopy {
         table = later;
         step = laterStep;
         snapshot = laterSnapshot;
+        installed = laterStep;
         saved = laterStep;
         stored = laterStep;
         stranded = false;

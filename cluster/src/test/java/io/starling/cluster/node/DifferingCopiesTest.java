@@ -19,8 +19,11 @@ import io.starling.cluster.wire.Envelope;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DifferingCopiesTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -67,6 +70,64 @@ class DifferingCopiesTest {
                 .allMatch(gateway ->
                         queriedTag(gateway).isEmpty() && storedTag(gateway).isEmpty());
         assertThat(nodes.place("a", 2)).isEqualTo(Outcome.REFUSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWrongCopyAndItsCloneDoNotOutvoteTheRightOne(boolean restart) {
+        awaitComparison();
+        reportWithOtherTagsAt(Map.of("a", "free"));
+        cloneAToC();
+        if (restart) {
+            ALL.forEach(name -> world.node(name).powerLoss());
+            start();
+        }
+
+        world.runFor(CHECKED_NANOS);
+
+        assertThat(status().getProblemsList())
+                .noneMatch(problem -> problem.contains("discarded"))
+                .anyMatch(problem -> problem.contains("no majority"));
+    }
+
+    @Test
+    void aCloneHasItsOwnVoteOnceItHasBeenCompared() {
+        assertThat(nodes.place("a", 0)).isEqualTo(Outcome.APPLIED);
+        cloneAToC();
+        awaitComparison();
+        reportWithOtherTagsAt(Map.of("b", "free"));
+
+        world.runFor(CHECKED_NANOS);
+
+        assertAllShowBusy();
+    }
+
+    private void awaitComparison() {
+        var compared = new AtomicBoolean();
+        world.network().tap((from, to, message) -> {
+            if (message.getLedger().hasDigest()
+                    && message.getLedger().getDigest().getShard() == SHARD) {
+                compared.set(true);
+            }
+            return message;
+        });
+        world.runUntil(compared::get, CHECKED_NANOS);
+        world.runFor(millis(500));
+    }
+
+    private void cloneAToC() {
+        world.network().tap((from, to, message) -> {
+            var refusal = message.toBuilder();
+            if (from.node().equals("b") && message.getLedger().hasImageChunk()) {
+                refusal.getLedgerBuilder().getImageChunkBuilder().clearParts();
+            }
+            return refusal.build();
+        });
+        world.node("c").crash();
+        world.node("c").wipe();
+        nodes.start("c", ALL);
+        world.runFor(millis(8000));
+        assertThat(status().getShards(SHARD).getCopies()).isEqualTo(3);
     }
 
     private void reportWithOtherTagsAt(Map<String, String> tagsByNode) {

@@ -31,6 +31,9 @@ public final class Table implements ShardWatcher.Contents {
 
     public final FollowedIds followed = new FollowedIds(this);
 
+    /** The node whose copy this one stems from, until a comparison has confirmed it. No row depends on it. */
+    public String clonedFrom = "";
+
     final int shard;
     final Pages pages = new Pages();
     final Versions versions = new Versions(pages::record);

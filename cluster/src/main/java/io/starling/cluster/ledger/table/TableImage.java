@@ -47,6 +47,7 @@ public final class TableImage implements AutoCloseable {
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
                 .setDownMicros(table.markClock.downMicros())
+                .setClonedFrom(table.clonedFrom)
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
                 .setKeyTime(table.keys.clock.save())
@@ -169,6 +170,7 @@ public final class TableImage implements AutoCloseable {
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
         table.markClock = new MarkClock(head.getDownMicros());
+        table.clonedFrom = head.getClonedFrom();
         table.slots = head.getSlots();
         table.sweepSlot = head.getSweepSlot();
         Malformed.unless(table.applied >= 0 && table.slots >= 0 && table.sweepSlot >= 0, "the head is out of range");
