@@ -230,6 +230,12 @@ public final class WriteRules {
         checkCount("stored.exported", stored.getExported());
         checkVersion("stored.tagsVersion", stored.getTagsVersion(), stored);
         checkVersion("stored.marksVersion", stored.getMarksVersion(), stored);
+        stored.getOlderMarksMap().forEach((mark, version) -> {
+            checkVersion("stored.olderMarks", version, stored);
+            if (!stored.getMarksList().contains(mark)) {
+                throw BadInput.of("%s is in stored.olderMarks, but not in stored.marks", BadInput.quote(mark));
+            }
+        });
         if (stored.getTagsCount() > 0) {
             require(stored.hasSeq(), "stored.seq");
             require(!stored.hasTagsVersion() || stored.getTagsVersion().hasSeq(), "stored.tagsVersion.seq");

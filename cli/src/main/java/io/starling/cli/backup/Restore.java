@@ -147,7 +147,9 @@ public final class Restore {
         stored.getMarksList().stream()
                 .filter(name -> !stored.containsMarkExpires(name))
                 .forEach(lasting::addMarks);
-        stored.getMarkExpiresMap().keySet().forEach(lasting::removeMarkHolders);
+        stored.getMarkExpiresMap()
+                .keySet()
+                .forEach(name -> lasting.removeMarkHolders(name).removeOlderMarks(name));
         return lasting.build();
     }
 

@@ -31,9 +31,6 @@ final class Timeline {
         }
     }
 
-    /** The report or removal that gave an object its tags, and the one that was stored when it last got a mark. */
-    record Origins(Write ofTags, Write ofMarks) {}
-
     /** A plain or late report, or a mark with no key, which applied at some snapshot after this one, or never. */
     record Doubt(Write report, long afterSnapshot, boolean late) {
         Doubt(Write report, long afterSnapshot) {
@@ -41,8 +38,8 @@ final class Timeline {
         }
     }
 
-    /** A mark's expiry and holder. */
-    record Tenure(long expiry, String holder) {}
+    /** A mark's expiry and holder, and the report that was stored when it was last added or renewed. */
+    record Tenure(long expiry, String holder, Write under) {}
 
     /** Stands for the expiry that a renewal in doubt has given. */
     private static final long LINGERING = Long.MAX_VALUE - 1;
@@ -57,7 +54,7 @@ final class Timeline {
             @Nullable Spot spot,
             Set<String> tags,
             Map<String, Tenure> expiries,
-            Origins origins) {
+            Write ofTags) {
         /** From when its age counts. */
         long taken() {
             return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
@@ -75,28 +72,26 @@ final class Timeline {
         State at(long snapshot) {
             Map<String, Tenure> left = new TreeMap<>(expiries);
             return left.values().removeIf(tenure -> tenure.expiry <= snapshot)
-                    ? new State(report, reported, spot, tags, left, origins)
+                    ? new State(report, reported, spot, tags, left, ofTags)
                     : this;
         }
 
         State withMarks(Map<String, Tenure> marks) {
-            return new State(report, reported, spot, tags, marks, origins);
-        }
-
-        State justMarked() {
-            return new State(report, reported, spot, tags, expiries, new Origins(origins.ofTags, report));
+            return new State(report, reported, spot, tags, marks, ofTags);
         }
 
         State afterLate(Write late) {
             boolean removes = late.getOp() == Write.Op.REMOVE;
-            boolean retags = newer(late, origins.ofTags.getEpoch(), origins.ofTags.getSeq());
+            boolean retags = newer(late, ofTags.getEpoch(), ofTags.getSeq());
+            Map<String, Tenure> left = new TreeMap<>(expiries);
+            left.values().removeIf(mark -> removes && newer(late, mark.under.getEpoch(), mark.under.getSeq()));
             return new State(
                     report,
                     reported,
                     spot,
                     retags ? new TreeSet<>(late.getTags().getValuesList()) : tags,
-                    removes && newer(late, origins.ofMarks.getEpoch(), origins.ofMarks.getSeq()) ? Map.of() : expiries,
-                    retags ? new Origins(late, origins.ofMarks) : origins);
+                    left,
+                    retags ? late : ofTags);
         }
 
         List<String> heldBy(String holder) {
@@ -148,7 +143,7 @@ final class Timeline {
         doubtedLate = doubts.stream().filter(Doubt::late).toList();
         doubtedMarks = doubts.stream().filter(doubt -> doubt.report.hasMark()).toList();
         Write none = Write.newBuilder().setEpoch(-1).build();
-        states.put(0L, List.of(new State(none, 0, null, Set.of(), Map.of(), new Origins(none, none))));
+        states.put(0L, List.of(new State(none, 0, null, Set.of(), Map.of(), none)));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
         events.forEach(event -> bySnapshot
                 .computeIfAbsent(event.snapshot, unused -> new ArrayList<>())
@@ -245,9 +240,10 @@ final class Timeline {
             for (State known : snapshot > doubt.afterSnapshot ? List.copyOf(variants) : List.<State>of()) {
                 for (String name : known.heldBy(mark.getHolder())) {
                     Map<String, Tenure> marks = new TreeMap<>(known.expiries);
-                    long expiry = marks.remove(name).expiry;
+                    Tenure held = marks.remove(name);
+                    long expiry = held.expiry;
                     if (mark.getRenew() && expiry < LINGERING) {
-                        marks.put(name, new Tenure(LINGERING, mark.getHolder()));
+                        marks.put(name, new Tenure(LINGERING, mark.getHolder(), held.under));
                     }
                     if (!mark.getRenew() || expiry <= LINGERING) {
                         variants.add(known.withMarks(marks));
@@ -292,13 +288,16 @@ final class Timeline {
         if (event.applied) {
             for (String name : added) {
                 long least = mark.getRenew() ? marks.get(name).expiry : 0;
-                marks.put(name, new Tenure(Math.max(least, expiry(event.write, event.snapshot)), mark.getHolder()));
+                marks.put(
+                        name,
+                        new Tenure(
+                                Math.max(least, expiry(event.write, event.snapshot)), mark.getHolder(), state.report));
             }
             mark.getDropList().stream()
                     .filter(name -> mark.getHolder().isEmpty() || own.contains(name))
                     .forEach(marks::remove);
         }
-        return (event.applied && !added.isEmpty() ? state.justMarked() : state).withMarks(marks);
+        return state.withMarks(marks);
     }
 
     /** Returns null if the event could not have had its outcome in this state. */
@@ -311,11 +310,11 @@ final class Timeline {
         } else if (state.reported != 0 && !newer(write, state.report.getEpoch(), state.report.getSeq())) {
             return null;
         } else if (write.getOp() == Write.Op.REMOVE) {
-            return new State(write, event.snapshot, null, Set.of(), Map.of(), new Origins(write, write));
+            return new State(write, event.snapshot, null, Set.of(), Map.of(), write);
         }
         Set<String> tags = write.hasTags() ? new TreeSet<>(write.getTags().getValuesList()) : state.tags;
-        var origins = new Origins(write.hasTags() ? write : state.origins.ofTags, state.origins.ofMarks);
+        Write ofTags = write.hasTags() ? write : state.ofTags;
         return new State(
-                write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.expiries, origins);
+                write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.expiries, ofTags);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
  *
  * @param report the newest update or removal
  * @param reported the snapshot that applied it; if not {@code dated}, a snapshot before that one
+ * @param ofTags the version that gave the tags
  */
 record State(
         Version version,
@@ -24,15 +25,13 @@ record State(
         boolean dated,
         Set<String> tags,
         Map<String, Tenure> marks,
-        Origins origins) {
-    /** The version that gave the tags, and the one that was stored when a mark was last added or renewed. */
-    record Origins(Version ofTags, Version ofMarks) {}
-
+        Version ofTags) {
     /**
      * @param holder empty if the mark has none
      * @param expires the first snapshot that lacks the mark
+     * @param under the version that was stored when it was last added or renewed
      */
-    record Tenure(String holder, long expires) {}
+    record Tenure(String holder, long expires, Version under) {}
 
     private static final double TOP_SPEED = 70;
 
@@ -44,21 +43,13 @@ record State(
             true,
             Set.of(),
             Map.of(),
-            new Origins(Version.NONE, Version.NONE));
+            Version.NONE);
 
     State after(Write write, long snapshot, boolean exactly) {
         return switch (write.getOp()) {
             case MARK -> marked(write.getMark(), exactly ? expiry(write, snapshot) : Long.MAX_VALUE);
             case REMOVE ->
-                new State(
-                        Version.of(write),
-                        write,
-                        point,
-                        snapshot,
-                        exactly,
-                        Set.of(),
-                        Map.of(),
-                        new Origins(Version.of(write), origins.ofMarks));
+                new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Map.of(), Version.of(write));
             default ->
                 new State(
                         Version.of(write),
@@ -68,7 +59,7 @@ record State(
                         exactly,
                         write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
                         marks,
-                        write.hasTags() ? new Origins(Version.of(write), origins.ofMarks) : origins);
+                        write.hasTags() ? Version.of(write) : ofTags);
         };
     }
 
@@ -76,7 +67,7 @@ record State(
     State afterLate(Write write) {
         Version late = Version.of(write);
         boolean removes = write.getOp() == Write.Op.REMOVE;
-        boolean retags = (removes || write.hasTags()) && late.isAbove(origins.ofTags);
+        boolean retags = (removes || write.hasTags()) && late.isAbove(ofTags);
         return new State(
                 version,
                 report,
@@ -84,8 +75,8 @@ record State(
                 reported,
                 dated,
                 retags ? Set.copyOf(write.getTags().getValuesList()) : tags,
-                removes && late.isAbove(origins.ofMarks) ? Map.of() : marks,
-                retags ? new Origins(late, origins.ofMarks) : origins);
+                removes ? Map.copyOf(Maps.filterValues(marks, mark -> !late.isAbove(mark.under))) : marks,
+                retags ? late : ofTags);
     }
 
     private State marked(Mark mark, long expires) {
@@ -98,17 +89,12 @@ record State(
             Tenure old = marks.get(name);
             changed.put(
                     name,
-                    new Tenure(holder, mark.getRenew() && old != null ? Math.max(old.expires, expires) : expires));
+                    new Tenure(
+                            holder,
+                            mark.getRenew() && old != null ? Math.max(old.expires, expires) : expires,
+                            version));
         }
-        return new State(
-                version,
-                report,
-                point,
-                reported,
-                dated,
-                tags,
-                Map.copyOf(changed),
-                granted(mark).isEmpty() ? origins : new Origins(origins.ofTags, version));
+        return new State(version, report, point, reported, dated, tags, Map.copyOf(changed), ofTags);
     }
 
     /** Without the marks that have expired. */
@@ -118,7 +104,7 @@ record State(
         }
         var left = new HashMap<>(marks);
         left.values().removeIf(tenure -> tenure.expires <= snapshot);
-        return new State(version, report, point, reported, dated, tags, left, origins);
+        return new State(version, report, point, reported, dated, tags, left, ofTags);
     }
 
     /** Each mark that has a holder, with that holder. */

@@ -22,6 +22,9 @@ final class LabelDraft {
 
     private final Map<String, Tenure> marks = new TreeMap<>();
 
+    /** A mark that is not named here has the version which {@link Versions} keeps, so most sets can be shared. */
+    private final Map<String, Version> versions = new TreeMap<>();
+
     private final TreeSet<String> dropped;
     private Collection<String> tags;
     private Drops drops;
@@ -41,6 +44,10 @@ final class LabelDraft {
                     new Tenure(
                             i < record.getMarkExpiresCount() ? record.getMarkExpires(i) : ObjectState.NEVER,
                             i < record.getMarkHoldersCount() ? record.getMarkHolders(i) : ""));
+            if (i < record.getMarkVersionsCount() && record.getMarkVersions(i).hasOwn()) {
+                versions.put(
+                        record.getMarks(i), Version.of(record.getMarkVersions(i).getOwn()));
+            }
         }
         dropped = new TreeSet<>(record.getDroppedList());
         drops = record.getDrops();
@@ -68,7 +75,39 @@ final class LabelDraft {
                 record.addMarkHolders(tenure.holder);
             }
         }
+        versions.keySet().retainAll(marks.keySet());
+        if (!versions.isEmpty()) {
+            for (String name : marks.keySet()) {
+                var entry = record.addMarkVersionsBuilder();
+                Version own = versions.get(name);
+                if (own != null) {
+                    entry.setOwn(own.stored());
+                }
+            }
+        }
         return LabelSet.of(record.build().toByteString());
+    }
+
+    /** Gives this version to each mark that has none of its own. */
+    void spellOutVersions(Version common) {
+        marks.keySet().forEach(name -> versions.putIfAbsent(name, common));
+    }
+
+    void raiseVersion(String name, Version version) {
+        versions.merge(name, version, Version::max);
+    }
+
+    /** Undoes {@link #spellOutVersions}: takes the newest version out of the set, and returns it. */
+    Version takeNewestVersion() {
+        versions.keySet().retainAll(marks.keySet());
+        Version newest = versions.values().stream().reduce(Version.NONE, Version::max);
+        versions.values().removeIf(newest::equals);
+        return newest;
+    }
+
+    /** Takes out the marks that are older than a removal, and says whether there were any. */
+    boolean eraseBefore(Version removal, Version common) {
+        return marks.keySet().removeIf(name -> removal.isAfter(versions.getOrDefault(name, common)));
     }
 
     void setTags(List<String> given) {
@@ -184,6 +223,10 @@ final class LabelDraft {
                 stored.putMarkHolders(mark, tenure.holder);
             }
         });
+        if (!marks.isEmpty() && versions.size() == marks.size()) {
+            stored.setMarksVersion(takeNewestVersion().stored()); // The newer marks have expired.
+        }
+        versions.forEach((mark, version) -> stored.putOlderMarks(mark, version.stored()));
         return stored.addAllTags(tags).build();
     }
 

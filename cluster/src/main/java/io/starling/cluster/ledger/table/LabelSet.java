@@ -64,17 +64,20 @@ final class LabelSet {
         long gone = 0;
         boolean expiring = false;
         boolean held = false;
+        boolean dated = false;
         var field = new Fields(bytes, head(MARKS_END), bytes.length);
-        for (int expiries = 0, holders = 0; field.next(); ) {
+        for (int expiries = 0, holders = 0, versions = 0; field.next(); ) {
             if (field.number() == LabelRecord.MARK_EXPIRES_FIELD_NUMBER) {
                 gone |= field.value() <= snapshot ? 1L << expiries : 0;
                 expiring |= field.value() > snapshot && field.value() != ObjectState.NEVER;
                 expiries++;
             } else if (field.number() == LabelRecord.MARK_HOLDERS_FIELD_NUMBER) {
                 held |= (gone >>> holders++ & 1) == 0 && field.end() > field.start();
+            } else if (field.number() == LabelRecord.MARK_VERSIONS_FIELD_NUMBER) {
+                dated |= (gone >>> versions++ & 1) == 0 && field.end() > field.start();
             }
         }
-        return gone == 0 ? this : without(gone, expiring ? gone : -1, held ? gone : -1);
+        return gone == 0 ? this : without(gone, expiring ? gone : -1, held ? gone : -1, dated ? gone : -1);
     }
 
     /** Takes a set's {@link #bytes}, since every report may ask. */
@@ -136,7 +139,7 @@ final class LabelSet {
     }
 
     /** Each argument has a bit for every element to leave out of that list. */
-    private LabelSet without(long marks, long expiries, long holders) {
+    private LabelSet without(long marks, long expiries, long holders, long versions) {
         byte[] rest = bytes.clone();
         int size = head(TAGS_END);
         var field = new Fields(bytes, size, bytes.length);
@@ -146,6 +149,7 @@ final class LabelSet {
                 case LabelRecord.MARKS_FIELD_NUMBER -> marks;
                 case LabelRecord.MARK_EXPIRES_FIELD_NUMBER -> expiries;
                 case LabelRecord.MARK_HOLDERS_FIELD_NUMBER -> holders;
+                case LabelRecord.MARK_VERSIONS_FIELD_NUMBER -> versions;
                 default -> 0;
             };
             if ((gone >>> index & 1) == 0) {

@@ -128,16 +128,21 @@ final class MarkEffects {
                     : Verdict.of(Outcome.REFUSED);
         }
         int marksBefore = labels.markCount();
+        labels.spellOutVersions(table.versions.of(Versions.Part.MARKS, found));
         if (mark.getDropCount() > 0) {
             labels.drop(mark.getDropList(), mark.getHolder());
             labels.keepFrom(present ? 0 : table.snapshot);
         }
         boolean addsNothing = mark.getRenew() || (mark.getAddCount() == 0 && labels.markCount() < marksBefore);
         long due = expiry(row, table.markClock.timeAt(table.snapshot));
+        List<String> granted = mark.getRenew() ? renewed(mark, labels) : mark.getAddList();
         long expires = table.markClock.snapshotAt(
-                mark.getRenew()
-                        ? labels.renew(renewed(mark, labels), due)
-                        : labels.add(mark.getAddList(), mark.getHolder(), due));
+                mark.getRenew() ? labels.renew(granted, due) : labels.add(granted, mark.getHolder(), due));
+        Version ofReport = found == IdIndex.ABSENT
+                ? Version.NONE
+                : table.pages.record(found).version();
+        granted.forEach(each -> labels.raiseVersion(each, ofReport));
+        Version newest = labels.takeNewestVersion();
         if (row.follows(RowRule.ENDED_MARKS_ARE_NOTED)) {
             noteEnds(mark, labels, present, expires);
         }
@@ -156,8 +161,9 @@ final class MarkEffects {
         }
         int slot = table.slotFor(found, row, bytes);
         table.relabel(slot, after, table.snapshot, watcher);
-        if (mark.getRenew() || mark.getAddCount() > 0) {
-            table.versions.onMarked(slot);
+        if (after.hasMarks()) {
+            table.beforeChange(slot);
+            table.versions.set(Versions.Part.MARKS, slot, newest);
         }
         return new Verdict(Outcome.APPLIED, Reason.NO_REASON, expires);
     }

@@ -115,7 +115,7 @@ final class ReportEffects {
             return;
         }
         LabelSet left = row.follows(RowRule.VERSIONED_LABELS)
-                ? withoutMarks(table.labels(found).withoutTags(), 0)
+                ? withoutMarks(table.labels(found).withoutTags())
                 : UNVERSIONED_REMOVAL;
         if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, left, 0)) {
             exceptions.refuse();
@@ -139,21 +139,23 @@ final class ReportEffects {
                 table.versions.set(Part.TAGS, slot, removal);
                 left = left.withoutTags();
             }
-            if (removal.isAfter(table.versions.of(Part.MARKS, slot))) {
-                left = withoutMarks(left, table.isPresent(slot) ? 0 : table.snapshot);
+            var draft = new LabelDraft(left);
+            if (draft.eraseBefore(removal, table.versions.of(Part.MARKS, slot))) {
+                draft.keepFrom(table.isPresent(slot) ? 0 : table.snapshot);
+                left = draft.build();
             }
             table.relabel(slot, left, table.snapshot, watcher);
         }
         exceptions.passOver(!overtaken && record.state() == ObjectRecord.REMOVED, record, table.snapshot);
     }
 
-    private static LabelSet withoutMarks(LabelSet labels, long keptFrom) {
+    private static LabelSet withoutMarks(LabelSet labels) {
         if (!labels.hasMarks()) {
             return labels;
         }
         var draft = new LabelDraft(labels);
         draft.eraseAll();
-        draft.keepFrom(keptFrom);
+        draft.keepFrom(0);
         return draft.build();
     }
 

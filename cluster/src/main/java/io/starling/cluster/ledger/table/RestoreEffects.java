@@ -11,6 +11,7 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.model.ObjectState;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What it means to put back an exported object or key. */
@@ -53,13 +54,16 @@ final class RestoreEffects {
         }
         boolean versioned = row.follows(RowRule.VERSIONED_LABELS);
         Version ofTags = table.versions.of(Part.TAGS, found);
-        Version ofMarks = table.labels(found).hasMarks() ? table.versions.of(Part.MARKS, found) : Version.NONE;
-        boolean hasMarks = stored.getMarksCount() > 0
-                && !(versioned && table.versions.ofLastRemoval(found).isAfter(Version.ofMarks(stored)));
+        StoredObject left = versioned ? withoutMarksBefore(table.versions.ofLastRemoval(found), stored) : stored;
 
         var labels = new LabelDraft(table.labels(found));
-        boolean allMarks =
-                !hasMarks || labels.addMarksOf(stored, table, isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        if (versioned) {
+            labels.spellOutVersions(table.versions.of(Part.MARKS, found));
+            left.getMarksList().forEach(name -> labels.raiseVersion(name, Version.ofMark(stored, name)));
+        }
+        boolean allMarks = left.getMarksCount() == 0
+                || labels.addMarksOf(left, table, isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        Version ofMarks = labels.takeNewestVersion();
         if (versioned ? Version.ofTags(stored).isAfter(ofTags) : order > 0) {
             labels.setTags(stored.getTagsList());
         }
@@ -81,7 +85,7 @@ final class RestoreEffects {
         }
         if (versioned) {
             table.versions.set(Part.TAGS, slot, ofTags.max(Version.ofTags(stored)));
-            table.versions.set(Part.MARKS, slot, hasMarks ? ofMarks.max(Version.ofMarks(stored)) : ofMarks);
+            table.versions.set(Part.MARKS, slot, ofMarks);
         }
         if (!allMarks) {
             exceptions.give(Outcome.CONFLICT, table.snapshot);
@@ -89,6 +93,15 @@ final class RestoreEffects {
             ObjectRecord record = table.pages.record(slot);
             exceptions.passOver(order == 0 && isAtTheSamePlace(record, stored), record, table.snapshot);
         }
+    }
+
+    private static StoredObject withoutMarksBefore(Version removal, StoredObject stored) {
+        List<String> left = stored.getMarksList().stream()
+                .filter(name -> !removal.isAfter(Version.ofMark(stored, name)))
+                .toList();
+        return left.size() == stored.getMarksCount()
+                ? stored
+                : stored.toBuilder().clearMarks().addAllMarks(left).build();
     }
 
     private static boolean isAtTheSamePlace(ObjectRecord record, StoredObject stored) {

@@ -25,7 +25,10 @@ record Version(long epoch, long seq) {
         return stored.hasTagsVersion() ? of(stored.getTagsVersion()) : ofReport(stored);
     }
 
-    static Version ofMarks(StoredObject stored) {
+    static Version ofMark(StoredObject stored, String name) {
+        if (stored.containsOlderMarks(name)) {
+            return of(stored.getOlderMarksOrThrow(name));
+        }
         return stored.hasMarksVersion() ? of(stored.getMarksVersion()) : ofReport(stored);
     }
 

@@ -21,7 +21,7 @@ final class Versions {
         /** Its version is that of the last report with tags, or of the last removal. */
         TAGS(ObjectRecord.TAGS_BEHIND, 0),
 
-        /** Its version is that of the report which was stored when a mark was last added or renewed. */
+        /** A mark has the version of the report that was stored when it was last added or renewed. Older marks keep theirs in the {@link LabelSet}. */
         MARKS(ObjectRecord.MARKS_BEHIND, 2);
 
         private final int bit;
@@ -61,11 +61,6 @@ final class Versions {
         if (behind) {
             write(part.column, slot, version);
         }
-    }
-
-    /** A mark was added or renewed, so no removal that is older than the stored report may drop the marks. */
-    void onMarked(int slot) {
-        records.apply(slot).setBehind(Part.MARKS.bit, false);
     }
 
     Version ofLastRemoval(int found) {

@@ -120,6 +120,32 @@ class LateWritesTest {
         assertThat(table.heard).containsExactly("labels 0");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"stays", "is released", "expires", "is restored", "is restored after the removal"})
+    void aLateRemovalEndsAnOlderMarkBesideAClaimThat(String fate) {
+        String claim = "id:'car' op:MARK ttl_seconds:60 mark{add:'a-claim' holder:'a' key:'1'}";
+        table.write(FREE + 1, BAN, PLAIN + 3, claim, PLAIN + 4);
+        table.reload();
+        TestTable target = fate.startsWith("is restored") ? new TestTable() : table;
+        switch (fate) {
+            case "is released" -> table.write("id:'car' op:MARK mark{drop:'a-claim' holder:'a' key:'2'}");
+            case "expires" -> table.snapshot += 61 * TestTable.SECOND;
+            case "is restored after the removal" -> target.write(REMOVE + 2, PLAIN + 5);
+            default -> {}
+        }
+        if (fate.startsWith("is restored")) {
+            target.apply(List.of(TestTable.restoring(table.object("car"))));
+        } else {
+            table.write(REMOVE + 0);
+            assertThat(table.object("car").getMarksList()).contains("banned");
+        }
+
+        target.write(REMOVE + 2);
+
+        boolean ended = fate.equals("is released") || fate.equals("expires");
+        assertThat(target.object("car").getMarksList()).isEqualTo(ended ? List.of() : List.of("a-claim"));
+    }
+
     @Test
     void onlyARepeatOfTheStoredReportIsADuplicate() {
         long now = table.snapshot / 1000;

@@ -26,8 +26,8 @@ final class PlainTable {
     /** For each id, the reports and removals that have set or cleared its tags. */
     private final Map<String, List<Write>> taggers = new HashMap<>();
 
-    /** For each id, the object as it was when a mark was last added or renewed. */
-    private final Map<String, StoredObject> lastMarked = new HashMap<>();
+    /** For each id and mark, the object as it was when that mark was last added or renewed. */
+    private final Map<List<String>, StoredObject> lastMarked = new HashMap<>();
 
     private record Claim(Write write, Result result) {}
 
@@ -94,10 +94,15 @@ final class PlainTable {
         if (hasNewestTags) {
             after.clearTags().addAllTags(tags);
         }
-        if (removes
-                && compare(write, before) < 0
-                && compare(write, lastMarked.getOrDefault(write.getId(), before)) > 0) {
-            after.clearMarks().clearMarkExpires().clearMarkHolders();
+        if (removes && compare(write, before) < 0) {
+            after.clearMarks();
+            for (String name : before.getMarksList()) {
+                if (compare(write, lastMarked.getOrDefault(List.of(write.getId(), name), before)) > 0) {
+                    after.removeMarkExpires(name).removeMarkHolders(name);
+                } else {
+                    after.addMarks(name);
+                }
+            }
         }
         objects.put(write.getId(), after.build());
         boolean saysTheSame = removes
@@ -206,9 +211,7 @@ final class PlainTable {
             }
         }
         objects.put(before.getId(), after.addAllMarks(marks).build());
-        if (!added.isEmpty()) {
-            lastMarked.put(before.getId(), before);
-        }
+        added.forEach(name -> lastMarked.put(List.of(before.getId(), name), before));
         long told = holder.isEmpty() || first == Long.MAX_VALUE ? 0 : first;
         return new Result(
                 Outcome.APPLIED,

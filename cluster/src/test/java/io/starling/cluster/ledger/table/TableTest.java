@@ -278,6 +278,7 @@ class TableTest {
                 .clearDerivedSpeedMicros()
                 .clearTagsVersion()
                 .clearMarksVersion()
+                .clearOlderMarks()
                 .build();
     }
 }
