@@ -14,6 +14,6 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Regions and queries | [Twins](220-twins-and-one-reconciler.md), [bounded feeds](221-feeds-bounded-in-bytes.md), [a late host](212-one-test-for-a-late-host.md), [how far to reach](213-how-far-to-reach.md), [relays](56-relays.md), [feeds from the own zone](261-feeds-from-the-own-zone.md) |
 | Threads and the port | [Rounds](241-rounds-on-a-fixed-beat.md), [one thread for a round](242-one-thread-for-a-round.md), [any node behind a balancer](122-any-node-behind-a-balancer.md), [who pays for buffers](253-who-pays-for-buffers.md) |
 | Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) |
-| Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md) |
+| Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
