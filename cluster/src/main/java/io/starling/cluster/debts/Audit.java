@@ -20,7 +20,8 @@ import java.util.function.IntSupplier;
 
 /**
  * The leader's check of the nodes' debts. A debt counts only once a copy has found it unpaid, so a node that wakes from a
- * pause and refuses what has long applied elsewhere makes nothing stale.
+ * pause and refuses what has long applied elsewhere makes nothing stale. But once a node has made results stale, they stay
+ * so until the audit has caught up with its debts.
  */
 public final class Audit {
     private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
@@ -120,6 +121,8 @@ public final class Audit {
         for (Debt debt : debts) {
             if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
                 var added = new Open(debtor, debt, state.snapshot(), env.nanos());
+                // It may have waited behind debts that have just been paid, which says nothing of this one.
+                added.unpaid = debt.getBelated() && debtors.containsKey(debtor.node());
                 open.put(debt.getToken(), added);
                 unasked.add(added);
             }

@@ -27,6 +27,7 @@ public final class Debts {
     /** A sender who has not tried again for this long has given the write up. */
     public static final long GIVEN_UP_NANOS = SECONDS.toNanos(10);
 
+    private static final long AUDIT_NANOS = MILLISECONDS.toNanos(500) - GRACE_NANOS;
     private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
     /**
@@ -77,7 +78,8 @@ public final class Debts {
                     .setToken(token)
                     .setShard(owed.shard)
                     .setRow(owed.row)
-                    .setLeftNanos(lapseNanos - nowNanos);
+                    .setLeftNanos(lapseNanos - nowNanos)
+                    .setBelated(nowNanos - dueNanos > AUDIT_NANOS);
         }
     }
 
@@ -99,6 +101,7 @@ public final class Debts {
     private @Nullable Address leader;
     private long resendNanos;
     private long answeredNanos;
+    private long receiptNanos;
     private int detourTurn;
     private long turnNanos;
     private long wokeNanos;
@@ -108,6 +111,7 @@ public final class Debts {
         this.env = env;
         this.peers = peers;
         answeredNanos = env.nanos();
+        receiptNanos = env.nanos();
         turnNanos = env.nanos();
         wokeNanos = env.nanos();
         lastToken = env.incarnation();
@@ -160,6 +164,7 @@ public final class Debts {
         String debtor = message.getDebtor();
         if (debtor.isEmpty() || debtor.equals(env.self().node())) {
             answeredNanos = debtor.isEmpty() ? env.nanos() : answeredNanos;
+            receiptNanos = message.getPaidCount() > 0 ? env.nanos() : receiptNanos;
             message.getPaidList().forEach(handed::remove);
         } else {
             send(message.getDebtsCount() > 0 ? leader : new Address(debtor, Address.WRITES), message);
@@ -169,8 +174,13 @@ public final class Debts {
     private void tick() {
         handOver();
         if (goesOnTicking()) {
-            env.schedule(unsent.isEmpty() ? TICK_NANOS : PACKET_NANOS, this::tick);
+            env.schedule(unsent.isEmpty() ? TICK_NANOS : packetNanos(), this::tick);
         }
+    }
+
+    /** While receipts come, the link has room, and results may be waiting only for the rest of the debts. */
+    private long packetNanos() {
+        return env.nanos() - receiptNanos < TICK_NANOS ? PACKET_NANOS / 2 : PACKET_NANOS;
     }
 
     private synchronized boolean goesOnTicking() {

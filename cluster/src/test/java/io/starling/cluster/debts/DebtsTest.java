@@ -135,6 +135,21 @@ class DebtsTest {
     }
 
     @Test
+    void resultsStayStaleWhileAMissingWriteWaitsBehindManyThatHaveJustApplied() {
+        var senders = new Senders(3);
+        Write[] cars = fleet("car", 6000, 1);
+        Arrays.stream(cars).forEach(senders::refuse);
+        senders.run(100);
+        senders.refuse(report("stuck", 1));
+        senders.run(2000);
+        senders.send(senders.bystander, Kind.LIVE, 0, request(cars));
+        assertThat(senders.run(2000)).containsOnly(true);
+        senders.apply(report("stuck", 1));
+        senders.run(300);
+        assertThat(senders.run(1000)).containsOnly(false);
+    }
+
+    @Test
     void moreRefusalsThanCanBeKeptCostBoundedWorkAndAreNotTakenForPaid() {
         var senders = new Senders(3);
         Runnable flood = () -> {
