@@ -1,7 +1,7 @@
 # Three wrong answers that were left
 
 [The independent test](371-independent-test-of-data-and-clocks.md) left three wrong answers that a system can avoid. This entry
-replaces the limits that entries 315, 322 and 371 give for them. The runs here are simulated, and none is timed.
+replaces the limits that entries 315, 322 and 371 give for them. No run here is timed.
 
 ## Short stalls ended a claim
 
@@ -10,7 +10,7 @@ The judge already distrusted cuts for a second after a downtime. It now does so 
 new leader, or 250 ms without a cut. Until then only a write is a sign. The cut carries the time in doubt, so that a change
 of leader does not lose it. The oracles are unchanged.
 
-All nodes were stalled over and over for 12 s, while a holder renewed a claim of 4 s. The stalls took 150 to 950 ms, with 1 to
+All simulated nodes were stalled over and over for 12 s, while a holder renewed a claim of 4 s. The stalls took 150 to 950 ms, with 1 to
 80 ms between them. A rival won in 8 of 11 patterns before, and in none after.
 
 The cost is that a failover on a cluster without writes now counts as a little over a second of downtime. Counting failed
@@ -53,3 +53,12 @@ before. The first build exported the version of a mark that had expired, and the
 
 Nodes on one machine shared the draft of the note `grown-ID`, so one could publish what another had just emptied. Each has its
 own draft now.
+
+## On three real processes
+
+All nodes were stalled for 10 s in each of three patterns, while a claim of 4 s was renewed. After stalls of 400 and of 600 ms,
+a rival got `conflict`. After those of 850 ms it got `unknown`, which shows nothing.
+
+`verify` ran through such stalls twice. It passed once, and then reported `APPLIED_TOO_LATE`. The checker had not noted the
+attempts of an unknown write that a newer report had overtaken, so it compared that write with no `until` at all. It notes them
+now, and the same record passes. A new case shows that it still catches late tags that apply after their `until`.

@@ -163,9 +163,12 @@ final class Life {
             return;
         }
         findings.count("late tags and removals");
-        if (report.count(Outcome.UNKNOWN) > 0
-                || report.attempts.stream()
-                        .anyMatch(attempt -> attempt.event().source().equals(Event.CLIENT))) {
+        List<Attempt> open = report.attempts.stream()
+                .filter(attempt -> attempt.outcome() == Outcome.UNKNOWN
+                        || attempt.event().source().equals(Event.CLIENT))
+                .toList();
+        if (!open.isEmpty()) {
+            last.getValue().doubted.addAll(open);
             last.getValue().doubts.add(after);
         }
         report.attempts.stream()

@@ -146,6 +146,16 @@ class VerdictTest {
                         (s, bad) -> s.unknownUntil(update("a", 2, 3), bad ? 30 : 31)
                                 .query(nearest(1), 30, A)
                                 .query(nearest(1), 40, B)),
+                new Case("unknown late tags show after their last snapshot", Violation.APPLIED_TOO_LATE, (s, bad) -> {
+                    var late = update("a", 2, 3);
+                    late.getTagsBuilder().addValues("busy");
+                    var free = nearest(1);
+                    free.getFilterBuilder().addNone("busy");
+                    return s.write(update("a", 3, 1).clearTags(), APPLIED, 25)
+                            .unknownUntil(late, bad ? 30 : 31)
+                            .query(free, 30, member("a", 3, 1, 25))
+                            .query(free, 40, B);
+                }),
                 new Case(
                         "a retry finds that an unknown write applied after its last snapshot",
                         Violation.APPLIED_TOO_LATE,
