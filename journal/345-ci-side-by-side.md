@@ -74,3 +74,10 @@ way to get failures by chance.
 
 The other sleeps in `balancers` are the faults themselves: a frozen node, a slow load and a pause in a stream.
 nginx and HAProxy have only the real clock.
+
+## Whole runs on the merged code
+
+On 9876e309 it passed in 406 s on 32 cores, beside a few small clusters: 133 s for the linters, and 270 for the tests.
+
+On 2ed95b63, at a load average of 140, `balancers` failed: nginx gave 502 for a chunked load, which it never repeats. A starved node that stands by hangs up,
+which would explain it, but the nodes' logs were not kept. The test is unchanged, and still needs CPU to spare.

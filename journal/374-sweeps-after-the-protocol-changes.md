@@ -49,3 +49,12 @@ All seeds were fresh. In these runs 6 of every 25 were ambushes, one of each kin
 | 6cd02589 | 1,750 | 0 |
 | 3212966d | 3,552 | 0 |
 | 3212966d, without the aimed ones | 1,711 | 0 |
+
+## The last sweeps
+
+Two later sweeps each had one failure, and both are open. Neither lost a write or gave a wrong answer.
+
+| Commit | Fresh seeds | Failure |
+|---|---|---|
+| 3212966d | 6,254 | `704027 1 COPIES`: "m2 got most votes". Drains had left two machines, one went away, and a new one replaced it. The check counts three machines from the list of voters in between, so it is probably too strict here. That is not confirmed. |
+| 319440bd | 1,319 | `900873 1`: among 12 nodes, a stream stalled for over 1 s after a loss, while regions were being redrawn. Not traced. |

@@ -6,7 +6,7 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Area | Decisions |
 |---|---|
 | The ledger | [No primaries](100-a-ledger-without-primaries.md), [one log for a node](10-shared-log.md), [catching up by image](11-catch-up-by-image.md), [logs and images in place](233-logs-and-images-in-place.md), [a ceiling on memory](115-a-ceiling-in-every-row.md), [finding copies that differ](322-copies-that-differ.md) |
-| What a write means | [Versions for tags](315-versions-for-tags-and-marks.md), [forgetting](316-the-horizon-of-forgetting.md), [claims](230-claims-with-a-holder.md), [downtime and wrong clocks](320-downtime-and-wrong-clocks.md), [late copies](321-late-copies.md), [an unknown write's last snapshot](326-a-last-snapshot-for-unknown-writes.md) |
+| What a write means | [Versions for tags](315-versions-for-tags-and-marks.md), [forgetting](316-the-horizon-of-forgetting.md), [claims](230-claims-with-a-holder.md), [downtime and wrong clocks](320-downtime-and-wrong-clocks.md), [short stalls and marks' versions](377-three-wrong-answers-that-were-left.md), [late copies](321-late-copies.md), [an unknown write's last snapshot](326-a-last-snapshot-for-unknown-writes.md) |
 | Format 5, designed but not yet built | [Measurements and budget](360-layouts-compared.md), [requests and batches](361-requests-batches-and-handles.md), [tables, spaces and fences](362-tables-fences-and-events.md), [feeds and results](363-feeds-and-results.md), [levels and the order of work](364-levels-traps-and-plan.md) |
 | Freshness | [Without clocks](02-freshness-without-clocks.md), [time in sockets](120-time-in-sockets.md), [refused writes](325-debts.md), [stamps](327-stamps.md), [sources](330-sources-with-watermarks.md) |
 | Consensus and members | [A Raft of our own](110-a-raft-of-our-own.md), [quick elections](111-electing-in-100-ms.md), [a voter's states](336-four-states-of-a-voter.md), [founding](335-founding-on-the-operators-word.md), [absent machines and zones](310-absent-machines-and-zones.md), [roles and health](263-roles-health-and-links.md), [readiness](311-readiness.md) |
@@ -15,5 +15,6 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Threads and the port | [Rounds](241-rounds-on-a-fixed-beat.md), [one thread for a round](242-one-thread-for-a-round.md), [any node behind a balancer](122-any-node-behind-a-balancer.md), [who pays for buffers](253-who-pays-for-buffers.md) |
 | Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) |
 | Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md) |
+| Checks of 0.6.0 | [The full load](350-what-the-fixes-of-0-6-0-cost.md), [a burst](375-stale-after-a-burst.md), [members](370-trying-places-and-founding.md), [data and clocks](371-independent-test-of-data-and-clocks.md), [refusals and clients](372-freshness-and-clients-tried.md), [Kafka](373-an-independent-try-of-sources.md), [seeds](374-sweeps-after-the-protocol-changes.md), [earlier bugs](376-earlier-bugs-tried-again.md), [histories](378-histories-after-the-last-fixes.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
