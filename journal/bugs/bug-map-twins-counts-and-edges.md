@@ -9,3 +9,5 @@ Found by using the map as a new user would. Each fix has a case in `.ci/browser/
 | A very large area counted objects outside its outline | Edges are straight in degrees, but were drawn straight on the Mercator projection. | The outline has a point every 0.05° of latitude. |
 
 An exact `count` query beside the sample was the other option. It would make every open map cost a whole area's members, so it was not built.
+
+The second case then failed once in CI, and showed a fourth bug: a new area had the last one's count until the label's next update. It is now updated at once.

@@ -105,6 +105,7 @@ export class Area {
     }
     this.#setCorners(null);
     this.#summary = 'counting';
+    this.markStale(); // The label still has the last area's count.
     this.#draw(corners).bindTooltip(this.#label, { permanent: true, direction: 'center' });
     this.#watch(polygonOf(corners), oneInFor(this.#fleet.estimate(L.latLngBounds(corners)), MOST_MEMBERS));
   }
