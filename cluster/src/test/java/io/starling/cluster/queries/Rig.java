@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
 
 /** A real gateway, real hosts and real feeds, with a scripted ledger and sequencer. Nodes get views at their own pace. */
 final class Rig {
@@ -47,6 +48,9 @@ final class Rig {
     boolean cutsReachGateway = true;
     boolean cutsCoverWrites = true;
     boolean shedding;
+    /** Up to when a source's reader has vouched for its queue, given the gateway's time. */
+    LongUnaryOperator watermarkNanos = now -> now;
+
     int changesPerCut = 12;
     int lostRegions;
 
@@ -322,6 +326,7 @@ final class Rig {
                     .setFloor(snapshot)
                     .setShedding(shedding)
                     .setAskedNanos(agent.nanos())
+                    .setWatermarkNanos(watermarkNanos.applyAsLong(agent.nanos()))
                     .setCoveredNanos(coveredNanos);
             Envelope message = Envelope.newBuilder().setCut(cut).build();
             world.after(cutDelayNanos, () -> agent.send(new Address(GATEWAY, Address.QUERIES), message));

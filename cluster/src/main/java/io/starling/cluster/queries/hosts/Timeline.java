@@ -96,6 +96,17 @@ public final class Timeline {
         return cuts == 0 ? UNKNOWN_AGE_NANOS : nowNanos - coveredNanos.getLong(cuts - 1);
     }
 
+    /**
+     * Pings that had arrived by this time get their pong with the snapshot. A subscriber counts freshness from its ping, so
+     * the pong waits for the sources too, unless the ping is so old that it can make nothing fresh.
+     */
+    public long answersPingsThrough(long snapshot, long nowNanos) {
+        int cut = cutsThrough(snapshot) - 1;
+        long sourcesNanos =
+                cut < 0 ? 0 : Math.max(nowNanos - watermarkNanos.getLong(cut), nowNanos - watermarkNanos.topLong());
+        return nowNanos - Math.max(ageNanos(snapshot, nowNanos), Math.min(sourcesNanos, WatermarkTimes.STALE_NANOS));
+    }
+
     public boolean isStale(long snapshot, long nowNanos) {
         return shedding
                 || !isFresh(cutsThrough(snapshot) - 1, nowNanos)

@@ -84,9 +84,9 @@ final class Outlet {
                     WatchFrame.newBuilder().setSnapshot(own).setStale(timeline.isStale(own, nowNanos));
             last = own == snapshot && results.oldest() > snapshot;
             if (last && progress != null) {
-                long coveredNanos = nowNanos - timeline.ageNanos(snapshot, nowNanos);
+                long pong = pings.pong(timeline.answersPingsThrough(snapshot, nowNanos));
                 rest.setProgress(
-                        progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pings.pong(coveredNanos)));
+                        progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pong));
             }
             send(frame, rest);
         }
