@@ -290,13 +290,12 @@ components:
                 type: array
                 description: >
                   The latest times in which the cluster could not take writes. Each prolongs, by `to` less `from`, the marks
-                  that had not expired by `expiredThrough`.
+                  that had not expired by `from`.
                 items:
                   type: object
                   properties:
                     from: {$ref: "#/components/schemas/Snapshot"}
                     to: {$ref: "#/components/schemas/Snapshot"}
-                    expiredThrough: {$ref: "#/components/schemas/Snapshot"}
               nodes: {type: array, items: {type: object}}
               shards: {type: array, items: {type: object}}
               regions: {type: array, items: {type: object}}

@@ -159,8 +159,9 @@ final class Stepper {
             for (KnownStep next : job.steps) {
                 long previous = copy.snapshot;
                 long snapshot = next.step.getSnapshot();
-                // An export from within a downtime would lack the marks that it prolongs.
-                reads.onUnchangedThrough(copy, next.step.getDownMicros() > 0 ? copy.snapshot : snapshot - 1);
+                // An export from a time in which the cluster did not serve would lack the marks that this prolongs.
+                boolean served = next.step.getDownMicros() == 0 && next.step.getDoubtedMicros() == 0;
+                reads.onUnchangedThrough(copy, served ? snapshot - 1 : copy.snapshot);
                 rows += copy.take(
                         next,
                         applier,

@@ -79,9 +79,9 @@ final class Cutter {
         this.consensus = consensus;
         this.meters = meters;
         clock = new SnapshotClock(state);
-        downtime = new DowntimeJudge(state);
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random());
+        downtime = new DowntimeJudge(state, logs);
         watermarks = new Watermarks(state);
         timetable = new Timetable(env.nanos());
         audit = new Audit(env, state, this::growthLimit, () -> timetable.wantBy(env.nanos()));

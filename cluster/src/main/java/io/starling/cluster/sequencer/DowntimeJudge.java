@@ -2,75 +2,58 @@ package io.starling.cluster.sequencer;
 
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit;
-import io.starling.cluster.wire.CommitOrBuilder;
 import io.starling.cluster.wire.Step;
-import io.starling.cluster.wire.WriterRecordOrBuilder;
 import java.util.Iterator;
 
 /**
- * Decides which time does not count towards the life of marks, because no holder could have renewed one. The decision
- * travels in the cut, so that all copies and every replay agree.
+ * Decides which time counts for marks and for the timers of fences. Time in which nobody could renew a claim or report
+ * must not. The decision travels in the cut, so that all copies and every replay agree.
  *
- * <p>The cluster is down once it has shown no sign of taking writes for a second, and then since the last sign. It is up
- * again with the first write, so no write ever applies within a downtime. The only other sign is a stored step,
- * once a second has passed without a break: between short breaks a cut can get through where no write does.
+ * <p>A cut shows that the cluster serves if it commits a write, or if nobody wants to write and nothing speaks against
+ * it. Any other cut puts the time since then in doubt, and nothing ages meanwhile. That time counts after all if the cluster
+ * serves again soon. If not, it is downtime, which lasts until the next write.
  */
 final class DowntimeJudge {
-    /** Longer than a failover, and than the time between the syncs of an idle ledger. */
+    /** Longer than a usual write takes, and than the time between the cuts of an idle cluster. */
+    private static final long BREAK_MICROS = 250_000;
+    /** Longer than the time between the syncs of an idle ledger, and than gateways take to serve again after a break. */
     private static final long PATIENCE_MICROS = 1_000_000;
 
-    /** Without a cut for so long, even an idle cluster has missed one. */
-    private static final long BREAK_MICROS = 250_000;
-
     private final ClusterState state;
-
-    /** The last snapshot at which the cluster served, or that an earlier leader has judged. */
-    private long served;
-
-    /** The last snapshot at which it could not serve. */
+    private final GatewayLogs logs;
+    /** The last snapshot at which the cluster could not serve, or 0 if a write has applied since. */
     private long unable;
 
-    DowntimeJudge(ClusterState state) {
+    DowntimeJudge(ClusterState state, GatewayLogs logs) {
         this.state = state;
-        served = state.snapshot() - state.commit().getDoubtedMicros();
+        this.logs = logs;
         unable = state.snapshot();
     }
 
     /** Takes a commit whose logs are planned. */
     void plan(Commit.Builder commit, long snapshot) {
         long previous = state.snapshot();
-        boolean wasDown = state.commit().getDownMicros() > 0;
-        if (previous == 0 || wasDown || state.hasJustWritten()) {
-            served = previous == 0 ? snapshot : previous;
-        }
-        long able = isOpen(state.commit()) ? storedUntil(commit) : 0;
-        if (snapshot - able > PATIENCE_MICROS || snapshot - previous > BREAK_MICROS) {
+        if (snapshot - previous > BREAK_MICROS
+                || snapshot - storedUntil(commit) > PATIENCE_MICROS
+                || !state.configuration().outage().isEmpty()
+                || !logs.anyOpen((log, beat) -> !beat.getCutOff())) {
             unable = snapshot;
+        } else if (state.hasJustWritten()) {
+            unable = 0;
         }
-        // Gateways learn a little later than the cutter that they may serve again.
-        boolean steady = snapshot - unable >= PATIENCE_MICROS;
-        if (steady) {
-            served = Math.max(served, able);
+        boolean idle = snapshot - unable >= PATIENCE_MICROS
+                && !logs.anyOpen((log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
+        boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
+        long unserved = previous == 0 ? 0 : snapshot - previous + state.commit().getDoubtedMicros();
+        if (unserved > BREAK_MICROS || (wasDown && !idle)) {
+            commit.setDownMicros(unserved);
+        } else if (!idle && !state.wouldWrite(commit)) {
+            commit.setDoubtedMicros(unserved);
         }
-        boolean staysDown = wasDown && !state.hasJustWritten() && !steady;
-        if (staysDown || snapshot - served > PATIENCE_MICROS) {
-            commit.setDownMicros(snapshot - served);
-        } else if (!steady) {
-            commit.setDoubtedMicros(snapshot - served);
-        }
-    }
-
-    private boolean isOpen(CommitOrBuilder commit) {
-        for (WriterRecordOrBuilder log : commit.getWritersOrBuilderList()) {
-            if (!log.getSealed()) {
-                return state.configuration().outage().isEmpty();
-            }
-        }
-        return false;
     }
 
     /** A write needs two copies of every shard, and so does a step to count as stored. */
-    private long storedUntil(CommitOrBuilder commit) {
+    private long storedUntil(Commit.Builder commit) {
         Iterator<Step> unstored = state.stepsFrom(commit.getStored() + 1).iterator();
         return unstored.hasNext() ? unstored.next().getSnapshot() : state.snapshot();
     }

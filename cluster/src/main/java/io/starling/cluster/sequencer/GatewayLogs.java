@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,6 +109,18 @@ final class GatewayLogs {
             }
         }
         return true;
+    }
+
+    /** Whether an open log and the newest beat of its gateway pass the test. */
+    boolean anyOpen(BiPredicate<WriterRecord, Beat> test) {
+        for (WriterRecord log : state.commit().getWritersList()) {
+            Gateway gateway = gateways.get(log.getNode());
+            Beat beat = gateway == null || log.getSealed() ? null : gateway.beat();
+            if (beat != null && test.test(log, beat)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean areWatched() {

@@ -62,10 +62,7 @@ public final class ClusterState {
         Invariant.check(entry.getSnapshot() > snapshot, "Snapshot %d cannot follow %d", entry.getSnapshot(), snapshot);
         if (entry.getCommit().getDownMicros() > 0) {
             downtimes.onCut(
-                    snapshot,
-                    hasJustWritten(),
-                    entry.getSnapshot(),
-                    entry.getCommit().getDownMicros());
+                    hasJustWritten(), entry.getSnapshot(), entry.getCommit().getDownMicros());
         }
         number = entry.getNumber();
         snapshot = entry.getSnapshot();
@@ -117,6 +114,11 @@ public final class ClusterState {
         return false;
     }
 
+    /** Whether this commit, as the next, would commit a batch. */
+    public boolean wouldWrite(Commit.Builder next) {
+        return next.getWritersOrBuilderList().stream().anyMatch(log -> log.getLength() > lengthOf(log.getId()));
+    }
+
     /** Those of the steps from this one on that are still kept. The newest always is. */
     public Collection<Step> stepsFrom(long first) {
         return steps.tailMap(first, true).values();
@@ -136,6 +138,7 @@ public final class ClusterState {
                 .setSnapshot(snapshot)
                 .setKept(next.getKept())
                 .setDownMicros(next.getDownMicros())
+                .setDoubtedMicros(next.getDoubtedMicros())
                 .setClockGapMicros(next.getClockGapMicros());
         for (WriterRecord writer : next.getWritersList()) {
             long before = lengthOf(writer.getId());

@@ -6,19 +6,18 @@ import java.util.List;
 
 /** The latest downtimes, from which a caller can work out when a mark expires. */
 final class Downtimes {
-    private static final int MOST = 20;
+    private static final int MOST = 50;
 
     private final ArrayDeque<Downtime> latest = new ArrayDeque<>();
 
     /** A downtime goes on for as long as no write applies and no mark can expire. */
-    void onCut(long previous, boolean previousWrote, long snapshot, long downMicros) {
-        if (!previousWrote && !latest.isEmpty() && latest.getLast().getTo() == previous) {
+    void onCut(boolean previousWrote, long snapshot, long downMicros) {
+        if (!previousWrote && !latest.isEmpty() && latest.getLast().getTo() == snapshot - downMicros) {
             add(latest.removeLast().toBuilder().setTo(snapshot).build());
         } else {
             add(Downtime.newBuilder()
                     .setFrom(snapshot - downMicros)
                     .setTo(snapshot)
-                    .setExpiredThrough(previous)
                     .build());
         }
     }

@@ -106,6 +106,7 @@ final class Beats {
                 .setSentNanos(now)
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
+                .setCutOff(times.isCutOff())
                 .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);

@@ -51,6 +51,10 @@ final class SnapshotTimes {
         cutOff = reason;
     }
 
+    boolean isCutOff() {
+        return !cutOff.isEmpty();
+    }
+
     /** The newest snapshot that has been heard of, or 0. */
     long newest() {
         return cut.getSnapshot();

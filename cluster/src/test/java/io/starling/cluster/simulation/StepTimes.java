@@ -9,6 +9,7 @@ import java.util.TreeMap;
 /** What the cuts have said of downtime and of the clocks, and what that makes of the times in a write. */
 final class StepTimes {
     private static final long SECOND = 1_000_000;
+    private static final long BREAK = SECOND / 4;
 
     private final TreeMap<Long, Step> bySnapshot = new TreeMap<>();
 
@@ -16,23 +17,30 @@ final class StepTimes {
         message.getCuts().getSteps().getStepsList().forEach(step -> bySnapshot.putIfAbsent(step.getSnapshot(), step));
     }
 
-    /** Every second without a cut must count as downtime, and nothing may but over a second without a write. */
+    /**
+     * Every break in the cuts must count as downtime, and nothing may but a break in the writes. Time is in doubt only
+     * while no write applies, and for no longer than a break. No time that has aged a mark becomes downtime later.
+     */
     void judge() {
         long written = 0;
         long counted = 0;
-        Step last = null;
+        Step last = Step.getDefaultInstance();
         for (Step step : bySnapshot.values()) {
             long snapshot = step.getSnapshot();
             long down = step.getDownMicros();
-            long pause = last != null && last.getNumber() + 1 == step.getNumber() ? snapshot - last.getSnapshot() : 0;
-            boolean tooLittle = pause > SECOND && down < pause;
-            boolean tooMuch =
-                    down > 0 && (snapshot - written <= SECOND || snapshot - down < Math.max(written, counted));
-            if (tooLittle || tooMuch) {
-                throw new Violation(Promise.EXACT, "the downtime is wrong in " + step + " after " + last);
-            }
+            long pause = last.getNumber() > 0 && last.getNumber() + 1 == step.getNumber()
+                    ? snapshot - last.getSnapshot()
+                    : 0;
+            boolean tooLittle = pause > BREAK && down < pause;
+            boolean tooMuch = down > 0 && (snapshot - written <= BREAK || snapshot - down < Math.max(written, counted));
             if (step.getWritersList().stream().anyMatch(run -> run.getThrough() > run.getAfter())) {
                 written = snapshot;
+            }
+            long unserved = down + step.getDoubtedMicros();
+            boolean wrongDoubt = step.getDoubtedMicros() > Math.min(BREAK, snapshot - written)
+                    || (pause > 0 && unserved > 0 && unserved != pause + last.getDoubtedMicros());
+            if (tooLittle || tooMuch || wrongDoubt) {
+                throw new Violation(Promise.EXACT, "the downtime is wrong in " + step + " after " + last);
             }
             counted = down > 0 ? snapshot : counted;
             last = step;
@@ -52,14 +60,22 @@ final class StepTimes {
             }
         } else if (write.hasMark() && write.hasTtlSeconds()) {
             long expiry = snapshot + Math.round(write.getTtlSeconds() * SECOND);
-            for (Step step : bySnapshot.tailMap(snapshot, false).values()) {
-                expiry += step.getDownMicros();
-                if (expiry <= step.getSnapshot()) {
-                    break;
-                }
-            }
-            write.setTtlSeconds((expiry - snapshot) / 1e6);
+            write.setTtlSeconds((prolonged(snapshot, expiry) - snapshot) / 1e6);
         }
         return new Timeline.Event(write.build(), snapshot, event.applied());
+    }
+
+    /** When a wait ends that began at this snapshot, and would have ended then if the cluster had always served. */
+    long prolonged(long snapshot, long due) {
+        long end = due;
+        boolean doubted = false;
+        for (Step step : bySnapshot.tailMap(snapshot, false).values()) {
+            end += step.getDownMicros();
+            if (step.getDoubtedMicros() == 0 && end <= step.getSnapshot()) {
+                return doubted ? step.getSnapshot() : end;
+            }
+            doubted = step.getDoubtedMicros() > 0;
+        }
+        return Math.max(end, bySnapshot.lastKey() + 1);
     }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** What the cluster's status has said of downtime and of its clocks, and what that makes of the times in a write. */
 final class ClusterClock {
-    private static final long LEAST_DOWN_MICROS = 1_000_000;
+    private static final long LEAST_DOWN_MICROS = 250_000;
 
     /** The leader reads the voters' clocks from messages, which can take this long. */
     private static final long READING_MICROS = 250_000;
@@ -74,9 +74,14 @@ final class ClusterClock {
         }
         long expiry = snapshot + Math.round(write.getTtlSeconds() * 1e6);
         for (Told told : downtimes.tailMap(snapshot, true).values()) {
-            expiry += expiry > told.downtime.getExpiredThrough() ? length(told.downtime) : 0;
+            expiry += expiry > told.downtime.getFrom() ? length(told.downtime) : 0;
         }
         return write.toBuilder().setTtlSeconds((expiry - snapshot) / 1e6).build();
+    }
+
+    /** A mark that expired by the returned time is gone at this snapshot. A later one may last while a write is awaited. */
+    long expiredBy(long snapshot) {
+        return Math.max(snapshot - LEAST_DOWN_MICROS, Objects.requireNonNullElse(written.floor(snapshot), 0L));
     }
 
     /** What a reply at this snapshot says of an expiry, since it cannot know of later downtime. */

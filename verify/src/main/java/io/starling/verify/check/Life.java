@@ -34,11 +34,10 @@ final class Life {
             this.state = state;
         }
 
-        List<State> possibleAt(long snapshot) {
+        List<State> possibleAt(long expiredBy, long snapshot) {
             List<State> possible = new ArrayList<>(doubts);
             possible.add(state);
-            possible.replaceAll(one -> one.at(snapshot));
-            return possible;
+            return possible.stream().flatMap(one -> one.at(expiredBy, snapshot)).toList();
         }
     }
 

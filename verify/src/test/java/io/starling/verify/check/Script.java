@@ -187,12 +187,9 @@ final class Script {
         return add(Kind.CLOCK, StatusRequest.getDefaultInstance(), status.build());
     }
 
-    Script down(long from, long expiredThrough, long to) {
+    Script down(long from, long to) {
         return status(ClusterStatus.newBuilder()
-                .addDowntimes(Downtime.newBuilder()
-                        .setFrom(from)
-                        .setExpiredThrough(expiredThrough)
-                        .setTo(to)));
+                .addDowntimes(Downtime.newBuilder().setFrom(from).setTo(to)));
     }
 
     Script cutOff(long millis) {

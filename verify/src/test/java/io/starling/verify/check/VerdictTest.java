@@ -285,22 +285,25 @@ class VerdictTest {
                 new Case(
                         "a claim ages during a downtime",
                         WRONG_CLAIM,
-                        (s, bad) -> held(s).down(32, 35, 2_000_032)
+                        (s, bad) -> held(s).down(32, 2_000_032)
                                 .held(hold("2/0"), bad ? 2_000_039 : 2_000_040, bad ? 2_000_049 : 2_000_050)),
                 new Case(
                         "a claim outlives its time and the downtime",
                         WRONG_CLAIM,
-                        (s, bad) -> held(s).down(32, 35, 2_000_032)
-                                .conflict(hold("2/0"), bad ? 2_000_040 : 2_000_039, HOLDER)),
+                        (s, bad) ->
+                                held(s).down(32, 2_000_032).conflict(hold("2/0"), bad ? 2_000_040 : 2_000_039, HOLDER)),
                 new Case(
                         "a downtime revives a claim",
                         WRONG_CLAIM,
-                        (s, bad) ->
-                                held(s).down(32, bad ? 40 : 39, 2_000_032).conflict(hold("2/0"), 2_000_035, HOLDER)),
+                        (s, bad) -> held(s).down(bad ? 40 : 39, 2_000_035).conflict(hold("2/0"), 2_000_035, HOLDER)),
+                new Case(
+                        "a slow write counts as a downtime",
+                        WRONG_CLAIM,
+                        (s, bad) -> moved(s).down(30, bad ? 250_030 : 250_031)),
                 new Case(
                         "a write applies within a downtime",
                         WRONG_CLAIM,
-                        (s, bad) -> moved(s).down(bad ? 29 : 30, 35, 2_000_000)),
+                        (s, bad) -> moved(s).down(bad ? 29 : 30, 2_000_000)),
                 new Case(
                         "a fix time is moved although the clocks agree",
                         WRONG_MEMBER,
@@ -330,10 +333,18 @@ class VerdictTest {
                         WRONG_OUTCOME,
                         (s, bad) -> held(s).held(renew("1/0").setTtlSeconds(1e-6), 35, bad ? 36 : 40)),
                 new Case(
+                        "a claim outlives its time by more than the wait for a write",
+                        WRONG_MEMBER,
+                        (s, bad) -> held(s).query(
+                                        nearest(1),
+                                        bad ? 250_040 : 250_039,
+                                        A.toBuilder().addMarks("claimed").build())),
+                new Case(
                         "an unknown renewal revives a claim",
                         WRONG_MEMBER,
                         (s, bad) -> held(s).absent("c", bad ? 40 : 39)
                                 .write(renew("1/0"), UNKNOWN, 0)
+                                .write(update("b", 2, 2), APPLIED, 45)
                                 .query(
                                         nearest(1),
                                         45,

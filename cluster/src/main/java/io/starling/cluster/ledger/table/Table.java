@@ -47,7 +47,7 @@ public final class Table implements ShardWatcher.Contents {
     int sweepSlot;
     long applied;
     long snapshot;
-    MarkClock markClock = new MarkClock(0);
+    MarkClock markClock = MarkClock.START;
 
     /** That of the step under way. */
     long clockGapMicros;
@@ -119,9 +119,9 @@ public final class Table implements ShardWatcher.Contents {
     public void onStep(long last, Step next) {
         if (next.getDownMicros() > 0) {
             reach(last, null); // A replay has not done so yet, and the downtime must save no mark that had expired.
-            markClock = new MarkClock(markClock.downMicros() + next.getDownMicros());
             snapshot = markExpiry.isEmpty() ? snapshot : next.getSnapshot();
         }
+        markClock = markClock.after(next);
         keys.clock.onStep(last, next.getSnapshot());
         clockGapMicros = next.getClockGapMicros();
     }

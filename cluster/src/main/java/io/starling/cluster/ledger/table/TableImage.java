@@ -43,10 +43,10 @@ public final class TableImage implements AutoCloseable {
         forgotten = table.horizon.save();
         labelParts = (labels.length + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
-        head = ImageHead.newBuilder()
+        head = table.markClock
+                .addTo(ImageHead.newBuilder())
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
-                .setDownMicros(table.markClock.downMicros())
                 .setClonedFrom(table.clonedFrom)
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
@@ -77,7 +77,7 @@ public final class TableImage implements AutoCloseable {
         if (record.state() == ObjectRecord.FREE) {
             return Optional.empty();
         }
-        var clock = new MarkClock(head.getDownMicros());
+        var clock = MarkClock.of(head);
         LabelSet set = new LabelSet(labels[record.labels()]).at(clock.timeAt(snapshot));
         return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), clock));
     }
@@ -169,7 +169,7 @@ public final class TableImage implements AutoCloseable {
         table.keys.clock.load(head.getKeyTime());
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
-        table.markClock = new MarkClock(head.getDownMicros());
+        table.markClock = MarkClock.of(head);
         table.clonedFrom = head.getClonedFrom();
         table.slots = head.getSlots();
         table.sweepSlot = head.getSweepSlot();

@@ -1,0 +1,78 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClaimsInOutagesTest {
+    private static final List<String> NAMES = List.of("a", "b", "c");
+    private static final long TTL_MILLIS = 3000;
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+
+    @BeforeEach
+    void claim() {
+        NAMES.forEach(name -> nodes.start(name, NAMES));
+        world.runFor(millis(8000));
+        assertThat(nodes.place("a", 1)).isEqualTo(Outcome.APPLIED);
+        assertThat(nodes.write("a", claim("ride", false))).isEqualTo(Outcome.APPLIED);
+    }
+
+    /** The cuts go on, so nothing but the waiting renewal shows the outage in its first second. */
+    @ParameterizedTest(name = "the ledgers stall {0} ms before it expires, for {1} ms")
+    @CsvSource({"60, 5000", "200, 5000", "500, 5000", "900, 5000", "200, 400", "500, 900"})
+    void aClaimThatWouldExpireEarlyInAnOutageOutlivesIt(long leftMillis, long outageMillis) {
+        world.runFor(millis(TTL_MILLIS - leftMillis));
+        NAMES.forEach(name -> world.node(name).stall(Address.LEDGER, millis(outageMillis)));
+
+        Outcome renewal;
+        do {
+            renewal = nodes.write("a", claim("ride", true));
+            world.runFor(millis(10));
+        } while (renewal == Outcome.UNKNOWN || renewal == Outcome.REFUSED);
+
+        assertThat(renewal).isEqualTo(Outcome.APPLIED);
+        assertThat(nodes.write("b", claim("rival", false))).isEqualTo(Outcome.CONFLICT);
+    }
+
+    @Test
+    void aClaimEndsOnTimeWhileNobodyWrites() {
+        world.runFor(millis(TTL_MILLIS - 50));
+        assertThat(marks()).containsExactly("claimed");
+        world.runFor(millis(50));
+        marks(); // A lookup is answered from the cut before the one that it causes.
+        assertThat(marks()).isEmpty();
+    }
+
+    private List<String> marks() {
+        return nodes.<GetReply>ask(reply -> nodes.ports("b").writes().get("car", reply))
+                .orElseThrow()
+                .getObject()
+                .getMarksList();
+    }
+
+    private static Write claim(String holder, boolean renew) {
+        return Write.newBuilder()
+                .setOp(Write.Op.MARK)
+                .setId("car")
+                .setTtlSeconds(TTL_MILLIS / 1e3)
+                .setMark(Mark.newBuilder()
+                        .addAdd("claimed")
+                        .setHolder(holder)
+                        .setRenew(renew)
+                        .setKey(renew ? "" : holder))
+                .build();
+    }
+}
