@@ -11,6 +11,7 @@ import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Unpaid;
+import io.starling.cluster.wire.WriterRecord;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,6 +78,7 @@ public final class Audit {
     /** When each node last had an unpaid debt. */
     private final Map<String, Long> debtors = new TreeMap<>();
 
+    private List<WriterRecord> sealed = List.of();
     private int perRound = MOST_PER_ROUND;
 
     /** {@code onStale} runs when results turn stale. */
@@ -105,14 +107,28 @@ public final class Audit {
 
     public void onMessage(Address from, DebtMessage message) {
         take(new Debtor(from, message.getDebtor()), message.getDebtsList());
-        if (message.getDebtsCount() > 0 && message.getDebtor().isEmpty()) {
-            send(from, DebtMessage.newBuilder()); // So that it looks for no detour.
+        if (from.slot() == Address.WRITES) {
+            send(from, DebtMessage.newBuilder().setDebtor(message.getDebtor())); // It shows that this way works.
         }
         settle(message.getPaidList());
         for (Unpaid unpaid : message.getUnpaidList()) {
             Open found = open.get(unpaid.getToken());
             if (found != null && unpaid.getSnapshot() >= found.floor) {
                 onUnpaid(found);
+            }
+        }
+    }
+
+    /** Follows each cut. A gateway that has lost the leader hears of its seal through the ledger nodes, and can send its callers elsewhere in time. */
+    public void announceSeals() {
+        List<WriterRecord> before = sealed;
+        sealed = state.commit().getWritersList().stream()
+                .filter(WriterRecord::getSealed)
+                .toList();
+        for (WriterRecord log : sealed) {
+            if (!before.contains(log)) {
+                var message = DebtMessage.newBuilder().setDebtor(log.getNode()).setSealed(log);
+                state.configuration().keepers().forEach(node -> send(new Address(node, Address.WRITES), message));
             }
         }
     }

@@ -8,7 +8,6 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
-import io.starling.cluster.wire.Envelope;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** One node's debts. It hands those that are due to the leader, oldest first and a limited number at a time. */
 public final class Debts {
@@ -41,19 +39,12 @@ public final class Debts {
     /** A message may be lost, and a new leader knows of no debts. */
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
 
-    /** The leader answers each message, so after this long it has missed a whole round. */
-    private static final long SILENCE_NANOS = RESEND_NANOS * 3 / 2;
-
-    /**
-     * Until a debt is this old, a node that pauses or has lost the leader counts as lost. Senders take about a second to leave
-     * it, and that failover should not make all results stale.
-     */
+    /** A pause gives no more time to a debt of this age, so that a node which keeps pausing hides no sender. */
     private static final long FAILOVER_NANOS = SECONDS.toNanos(2);
 
     /** A node that has had no turn for this long was paused. */
     private static final long PAUSE_NANOS = MILLISECONDS.toNanos(200);
 
-    private static final int DETOURS_PER_PACKET = 4;
     private static final int MOST_WAITING_BYTES = 2 << 20;
     private static final int MOST_HANDED_BYTES = 64 << 10;
     private static final int OVERHEAD_BYTES = 100;
@@ -84,7 +75,7 @@ public final class Debts {
     }
 
     private final Env env;
-    private final Supplier<Set<String>> peers;
+    private final WayToLeader way;
 
     // Guarded by this.
     private final PriorityQueue<Entry> waiting =
@@ -98,19 +89,15 @@ public final class Debts {
     private final Map<Long, Entry> handed = new LinkedHashMap<>();
     private final Set<Entry> unsent = new LinkedHashSet<>();
     private volatile int handedCount;
-    private @Nullable Address leader;
     private long resendNanos;
-    private long answeredNanos;
     private long receiptNanos;
-    private int detourTurn;
     private long turnNanos;
     private long wokeNanos;
 
     /** @param peers nodes through which to try when the leader does not answer */
     public Debts(Env env, Supplier<Set<String>> peers) {
         this.env = env;
-        this.peers = peers;
-        answeredNanos = env.nanos();
+        way = new WayToLeader(env, peers);
         receiptNanos = env.nanos();
         turnNanos = env.nanos();
         wokeNanos = env.nanos();
@@ -154,20 +141,20 @@ public final class Debts {
 
     /** That node leads now, or has been elected again. */
     public void onLeader(String node) {
-        leader = new Address(node, Address.SEQUENCER);
+        way.onLeader(node);
         resendNanos = env.nanos();
         handOver();
     }
 
     /** Takes the leader's findings, and passes on what goes between the leader and a node that cannot reach it. */
-    public void onMessage(DebtMessage message) {
+    public void onMessage(Address from, DebtMessage message) {
         String debtor = message.getDebtor();
         if (debtor.isEmpty() || debtor.equals(env.self().node())) {
-            answeredNanos = debtor.isEmpty() ? env.nanos() : answeredNanos;
+            resendNanos = way.onAnswer(from) ? env.nanos() : resendNanos;
             receiptNanos = message.getPaidCount() > 0 ? env.nanos() : receiptNanos;
             message.getPaidList().forEach(handed::remove);
         } else {
-            send(message.getDebtsCount() > 0 ? leader : new Address(debtor, Address.WRITES), message);
+            way.passOn(from, message);
         }
     }
 
@@ -204,38 +191,18 @@ public final class Debts {
         takeDue(now);
         handedCount = handed.size();
         int bytes = 0;
-        boolean lasting = false;
         for (Iterator<Entry> next = unsent.iterator(); next.hasNext() && bytes < PACKET_BYTES; next.remove()) {
             Entry entry = next.next();
             if (handed.containsKey(entry.token)) {
                 Debt debt = entry.at(now).build();
                 message.addDebts(debt);
                 bytes += debt.getSerializedSize();
-                lasting |= entry.outlastsFailover(now);
             }
         }
         if (message.getDebtsCount() > 0) {
-            send(leader, message.build());
+            way.send(message);
         }
-        if (lasting && now - answeredNanos > SILENCE_NANOS) {
-            sendByDetours(message.setDebtor(env.self().node()).build());
-        }
-    }
-
-    private void sendByDetours(DebtMessage message) {
-        List<String> others = peers.get().stream()
-                .filter(node -> !node.equals(env.self().node()))
-                .toList();
-        for (int sent = 0; sent < Math.min(DETOURS_PER_PACKET, others.size()); sent++) {
-            detourTurn = (detourTurn + 1) % others.size();
-            send(new Address(others.get(detourTurn), Address.WRITES), message);
-        }
-    }
-
-    private void send(@Nullable Address to, DebtMessage message) {
-        if (to != null) {
-            env.send(to, Envelope.newBuilder().setDebts(message).build());
-        }
+        way.review(RESEND_NANOS);
     }
 
     private synchronized boolean takeDroppedAny() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.ShardMap;
@@ -109,6 +110,16 @@ final class GatewayLog {
         if (record.getSealed()) {
             takeBackVoid();
             end();
+        }
+    }
+
+    /** Takes a seal that has come by way of another node, and so in no order with the cutter's own word. */
+    void onSealed(WriterRecord record) {
+        if (log != null && log.getId() == record.getId()) {
+            onRecord(record);
+        }
+        if (log == null) {
+            turnAwayLive();
         }
     }
 
@@ -218,6 +229,15 @@ final class GatewayLog {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
         if (log != null) {
             refuse(loads, LONGEST_HOLD_NANOS, "The load is more than the cluster takes. Send the writes again.");
+        } else {
+            turnAwayLive();
+        }
+    }
+
+    /** Without a log, a live write waits only while its sender still has the time to retry it elsewhere unnoticed. */
+    private void turnAwayLive() {
+        while (!live.isEmpty() && env.nanos() - live.getFirst().admittedNanos >= Debts.GRACE_NANOS / 3) {
+            live.removeFirst().turnAway("The node is out of touch with its cluster's leader. Try another node.");
         }
     }
 

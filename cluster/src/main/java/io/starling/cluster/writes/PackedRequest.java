@@ -107,18 +107,23 @@ final class PackedRequest {
 
     /** For one that is in no batch which may still be committed. */
     void refuse(String why) {
-        fail(Outcome.REFUSED, why);
+        fail(Outcome.REFUSED, why, RETRY_AFTER_MS);
+    }
+
+    /** Refuses one that another node can take at once. */
+    void turnAway(String why) {
+        fail(Outcome.REFUSED, why, 1);
     }
 
     /** For one that may apply, but not after this snapshot. */
     void giveUp(String why, long until) {
         outcomes.setUntil(until);
-        fail(Outcome.UNKNOWN, why);
+        fail(Outcome.UNKNOWN, why, RETRY_AFTER_MS);
     }
 
-    private void fail(Outcome outcome, String why) {
+    private void fail(Outcome outcome, String why, int retryAfterMs) {
         fill(outcome, 0);
-        outcomes.setFailure(why, RETRY_AFTER_MS);
+        outcomes.setFailure(why, retryAfterMs);
         reply(0);
     }
 

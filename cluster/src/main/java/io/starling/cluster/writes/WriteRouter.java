@@ -22,6 +22,7 @@ import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
+import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Report;
@@ -121,10 +122,18 @@ public final class WriteRouter implements Actor, WritePort {
             case VIEW -> onView(message.getView());
             case CUTS -> onNotice(from, message.getCuts());
             case REPORT -> onReport(message.getReport());
-            case DEBTS -> debts.onMessage(message.getDebts());
+            case DEBTS -> onDebts(from, message.getDebts());
             case LEDGER -> onLedgerMessage(from, message.getLedger());
             case KEEP_ALIVE -> KeepAlives.send(env, from);
             default -> {}
+        }
+    }
+
+    private void onDebts(Address from, DebtMessage message) {
+        if (message.getSealed().getNode().equals(env.self().node())) {
+            log.onSealed(message.getSealed());
+        } else {
+            debts.onMessage(from, message);
         }
     }
 

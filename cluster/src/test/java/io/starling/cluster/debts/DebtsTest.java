@@ -182,11 +182,11 @@ class DebtsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneWhoStaysOnANodeThatReachesOnlyAFollowerDoesSoAfterTwoSeconds(boolean hearsTheOthers) {
+    void oneWhoStaysOnANodeThatReachesOnlyAFollowerDoesSoToo(boolean hearsTheOthers) {
         var senders = new Senders(5);
         cutFromAllBut(senders.bystander, hearsTheOthers, senders);
         Runnable drive = () -> senders.send(senders.victim, Kind.LIVE, 0, request(fleet("car", 20, ++seq)));
-        senders.run(2300, drive);
+        senders.run(460, drive);
         assertThat(senders.run(25_000, drive)).containsOnly(true);
         assertThat(senders.nodes.status(senders.bystander).orElseThrow().getProblemsList())
                 .anyMatch(problem -> problem.startsWith("Live writes that were sent to " + senders.victim));
@@ -194,14 +194,24 @@ class DebtsTest {
         assertThat(senders.run(1000)).endsWith(false);
     }
 
-    @Test
-    void oneWhoLeavesSuchANodeAfterASecondMakesNothingStale() {
+    /** It waits for the reply and for the delay in that, and pauses, as the Python and TypeScript clients do. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 60", "false, 200", "false, 400", "false, 1000", "true, 0", "true, 200", "true, 400"
+    })
+    void oneWhoLeavesSuchANodeWhenItRefusesMakesNothingStale(boolean hearsTheOthers, int afterCutMs) {
         var senders = new Senders(5);
-        cutFromAllBut(senders.bystander, false, senders);
-        senders.send(senders.victim, Kind.LIVE, 0, request(report("car", 1)));
-        assertThat(senders.run(1400)).containsOnly(false);
-        senders.apply(report("car", 1));
-        assertThat(senders.run(5000)).containsOnly(false);
+        cutFromAllBut(senders.bystander, hearsTheOthers, senders);
+        List<Boolean> marks = senders.run(afterCutMs);
+
+        var reply = senders.send(senders.victim, Kind.LIVE, 0, request(fleet("car", 20, 1)));
+        while (reply.isEmpty()) {
+            marks.addAll(senders.run(Senders.STEP_MS));
+        }
+        marks.addAll(senders.run(reply.get(0).getRetryAfterMs() + 50));
+        senders.apply(fleet("car", 20, 1));
+
+        marks.addAll(senders.run(5000));
+        assertThat(marks).containsOnly(false);
     }
 
     @Test
