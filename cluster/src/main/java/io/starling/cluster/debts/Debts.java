@@ -139,6 +139,11 @@ public final class Debts {
         turnNanos = now;
     }
 
+    /** Whether senders who waited through a pause of this node still have time for their retries. */
+    boolean hasJustWoken() {
+        return env.nanos() - wokeNanos < GRACE_NANOS;
+    }
+
     /** That node leads now, or has been elected again. */
     public void onLeader(String node) {
         way.onLeader(node);
@@ -225,7 +230,7 @@ public final class Debts {
 
     /** The senders who waited through a pause learn only at its end that they must try again. */
     private boolean isDue(Entry entry, long nowNanos) {
-        return nowNanos - wokeNanos < GRACE_NANOS ? entry.outlastsFailover(nowNanos) : nowNanos - entry.dueNanos >= 0;
+        return hasJustWoken() ? entry.outlastsFailover(nowNanos) : nowNanos - entry.dueNanos >= 0;
     }
 
     private Entry takeOldest() {

@@ -30,6 +30,10 @@ public final class ShardMap {
         return shardsByNode;
     }
 
+    public List<String> copies(int shard) {
+        return shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
+    }
+
     /** Where to read the shard: at its first copy, and with each further attempt at the next. */
     public Optional<String> reader(int shard, int attempt) {
         return reader(shard, attempt, Set.of());
@@ -37,7 +41,7 @@ public final class ShardMap {
 
     /** The same among the copies that are not shunned, if there are any. */
     public Optional<String> reader(int shard, int attempt, Set<String> shunned) {
-        List<String> all = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
+        List<String> all = copies(shard);
         List<String> replicas = shunned.containsAll(all)
                 ? all
                 : all.stream().filter(node -> !shunned.contains(node)).toList();

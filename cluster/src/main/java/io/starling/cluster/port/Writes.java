@@ -3,13 +3,10 @@ package io.starling.cluster.port;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
-import io.starling.api.Varints;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
-import java.io.ByteArrayOutputStream;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 
 /** An encoded {@link WriteRequest}. Its writes are only counted here, so that a request that is refused costs little. */
 public final class Writes {
@@ -19,7 +16,6 @@ public final class Writes {
     }
 
     private static final int OP_TAG = Write.OP_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
-    private static final byte ENTRY_TAG = WriteRequest.WRITES_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
     private final byte[] bytes;
     private final int length;
@@ -121,20 +117,6 @@ public final class Writes {
 
     public int bytes() {
         return length;
-    }
-
-    /** A request with only the entries at these indexes. */
-    public Writes only(IntPredicate picked) {
-        var some = new ByteArrayOutputStream();
-        byte[] head = new byte[1 + Long.BYTES];
-        head[0] = ENTRY_TAG;
-        forEach((index, entry, from, to) -> {
-            if (picked.test(index)) {
-                some.write(head, 0, Varints.put(head, 1, to - from));
-                some.write(entry, from, to - from);
-            }
-        });
-        return new Writes(some.toByteArray(), some.size());
     }
 
     public void forEach(Reader reader) {

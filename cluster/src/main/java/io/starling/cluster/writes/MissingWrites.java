@@ -2,48 +2,43 @@ package io.starling.cluster.writes;
 
 import io.starling.cluster.debts.Debts;
 import io.starling.cluster.debts.Debts.Owed;
+import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 
-/**
- * Turns live requests that have not applied here into debts. Any thread may call it.
- *
- * <p>While there are few debts, every write becomes one. In overload each request still leaves some, so a sender that is
- * stuck is never hidden by many that are not.
- */
+/** Turns every write of a live request that has not applied here into a debt. Any thread may call it. */
 final class MissingWrites {
-    private static final int FEW_DEBTS = 1024;
-    private static final int LEAST_PER_REQUEST = 2;
-    private static final int MOST_BYTES_PER_REQUEST = 128 << 10;
+    /** So many stand for a request that results wait for anyway, during the time that it spent on its way here. */
+    private static final int FEW_WRITES = 2;
 
     private final Debts debts;
+    private final Sieve sieve;
     private final Packers packers;
 
-    /** So that other writes are picked from each retry. */
+    /** So that other writes are picked each time. */
     private final AtomicInteger turn = new AtomicInteger();
 
-    MissingWrites(Debts debts, Packers packers) {
+    MissingWrites(Debts debts, Sieve sieve, Packers packers) {
         this.debts = debts;
+        this.sieve = sieve;
         this.packers = packers;
     }
 
-    /** The request was not let in, so its writes have not been checked. Only a sample is, unless that has no valid one. */
+    /** The request was not let in, so its writes have not been checked. */
     void onRefused(Writes request, long sentNanos, long nowNanos) {
-        Writes some = request.only(sample(request.count(), request.bytes())::has);
-        List<Owed> writes = pack(some, rows -> rows.pick(Sample.ALL));
-        if (writes.isEmpty() && some.count() < request.count()) {
-            writes = pack(request, this::pick);
+        if (!sieve.isStaleUntil(lapseNanos(nowNanos))) {
+            SortedRows rows = packers.pack(request, true, new EncodedReply(request, () -> 0));
+            owe(rows, sentNanos, nowNanos);
+            packers.recycle(rows, request.count());
         }
-        owe(writes, sentNanos, nowNanos);
     }
 
     /** The request was let in, and has ended as {@code refused} or {@code unknown}. */
     void onFailed(PackedRequest request, long nowNanos) {
         if (request.isLive()) {
-            owe(pick(request.rows), request.sentNanos, nowNanos);
+            owe(request.rows, request.sentNanos, nowNanos);
         }
     }
 
@@ -51,11 +46,18 @@ final class MissingWrites {
      * The request has no outcome yet. Once the gateway's log is sealed, nothing else makes results wait for it.
      *
      * @param periodNanos how soon this is called again, if it still has none
+     * @param sealed whether the log may be sealed
      */
-    void onUnanswered(PackedRequest request, long nowNanos, long periodNanos) {
+    void onUnanswered(PackedRequest request, long nowNanos, long periodNanos, boolean sealed) {
         long dueNanos = request.sentNanos + Debts.GRACE_NANOS;
-        if (request.isLive() && dueNanos - nowNanos < periodNanos) {
-            Sample few = Sample.of(LEAST_PER_REQUEST, request.rows.count(), turn.getAndIncrement());
+        if (!request.isLive() || request.owed || dueNanos - nowNanos >= 2 * periodNanos) {
+            return;
+        }
+        if (sealed) {
+            request.owed = true;
+            owe(request.rows, request.sentNanos, nowNanos);
+        } else if (dueNanos - nowNanos < periodNanos) {
+            Sample few = Sample.of(FEW_WRITES, request.rows.count(), turn.getAndIncrement());
             debts.add(request.rows.pick(few), dueNanos, nowNanos + 3 * periodNanos);
         }
     }
@@ -72,24 +74,11 @@ final class MissingWrites {
         }
     }
 
-    private void owe(List<Owed> writes, long sentNanos, long nowNanos) {
-        debts.add(writes, sentNanos + Debts.GRACE_NANOS, nowNanos + Debts.GIVEN_UP_NANOS + Debts.GRACE_NANOS);
+    private void owe(SortedRows rows, long sentNanos, long nowNanos) {
+        sieve.add(rows.pick(Sample.ALL), sentNanos + Debts.GRACE_NANOS, lapseNanos(nowNanos));
     }
 
-    private List<Owed> pack(Writes request, Function<SortedRows, List<Owed>> picking) {
-        SortedRows rows = packers.pack(request, true, new EncodedReply(request, () -> 0));
-        List<Owed> picked = picking.apply(rows);
-        packers.recycle(rows, request.count());
-        return picked;
-    }
-
-    private List<Owed> pick(SortedRows rows) {
-        return rows.pick(sample(rows.count(), rows.bytes()));
-    }
-
-    private Sample sample(int writes, int bytes) {
-        long affordable = (long) writes * MOST_BYTES_PER_REQUEST / Math.max(1, bytes);
-        int wanted = (int) Math.min(affordable, FEW_DEBTS - debts.count());
-        return Sample.of(Math.max(LEAST_PER_REQUEST, wanted), writes, turn.getAndIncrement());
+    private static long lapseNanos(long failedNanos) {
+        return failedNanos + Debts.GIVEN_UP_NANOS + Debts.GRACE_NANOS;
     }
 }

@@ -22,6 +22,9 @@ final class PackedRequest {
     /** Valid until the reply. */
     final SortedRows rows;
 
+    /** Whether all its writes are debts already. */
+    boolean owed;
+
     private final EncodedReply outcomes;
     private final Listener listener;
     private final Consumer<ByteString> reply;

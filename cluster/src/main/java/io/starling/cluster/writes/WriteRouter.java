@@ -6,6 +6,7 @@ import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.debts.Debts;
+import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -42,6 +43,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final Packers packers;
     private final Entrance entrance;
     private final Debts debts;
+    private final Sieve sieve;
     private final MissingWrites missing;
     private final OfferedRate rate;
     private final RequestQueue requests;
@@ -49,6 +51,11 @@ public final class WriteRouter implements Actor, WritePort {
     private final SourceDesk sources;
     private final Beats beats;
     private final LedgerReads reads;
+
+    private int growthLimit;
+
+    /** The log is known to have been open at this time. */
+    private long openNanos;
 
     private boolean ticking;
     private long tickDueNanos;
@@ -59,7 +66,8 @@ public final class WriteRouter implements Actor, WritePort {
         rate = new OfferedRate(env, TICK_NANOS);
         debts = new Debts(env, () -> shardMap.shardsByNode().keySet());
         packers = new Packers(env);
-        missing = new MissingWrites(debts, packers);
+        sieve = new Sieve(env, debts, shardMap::copies, () -> growthLimit);
+        missing = new MissingWrites(debts, sieve, packers);
         requests = new RequestQueue(env, this::onArrivals);
         entrance = new Entrance(env, lease, packers, requests, missing);
         log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
@@ -132,7 +140,10 @@ public final class WriteRouter implements Actor, WritePort {
     private void onDebts(Address from, DebtMessage message) {
         if (message.getSealed().getNode().equals(env.self().node())) {
             log.onSealed(message.getSealed());
+        } else if (from.slot() == Address.LEDGER) {
+            sieve.onFindings(message);
         } else {
+            sieve.onHeard();
             debts.onMessage(from, message);
         }
     }
@@ -162,6 +173,8 @@ public final class WriteRouter implements Actor, WritePort {
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
                 Envelope.newBuilder().setCut(cut).build());
+        growthLimit = notice.getGrowthLimit();
+        openNanos = notice.getWriter().getSealed() ? openNanos : cut.getAskedNanos();
         log.onLimit(notice.getGrowthLimit());
         log.onRecord(notice.getWriter());
         log.resend(false);
@@ -220,7 +233,8 @@ public final class WriteRouter implements Actor, WritePort {
         }
         log.expire();
         long now = env.nanos();
-        log.forEachUnanswered(request -> missing.onUnanswered(request, now, TICK_NANOS));
+        boolean mayBeSealed = now - openNanos > 2 * TICK_NANOS;
+        log.forEachUnanswered(request -> missing.onUnanswered(request, now, TICK_NANOS, mayBeSealed));
         long perSecond = rate.report(entrance.takeOffered());
         if (!log.isIdle() || requests.bytes() > 0) {
             beats.want();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
@@ -132,6 +133,54 @@ class DebtsTest {
         senders.refuse(report("stuck", 1));
         senders.run(480, crowd);
         assertThat(senders.run(1000, crowd)).containsOnly(true);
+    }
+
+    @Test
+    void tagsThatNobodySendsAgainAreNotHiddenAmongManyReportsWhoseRetriesApply() {
+        var senders = new Senders(3);
+        Runnable crowd = () -> {
+            senders.refuse(fleet("car", 1500, ++seq));
+            senders.apply(fleet("car", 1500, seq));
+        };
+        assertThat(senders.run(1000, crowd)).containsOnly(false);
+        Write[] writes = fleet("car", 1500, ++seq);
+        writes[777] = tagged(writes[777]);
+        senders.refuse(writes);
+        senders.run(480, crowd);
+        assertThat(senders.run(1000, crowd)).containsOnly(true);
+        senders.apply(writes[777]);
+        senders.run(600, crowd);
+        assertThat(senders.run(500, crowd)).containsOnly(false);
+    }
+
+    @Test
+    void norInARequestThatWaitsBehindASealedLog() {
+        var senders = new Senders(5);
+        cutFromAllButTheLeader(senders);
+        Write[] writes = fleet("car", 500, 1);
+        writes[333] = tagged(writes[333]);
+        senders.world.network().cut(senders.leader, senders.victim);
+        senders.send(senders.victim, Kind.LIVE, 0, request(writes));
+        senders.apply(fleet("car", 500, 2));
+        senders.run(480);
+        assertThat(senders.run(2000)).containsOnly(true);
+    }
+
+    @Test
+    void aLostCopyDoesNotHoldUpTheCheckOfManyRefusals() {
+        var senders = new Senders(5);
+        senders.all.stream()
+                .filter(node -> !List.of(senders.leader, senders.victim, senders.bystander)
+                        .contains(node))
+                .findFirst()
+                .ifPresent(node -> senders.world.node(node).powerLoss());
+        senders.refuse(fleet("car", 30_000, 1));
+        senders.apply(fleet("car", 30_000, 1));
+        assertThat(senders.run(1500)).containsOnly(false);
+    }
+
+    private static Write tagged(Write report) {
+        return report.toBuilder().setTags(Tags.newBuilder().addValues("free")).build();
     }
 
     @Test

@@ -1,0 +1,44 @@
+package io.starling.cluster.debts;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.debts.Debts.Owed;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The debts of one request in one array, so that a node can keep very many. */
+final class Bundle {
+    private static final int OVERHEAD_BYTES = 120;
+
+    final long dueNanos;
+    final long lapseNanos;
+
+    /** From when results are stale unless all of it has been found paid. */
+    final long lateNanos;
+
+    private final ByteBuffer rows;
+
+    Bundle(List<Owed> writes, long dueNanos, long lateNanos, long lapseNanos) {
+        this.dueNanos = dueNanos;
+        this.lateNanos = lateNanos;
+        this.lapseNanos = lapseNanos;
+        rows = ByteBuffer.allocate(writes.stream()
+                .mapToInt(owed -> 1 + Integer.BYTES + owed.row().size())
+                .sum());
+        for (Owed owed : writes) {
+            owed.row().copyTo(rows.put((byte) owed.shard()).putInt(owed.row().size()));
+        }
+        rows.flip();
+    }
+
+    int bytes() {
+        return OVERHEAD_BYTES + rows.capacity();
+    }
+
+    boolean hasNext() {
+        return rows.hasRemaining();
+    }
+
+    Owed next() {
+        return new Owed(rows.get(), ByteString.copyFrom(rows, rows.getInt()));
+    }
+}

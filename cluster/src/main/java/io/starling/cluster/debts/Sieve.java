@@ -1,0 +1,242 @@
+package io.starling.cluster.debts;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.debts.Debts.Owed;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.wire.Debt;
+import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Envelope;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the debts that are too many for the leader, and asks the copies about them itself. Most have been paid by a retry.
+ * The others go on to {@link Debts} as that has room.
+ *
+ * <p>No write is taken for paid unchecked. Results are stale while the sieve is behind, and for the whole life of a debt
+ * that it had no room for.
+ */
+public final class Sieve {
+    /** The leader checks so many of one node in time. */
+    private static final int FEW_DEBTS = 1024;
+
+    private static final int MOST_ASKED_BYTES = 128 << 10;
+    private static final long MOST_KEPT_BYTES = 64 << 20;
+    private static final int ROOM_PARTS = 16;
+
+    /** While nothing gets paid the ledger may be overloaded, so it is asked about only so many. */
+    private static final int PROBES = 16;
+
+    /** One for each copy. */
+    private static final int TRIES = 3;
+
+    private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+    /** The usual time for a check. It starts so long before a debt is due. */
+    private static final long CHECK_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final class Asked {
+        final Owed owed;
+        final Bundle bundle;
+        String copy = "";
+        int ticks;
+
+        Asked(Bundle bundle) {
+            this.bundle = bundle;
+            owed = bundle.next();
+        }
+    }
+
+    private final Env env;
+    private final Debts debts;
+    private final IntFunction<List<String>> copies;
+    private final IntSupplier growthLimit;
+    private final long mostKeptBytes;
+
+    // Guarded by this.
+    private final PriorityQueue<Bundle> kept =
+            new PriorityQueue<>((one, other) -> Long.signum(one.lateNanos - other.lateNanos));
+    private long keptBytes;
+    private long staleUntilNanos;
+    private boolean ticking;
+
+    // Only the actor's thread uses these.
+    private final Map<Long, Asked> asked = new LinkedHashMap<>();
+
+    /** For each node that has left a debt open, the number of that failure. The oldest is asked first. */
+    private final Map<String, Long> failures = new HashMap<>();
+
+    private long failed;
+    private final Map<String, DebtMessage.Builder> questions = new TreeMap<>();
+    private int askedBytes;
+    private long lastToken;
+    private boolean probing;
+    private int silentTicks;
+    private long excusedUntilNanos;
+
+    /** @param copies gives the nodes that keep a shard */
+    public Sieve(Env env, Debts debts, IntFunction<List<String>> copies, IntSupplier growthLimit) {
+        this.env = env;
+        this.debts = debts;
+        this.copies = copies;
+        this.growthLimit = growthLimit;
+        mostKeptBytes = Math.min(MOST_KEPT_BYTES, env.room().limitBytes() / ROOM_PARTS);
+        staleUntilNanos = env.nanos();
+        excusedUntilNanos = env.nanos();
+        lastToken = env.incarnation();
+    }
+
+    /** Whether results are stale until this time whatever is added. Any thread may ask. */
+    public synchronized boolean isStaleUntil(long nanos) {
+        return staleUntilNanos - nanos >= 0;
+    }
+
+    /** Takes what {@link Debts#add} does, but any number. Any thread may call it. */
+    public void add(List<Owed> writes, long dueNanos, long lapseNanos) {
+        long now = env.nanos();
+        var bundle = new Bundle(writes, dueNanos, now + Math.max(dueNanos - now + TICK_NANOS, CHECK_NANOS), lapseNanos);
+        if (debts.count() + writes.size() <= FEW_DEBTS && bundle.bytes() <= MOST_ASKED_BYTES) {
+            debts.add(writes, dueNanos, lapseNanos);
+        } else if (bundle.hasNext()) {
+            keep(bundle);
+        }
+    }
+
+    private synchronized void keep(Bundle bundle) {
+        if (keptBytes + bundle.bytes() <= mostKeptBytes) {
+            kept.add(bundle);
+            charge(bundle.bytes());
+        } else if (!isStaleUntil(bundle.lapseNanos)) {
+            // A little longer, so that the refusals which follow need not be read.
+            staleUntilNanos = bundle.lapseNanos + CHECK_NANOS;
+            debts.add(List.of(Owed.UNNAMED), bundle.dueNanos, staleUntilNanos);
+        }
+        if (!ticking) {
+            ticking = true;
+            env.execute(this::tick);
+        }
+    }
+
+    /** Takes a copy's answer. The copy may be this node's own, and cut off with it, so only a payment shows touch. */
+    public void onFindings(DebtMessage findings) {
+        if (findings.getPaidCount() > 0) {
+            onHeard();
+        }
+        int before = asked.size();
+        for (long token : findings.getPaidList()) {
+            Asked paid = asked.remove(token);
+            askedBytes -= paid == null ? 0 : paid.owed.row().size();
+        }
+        if (probing && asked.size() < before) {
+            probing = false;
+            asked.forEach(this::ask);
+        }
+        askAboutMore();
+    }
+
+    /** The leader has answered. A node that was out of touch gets time to catch up. */
+    public void onHeard() {
+        excusedUntilNanos = isInTouch() ? excusedUntilNanos : env.nanos() + Debts.GRACE_NANOS;
+        silentTicks = 0;
+    }
+
+    private boolean isInTouch() {
+        return silentTicks * TICK_NANOS <= CHECK_NANOS;
+    }
+
+    private void tick() {
+        debts.onTurn();
+        long now = env.nanos();
+        silentTicks = asked.isEmpty() ? 0 : silentTicks + 1;
+        asked.values().removeIf(each -> now - each.bundle.lapseNanos >= 0 || (++each.ticks > TRIES && handsOn(each)));
+        askedBytes =
+                asked.values().stream().mapToInt(each -> each.owed.row().size()).sum();
+        askOtherCopies();
+        askAboutMore();
+        if (isBehind(now) && isInTouch() && now - excusedUntilNanos >= 0 && !debts.hasJustWoken()) {
+            debts.add(List.of(Owed.UNNAMED), now, now + CHECK_NANOS);
+        }
+        if (goesOnTicking()) {
+            env.schedule(TICK_NANOS, this::tick);
+        }
+    }
+
+    private boolean handsOn(Asked unpaid) {
+        boolean hasRoom = debts.count() < FEW_DEBTS;
+        if (hasRoom) {
+            debts.add(List.of(unpaid.owed), unpaid.bundle.dueNanos, unpaid.bundle.lapseNanos);
+        }
+        return hasRoom;
+    }
+
+    /** The copy that was asked may be lost, or behind the others. */
+    private void askOtherCopies() {
+        var overdue = asked.entrySet().stream()
+                .filter(each -> each.getValue().ticks > 1)
+                .limit(PROBES)
+                .toList();
+        overdue.forEach(each -> failures.put(each.getValue().copy, ++failed));
+        overdue.forEach(each -> ask(each.getKey(), each.getValue()));
+        probing = !overdue.isEmpty();
+    }
+
+    private void askAboutMore() {
+        for (Asked next = takeNext(); next != null; next = takeNext()) {
+            asked.put(++lastToken, next);
+            askedBytes += next.owed.row().size();
+            ask(lastToken, next);
+        }
+        questions.forEach((node, question) -> env.send(
+                new Address(node, Address.LEDGER),
+                Envelope.newBuilder()
+                        .setDebts(question.setGrowthLimit(growthLimit.getAsInt()))
+                        .build()));
+        questions.clear();
+    }
+
+    private void ask(long token, Asked about) {
+        int shard = about.owed.shard();
+        about.copy = copies.apply(shard).stream()
+                .min(Comparator.comparing(node -> failures.getOrDefault(node, 0L)))
+                .orElse("");
+        if (!about.copy.isEmpty()) {
+            questions
+                    .computeIfAbsent(about.copy, node -> DebtMessage.newBuilder())
+                    .addDebts(Debt.newBuilder().setToken(token).setShard(shard).setRow(about.owed.row()));
+        }
+    }
+
+    private synchronized @Nullable Asked takeNext() {
+        long now = env.nanos();
+        while (!kept.isEmpty() && (!kept.element().hasNext() || now - kept.element().lapseNanos >= 0)) {
+            charge(-kept.remove().bytes());
+        }
+        boolean isTime = !kept.isEmpty() && kept.element().lateNanos - now <= CHECK_NANOS + TICK_NANOS;
+        return isTime && askedBytes < MOST_ASKED_BYTES ? new Asked(kept.element()) : null;
+    }
+
+    private synchronized boolean isBehind(long nowNanos) {
+        return asked.values().stream().anyMatch(each -> nowNanos - each.bundle.lateNanos >= 0)
+                || (!kept.isEmpty() && nowNanos - kept.element().lateNanos >= 0);
+    }
+
+    private synchronized boolean goesOnTicking() {
+        ticking = !kept.isEmpty() || !asked.isEmpty();
+        return ticking;
+    }
+
+    private void charge(long bytes) {
+        keptBytes += bytes;
+        env.room().charge(bytes);
+    }
+}
