@@ -1,0 +1,109 @@
+package io.starling.model;
+
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceDelete;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.Query;
+
+/** What makes a fence valid, whichever interface it came through. Each check throws {@link BadInput}. */
+public final class FenceRules {
+    /** Stored in one cluster. */
+    public static final int FENCES = 2_000_000;
+
+    /** Of all a fence's rings together. It travels in one batch of writes. */
+    public static final int CORNERS = 12_000;
+
+    /** The name of a fence, a channel or a forwarder. */
+    public static final int NAME_BYTES = 128;
+
+    /** {@code leaveAfterSeconds} and {@code dwellSeconds}: 30 days. */
+    public static final int WAIT_SECONDS = 2_592_000;
+
+    /** In one gRPC request. */
+    public static final int OPS = 10_000;
+
+    /** Stored in one cluster. */
+    public static final int FORWARDERS = 256;
+
+    private FenceRules() {}
+
+    public static void check(FenceOp op) {
+        QueryRules.checkKnown("the operation", op);
+        switch (op.getOpCase()) {
+            case PUT -> check(op.getPut());
+            case DELETE -> check(op.getDelete());
+            case OP_NOT_SET -> throw new BadInput("an operation needs one of put and delete");
+        }
+    }
+
+    public static void check(Fence fence) {
+        QueryRules.checkKnown("the fence", fence);
+        checkName("fence", fence.getName());
+        checkVersion(fence.hasVersion(), fence.getVersion());
+        checkName("channel", fence.getChannel());
+        long corners = fence.getWithin().getPolygonsList().stream()
+                .flatMap(polygon -> polygon.getRingsList().stream())
+                .mapToLong(ring -> ring.getLonLatCount() / 2)
+                .sum();
+        if (corners > CORNERS) {
+            throw BadInput.of("within has %d corners, over a fence's limit of %d; simplify it", corners, CORNERS);
+        }
+        QueryRules.check(query(fence));
+        checkWait("leaveAfterSeconds", fence.getLeaveAfterSeconds());
+        checkWait("dwellSeconds", fence.getDwellSeconds());
+    }
+
+    /** Leaves the cursor to the gateway, which knows the cluster that it must name. */
+    public static void check(Forwarder forwarder) {
+        QueryRules.checkKnown("the forwarder", forwarder);
+        checkName("forwarder", forwarder.getName());
+        checkName("channel", forwarder.getChannel());
+        QueryRules.checkWhole("version", forwarder.getVersion());
+    }
+
+    public static void checkName(String field, String name) {
+        if (name.isEmpty()) {
+            throw BadInput.of("%s is missing or empty", field);
+        }
+        QueryRules.checkText(field, name, NAME_BYTES);
+        if (name.chars().anyMatch(Character::isISOControl)) {
+            throw BadInput.of("%s must have no control characters, but is %s", field, BadInput.quote(name));
+        }
+    }
+
+    /** The query that has the fence's shape and filter. */
+    public static Query query(Fence fence) {
+        var query = Query.newBuilder().setFilter(fence.getFilter());
+        switch (fence.getShapeCase()) {
+            case CIRCLE -> query.setCircle(fence.getCircle());
+            case WITHIN -> query.setWithin(fence.getWithin());
+            case SHAPE_NOT_SET -> throw new BadInput("a fence needs one of circle and within");
+        }
+        return query.build();
+    }
+
+    /** The fence that an operation is about. */
+    public static String name(FenceOp op) {
+        return op.hasPut() ? op.getPut().getName() : op.getDelete().getName();
+    }
+
+    private static void check(FenceDelete delete) {
+        QueryRules.checkKnown("the delete", delete);
+        checkName("fence", delete.getName());
+        checkVersion(delete.hasVersion(), delete.getVersion());
+    }
+
+    private static void checkVersion(boolean present, long version) {
+        if (!present) {
+            throw new BadInput("version is missing; give 1 at first, and a higher one with each change");
+        }
+        QueryRules.checkWhole("version", version);
+    }
+
+    private static void checkWait(String field, double seconds) {
+        if (!(seconds >= 0 && seconds <= WAIT_SECONDS)) {
+            throw BadInput.of("%s must be from 0 to %d, but is %s", field, WAIT_SECONDS, seconds);
+        }
+    }
+}
