@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Address;
@@ -8,6 +9,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.table.TableDigest;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.ComparisonAsk;
 import io.starling.cluster.wire.CopyDigest;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
@@ -29,7 +31,8 @@ import org.slf4j.LoggerFactory;
  * snapshot time, so all copies of one digest the same step without being asked. Each sends its digest to the others, and
  * judges only itself.
  *
- * <p>A clone has the faults of its source, so the two share one vote until a comparison has confirmed the clone.
+ * <p>A clone has the faults of its source, so the two share one vote until a comparison has confirmed the clone. It asks
+ * for that at once, and until then nobody gives up another copy in favour of it.
  */
 final class CopyChecks {
     private static final Logger LOG = LoggerFactory.getLogger(CopyChecks.class);
@@ -39,10 +42,13 @@ final class CopyChecks {
 
     private static final long TURN_MICROS = 250_000;
 
-    /** About a millisecond's work. A larger table sits out turns, so that the cost does not grow with the fleet. */
-    private static final int SLOTS_PER_TURN = 4096;
+    /** About a millisecond's work. */
+    private static final int SLOTS_PER_TICK = 32_768;
 
-    /** How long two copies that differ wait for a third, before they stop the cluster. */
+    /** A larger table sits out turns, so that the cost does not grow with the fleet. */
+    private static final int SLOTS_PER_TURN = 16_384;
+
+    /** How long a verdict may take. Then copies that differ stop the cluster, and a clone asks again. */
     private static final long UNDECIDED_NANOS = SECONDS.toNanos(2);
 
     private static final long NAMED_NANOS = MINUTES.toNanos(10);
@@ -55,6 +61,7 @@ final class CopyChecks {
     private final List<Check> checks =
             Stream.generate(Check::new).limit(Shards.COUNT).toList();
 
+    private int lastAsked;
     private long discarded;
     private long discardedAt;
     private long discardedNanos;
@@ -80,6 +87,9 @@ final class CopyChecks {
         boolean differs;
 
         long differsNanos;
+
+        /** The snapshot at which a clone last wanted a comparison. */
+        long asked;
     }
 
     CopyChecks(Env env, ShardCopies copies, Consumer<ShardCopy> discard) {
@@ -94,19 +104,33 @@ final class CopyChecks {
 
     /** Several threads may call it at once, each for its own shards. */
     void onStepTaken(ShardCopy copy, long previousSnapshot) {
-        long turn = copy.snapshot / TURN_MICROS;
-        if (turn % Shards.COUNT != copy.shard || turn == previousSnapshot / TURN_MICROS) {
-            return;
-        }
-        // A power of two, so that copies of different sizes still share turns.
-        int rounds = Integer.highestOneBit(1 + copy.table.slots() / SLOTS_PER_TURN);
-        if ((turn / Shards.COUNT + copy.shard) % rounds == 0) {
-            Check check = checks.get(copy.shard);
+        Check check = checks.get(copy.shard);
+        boolean asked = previousSnapshot < check.asked && check.asked <= copy.snapshot;
+        if (asked || hasTurn(copy, previousSnapshot)) {
             stop(check);
             check.copy = copy;
             check.step = copy.step;
             check.clonedFrom = copy.table.clonedFrom;
             check.making = new TableDigest(copy.table);
+        }
+    }
+
+    private static boolean hasTurn(ShardCopy copy, long previousSnapshot) {
+        long turn = copy.snapshot / TURN_MICROS;
+        if (turn % Shards.COUNT != copy.shard || turn == previousSnapshot / TURN_MICROS) {
+            return false;
+        }
+        // A power of two, so that copies of different sizes still share turns.
+        int rounds = Integer.highestOneBit(1 + copy.table.slots() / SLOTS_PER_TURN);
+        return (turn / Shards.COUNT + copy.shard) % rounds == 0;
+    }
+
+    /** Of two clones that ask together, all copies go by the one that names the earlier snapshot. */
+    void onAsk(ComparisonAsk ask) {
+        ShardCopy copy = copies.get(ask.getShard());
+        if (copy != null && ask.getSnapshot() > copy.snapshot) {
+            Check check = checks.get(copy.shard);
+            check.asked = check.asked > copy.snapshot ? Math.min(check.asked, ask.getSnapshot()) : ask.getSnapshot();
         }
     }
 
@@ -127,8 +151,8 @@ final class CopyChecks {
         return checks.get(shard).differs;
     }
 
-    void tick() {
-        int slots = SLOTS_PER_TURN;
+    void tick(long newestSnapshot) {
+        int slots = SLOTS_PER_TICK;
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Check check = checks.get(shard);
             ShardCopy copy = check.copy;
@@ -139,6 +163,30 @@ final class CopyChecks {
                 slots -= advance(check, copy, check.making, slots);
             } else {
                 judge(check, copy);
+            }
+        }
+        askForClones(newestSnapshot, slots);
+    }
+
+    /** Asks for about as much as this tick had time to spare for, so that digests do not pile up. */
+    private void askForClones(long newestSnapshot, int spareSlots) {
+        int slots = spareSlots;
+        for (int i = 0; i < Shards.COUNT && slots > 0; i++) {
+            lastAsked = (lastAsked + 1) % Shards.COUNT;
+            ShardCopy copy = copies.get(lastAsked);
+            Check check = checks.get(lastAsked);
+            if (copy != null
+                    && !copy.table.clonedFrom.isEmpty()
+                    && check.making == null
+                    && copy.snapshot - check.asked > NANOSECONDS.toMicros(UNDECIDED_NANOS)) {
+                ComparisonAsk ask = ComparisonAsk.newBuilder()
+                        .setShard(copy.shard)
+                        .setSnapshot(Math.max(newestSnapshot, copy.snapshot) + TURN_MICROS)
+                        .build();
+                onAsk(ask);
+                copy.peers.forEach(peer ->
+                        Mail.toLedger(env, peer, LedgerMessage.newBuilder().setComparisonAsk(ask)));
+                slots -= copy.table.slots();
             }
         }
     }

@@ -102,6 +102,7 @@ final class OpenLedger {
             case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
             case DIGEST -> checks.onDigest(from, message.getDigest());
+            case COMPARISON_ASK -> checks.onAsk(message.getComparisonAsk());
             case LOOKUP -> reads.onLookup(from, message.getLookup());
             case FOLLOW_ORDERS -> reads.follows.onOrders(from, message.getFollowOrders());
             case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
@@ -261,7 +262,7 @@ final class OpenLedger {
         imageServer.tick();
         imageFetcher.tick();
         reads.tick();
-        checks.tick();
+        checks.tick(backlog.head().getSnapshot());
         report();
     }
 
@@ -302,6 +303,7 @@ final class OpenLedger {
                     .setShard(copy.shard)
                     .setStep(copy.step)
                     .setStuck(isStuck(copy))
+                    .setUnconfirmed(!copy.table.clonedFrom.isEmpty())
                     .setSize(copy.table.size())
                     .setIds(copy.table.ids());
             if (heardStep && canCatchUp(copy)) {

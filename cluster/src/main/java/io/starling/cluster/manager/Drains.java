@@ -172,7 +172,7 @@ final class Drains {
 
     private boolean otherCopiesCanCommit() {
         return IntStream.range(0, Shards.COUNT)
-                .allMatch(shard -> planner.replicas.upToDate(shard).stream()
+                .allMatch(shard -> planner.replicas.sound(shard).stream()
                                 .filter(this::stays)
                                 .count()
                         >= Spread.LEAST_HOLDERS);

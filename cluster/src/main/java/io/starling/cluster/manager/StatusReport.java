@@ -100,7 +100,7 @@ final class StatusReport {
     private ShardStatus describe(int shard) {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .addAllReplicas(configuration.shards().get(shard).getReplicasList());
-        for (NodeRecord node : planner.replicas.upToDate(shard)) {
+        for (NodeRecord node : planner.replicas.sound(shard)) {
             status.setCopies(status.getCopies() + 1);
             roll.of(node)
                     .flatMap(contact -> contact.copy(shard))
@@ -175,7 +175,7 @@ final class StatusReport {
         String name = Configuration.name(member);
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             if (configuration.shards().get(shard).getReplicasList().contains(name)
-                    && !planner.replicas.upToDate(shard).contains(member)) {
+                    && !planner.replicas.sound(shard).contains(member)) {
                 return false;
             }
         }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -16,9 +17,11 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +37,8 @@ class DifferingCopiesTest {
 
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;
+    private final Set<String> clones = new HashSet<>();
+    private boolean losesDigests;
 
     @BeforeEach
     void start() {
@@ -91,9 +96,51 @@ class DifferingCopiesTest {
     }
 
     @Test
+    void statusNeverAllowsTheLastRightCopyToBeWiped() {
+        awaitComparison();
+        reportWithOtherTagsAt(Map.of("a", "free"));
+        takeImagesOnlyFrom("a");
+        wipe("c");
+        world.runUntil(() -> status().getProblemsCount() > 0, millis(2000));
+
+        for (int look = 0; look < 80; look++) {
+            world.runFor(millis(100));
+            assertThat(status().getProblemsList()).isNotEmpty();
+        }
+        assertThat(status().getProblems(0)).contains("shard " + SHARD, "no majority");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRightCopiesAreNotDroppedForClonesOfAWrongOne(boolean digestsAreLostAtFirst) {
+        awaitComparison();
+        reportWithOtherTagsAt(Map.of("a", "free"));
+        takeImagesOnlyFrom("a");
+        losesDigests = digestsAreLostAtFirst;
+
+        nodes.start("d", ALL);
+        nodes.start("e", ALL);
+        world.runFor(millis(2000));
+        for (String name : List.of("b", "c")) {
+            var drain = DrainRequest.newBuilder().setNode(name).build();
+            assertThat(nodes.<ClusterStatus>ask(
+                            reply -> nodes.ports("a").admin().drain(drain, reply)))
+                    .isPresent();
+        }
+        world.runFor(millis(12_000));
+        world.network().tap((from, to, message) -> message);
+        world.runFor(CHECKED_NANOS);
+
+        assertThat(status().getShards(SHARD).getReplicasList()).containsExactlyInAnyOrder("a", "d", "e");
+        assertThat(storedTag("a")).contains("busy");
+        assertThat(queriedTag("a")).contains("busy");
+    }
+
+    @Test
     void aCloneHasItsOwnVoteOnceItHasBeenCompared() {
         assertThat(nodes.place("a", 0)).isEqualTo(Outcome.APPLIED);
         cloneAToC();
+        assertThat(status().getShards(SHARD).getCopies()).isEqualTo(3);
         awaitComparison();
         reportWithOtherTagsAt(Map.of("b", "free"));
 
@@ -115,19 +162,32 @@ class DifferingCopiesTest {
         world.runFor(millis(500));
     }
 
-    private void cloneAToC() {
+    private void takeImagesOnlyFrom(String source) {
         world.network().tap((from, to, message) -> {
-            var refusal = message.toBuilder();
-            if (from.node().equals("b") && message.getLedger().hasImageChunk()) {
-                refusal.getLedgerBuilder().getImageChunkBuilder().clearParts();
+            var changed = message.toBuilder();
+            if (message.getLedger().getDigest().getClonedFrom().equals(source)) {
+                clones.add(from.node());
             }
-            return refusal.build();
+            if (!from.node().equals(source) && message.getLedger().hasImageChunk()) {
+                changed.getLedgerBuilder().getImageChunkBuilder().clearParts();
+            } else if (losesDigests && message.getLedger().hasDigest()) {
+                changed.getLedgerBuilder().clearDigest();
+            }
+            return changed.build();
         });
-        world.node("c").crash();
-        world.node("c").wipe();
-        nodes.start("c", ALL);
+    }
+
+    private void wipe(String name) {
+        world.node(name).crash();
+        world.node(name).wipe();
+        nodes.start(name, ALL);
+    }
+
+    private void cloneAToC() {
+        takeImagesOnlyFrom("a");
+        wipe("c");
         world.runFor(millis(8000));
-        assertThat(status().getShards(SHARD).getCopies()).isEqualTo(3);
+        assertThat(clones).contains("c");
     }
 
     private void reportWithOtherTagsAt(Map<String, String> tagsByNode) {

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import static it.unimi.dsi.fastutil.HashCommon.mix;
+
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
@@ -223,6 +225,19 @@ final class ObjectRecord {
         into.latE7 = latE7(page, at);
         into.speedMicros = speedMicros(page, at);
         into.headingE7 = (int) INT.get(page, at + HEADING);
+    }
+
+    /** A hash of what {@link #stored} gives, but for a derived speed. */
+    long digest(long seed) {
+        long hash = IdBytes.longHash(page, at + ID, idLength(), seed) + state();
+        if (state() >= REMOVED) {
+            hash = mix(mix(mix(hash + seq()) + epoch()) + applied());
+        }
+        if (state() == PLACED) {
+            hash = mix(mix(hash + getLong(EXPIRES)) + fixTime());
+            hash = mix(mix(hash + pair(lonE7(), latE7())) + pair(Math.max(-1, speedMicros()), getInt(HEADING)));
+        }
+        return hash;
     }
 
     /** All but the labels. */

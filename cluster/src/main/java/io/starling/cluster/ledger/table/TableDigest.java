@@ -30,7 +30,7 @@ public final class TableDigest implements AutoCloseable {
             ObjectRecord record = image.record(slot);
             if (record.state() != ObjectRecord.FREE) {
                 long labels = ofLabels.computeIfAbsent(record.labels(), this::hashLabels);
-                digest += hash(record.stored().clearDerivedSpeedMicros().build(), labels + slot);
+                digest += record.digest(labels + slot);
             }
         }
         return count;
@@ -50,11 +50,9 @@ public final class TableDigest implements AutoCloseable {
     }
 
     private long hashLabels(int number) {
-        return hash(new LabelDraft(image.labelSet(number)).addTo(StoredObject.newBuilder(), clock), 0);
-    }
-
-    private static long hash(StoredObject part, long seed) {
-        byte[] bytes = part.toByteArray();
-        return IdBytes.longHash(bytes, 0, bytes.length, seed);
+        byte[] bytes = new LabelDraft(image.labelSet(number))
+                .addTo(StoredObject.newBuilder(), clock)
+                .toByteArray();
+        return IdBytes.longHash(bytes, 0, bytes.length, 0);
     }
 }

@@ -8,6 +8,7 @@ import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Places;
+import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.NodeRecord;
@@ -27,8 +28,9 @@ import java.util.stream.Stream;
 /**
  * Keeps three copies of each shard, spread over machines and zones and evenly over the ledger nodes.
  *
- * <p>A copy moves in three steps. The new one is listed, and catches up. The old one is then marked as leaving, and
- * counts towards no commit. It is dropped once two of the others have stored all that it ever vouched for.
+ * <p>A copy moves in three steps. The new one is listed, catches up, and is compared with the others. The old one is then
+ * marked as leaving, and counts towards no commit. It is dropped
+ * once two of the others have stored all that it ever vouched for.
  */
 public final class Replicas {
     public static final int COPIES = 3;
@@ -68,8 +70,12 @@ public final class Replicas {
         loneCopies = new LoneCopies(configuration, roll);
     }
 
-    /** The members whose copies of the shard are up to date. */
-    public List<NodeRecord> upToDate(int shard) {
+    /** The members whose copies of the shard can stand in for another: they are up to date, and no mere clones. */
+    public List<NodeRecord> sound(int shard) {
+        return upToDate(shard).stream().filter(node -> isSound(node, shard)).toList();
+    }
+
+    private List<NodeRecord> upToDate(int shard) {
         return configuration.membersAmong(configuration.shards().get(shard).getReplicasList()).stream()
                 .filter(node -> isUpToDate(node, shard))
                 .toList();
@@ -161,11 +167,22 @@ public final class Replicas {
                 && !leaving.isEmpty()
                 && wanted.size() == Math.min(COPIES, able.size())
                 && canCommit(shard, syncing(wanted))
-                && wanted.stream().allMatch(node -> isUpToDate(node, number))) {
+                && canReplace(wanted, leaving, number)) {
             unsettled.addAll(replicas);
             return shardOn(replicas).toBuilder().addAllLeaving(leaving).build();
         }
         return shard.getLeavingCount() > 0 ? shardOn(replicas) : shard;
+    }
+
+    /** Clones must be confirmed first, unless those that leave have nothing to compare them with. */
+    private boolean canReplace(List<NodeRecord> wanted, List<String> leaving, int number) {
+        boolean comparable = configuration.membersAmong(leaving).stream()
+                .anyMatch(node -> node.getHealth() != NodeRecord.Health.SILENT
+                        && roll.of(node)
+                                .flatMap(contact -> contact.copy(number))
+                                .filter(copy -> !copy.getStuck())
+                                .isPresent());
+        return wanted.stream().allMatch(node -> comparable ? isSound(node, number) : isUpToDate(node, number));
     }
 
     /** A drained node's copy goes even if only two nodes are left. Any other stays until it is replaced. */
@@ -304,6 +321,14 @@ public final class Replicas {
     private boolean isUpToDate(NodeRecord node, int shard) {
         return node.getHealth() != NodeRecord.Health.SILENT
                 && roll.of(node).filter(contact -> contact.isUpToDate(shard)).isPresent();
+    }
+
+    private boolean isSound(NodeRecord node, int shard) {
+        return isUpToDate(node, shard)
+                && roll.of(node)
+                        .flatMap(contact -> contact.copy(shard))
+                        .filter(CopyReport::getUnconfirmed)
+                        .isEmpty();
     }
 
     private static Shard shardOn(List<String> replicas) {
