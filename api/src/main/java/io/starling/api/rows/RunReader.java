@@ -1,0 +1,143 @@
+package io.starling.api.rows;
+
+import static io.starling.api.rows.Sheet.ABSENT;
+
+import io.starling.api.Cursor;
+import java.util.Arrays;
+
+/**
+ * Reads the runs that a {@link RunWriter} wrote, and trusts none. It checks their shape and size, and leaves it to the
+ * caller to check what the values and the texts mean.
+ */
+public final class RunReader {
+    private final int mostRows;
+    private final int mostTextBytes;
+    private final Cursor tail = new Cursor();
+    private byte[] padded = {};
+
+    /** The length that the sheet's texts must not pass. */
+    private long textLimit;
+
+    /** Takes bounds for one run. Its bytes are none, since equal rows take no bytes. */
+    public RunReader(int mostRows, int mostTextBytes) {
+        this.mostRows = mostRows;
+        this.mostTextBytes = mostTextBytes;
+    }
+
+    /**
+     * Adds the next run's rows to the sheet, and returns how many they are.
+     *
+     * @throws Cursor.Broken if the run is damaged or too large, in which case the sheet is as it was
+     */
+    public int read(Legend legend, Cursor in, Sheet sheet) {
+        long count = in.varint();
+        if (count < 0 || count > mostRows) {
+            throw new Cursor.Broken("it has " + Long.toUnsignedString(count) + " rows, and the limit is " + mostRows);
+        }
+        long tailBytes = in.varint();
+        int offset = in.skip(count * legend.stride);
+        int end = in.skip(tailBytes);
+        byte[] codes = in.bytes();
+        tail.open(codes, end, in.position());
+        if (codes.length - end < Long.BYTES) {
+            codes = pad(codes, offset, end);
+            offset = 0;
+        }
+        int first = sheet.add((int) count);
+        for (Scale scale : legend.scales) {
+            scale.unpack(codes, offset, legend.stride, sheet.writable(scale.column()), first, sheet.rows());
+        }
+        int textBytes = sheet.textBytes();
+        textLimit = (long) textBytes + mostTextBytes;
+        try {
+            readTail(legend, sheet, first);
+        } catch (Cursor.Broken broken) {
+            sheet.cutBack(first, textBytes);
+            throw broken;
+        }
+        return (int) count;
+    }
+
+    private byte[] pad(byte[] codes, int from, int to) {
+        if (padded.length < to - from + Long.BYTES) {
+            padded = new byte[to - from + Long.BYTES + padded.length / 2];
+        }
+        System.arraycopy(codes, from, padded, 0, to - from);
+        return padded;
+    }
+
+    /** Turns the codes in the columns of texts into the texts. */
+    private void readTail(Legend legend, Sheet sheet, int first) {
+        long[] shared = sheet.column(Columns.ID_SHARED);
+        long[] ids = sheet.column(Columns.ID);
+        long[] lists = sheet.column(Columns.LIST);
+        long[] payloads = sheet.column(Columns.PAYLOAD);
+        int end = (legend.columns & Columns.TEXTS) == 0 ? first : sheet.rows();
+        for (int row = first; row < end; row++) {
+            if (ids[row] != ABSENT) {
+                ids[row] = readId(legend, shared[row], ids[row], sheet);
+            }
+            if (lists[row] != ABSENT) {
+                lists[row] = readList(legend, lists[row], sheet);
+            }
+            if (payloads[row] != ABSENT) {
+                int start = sheet.textBytes();
+                appendFromTail(payloads[row], sheet);
+                payloads[row] = sheet.textFrom(start);
+            }
+        }
+        if (tail.hasMore()) {
+            throw new Cursor.Broken("its tail is longer than its rows need");
+        }
+        if (legend.has(Columns.ID_SHARED)) {
+            Arrays.fill(shared, first, end, ABSENT);
+        }
+    }
+
+    private long readId(Legend legend, long shared, long length, Sheet sheet) {
+        if (shared < 0 || shared > Math.min(length, legend.textLengths[Legend.STEM])) {
+            throw new Cursor.Broken("an id does not fit the stem");
+        }
+        int start = sheet.textBytes();
+        if (shared > 0) {
+            append(legend.texts, 0, (int) shared, sheet);
+        }
+        appendFromTail(length - shared, sheet);
+        return sheet.textFrom(start);
+    }
+
+    private long readList(Legend legend, long code, Sheet sheet) {
+        int start = sheet.textBytes();
+        if (code != TextDictionary.UNLISTED) {
+            appendListed(legend, code, sheet);
+            return sheet.textFrom(start);
+        }
+        for (long items = tail.varint(); items != 0; items--) {
+            int number = Byte.toUnsignedInt(tail.oneByte());
+            if (number == TextDictionary.UNLISTED) {
+                appendFromTail(tail.varint(), sheet);
+            } else {
+                appendListed(legend, number, sheet);
+            }
+        }
+        return sheet.textFrom(start);
+    }
+
+    private void appendListed(Legend legend, long number, Sheet sheet) {
+        if (number < 0 || number >= legend.textStarts.length) {
+            throw new Cursor.Broken("its dictionary has no text " + number);
+        }
+        append(legend.texts, legend.textStarts[(int) number], legend.textLengths[(int) number], sheet);
+    }
+
+    private void appendFromTail(long length, Sheet sheet) {
+        append(tail.bytes(), tail.skip(length), (int) length, sheet);
+    }
+
+    private void append(byte[] bytes, int from, int length, Sheet sheet) {
+        if (length > textLimit - sheet.textBytes()) {
+            throw new Cursor.Broken("spelled out, its texts pass the limit of " + mostTextBytes + " bytes");
+        }
+        sheet.appendText(bytes, from, length);
+    }
+}

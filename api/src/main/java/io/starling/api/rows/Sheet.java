@@ -1,0 +1,206 @@
+package io.starling.api.rows;
+
+import java.util.Arrays;
+
+/**
+ * Rows in memory, column by column. A cell is a number or {@link #ABSENT}. In a column of texts, the number is a range of
+ * {@link #texts}. A sheet is meant to be cleared and filled again, and then makes no garbage.
+ */
+public final class Sheet {
+    /** The one number that no cell can hold. */
+    public static final long ABSENT = Long.MIN_VALUE;
+
+    private static final long[] NO_CELLS = {};
+    private static final byte[] NO_TEXTS = new byte[Long.BYTES];
+
+    /** Those that were never set share one array. All cells beyond the rows are absent. */
+    private final long[][] columns = new long[Columns.COUNT][];
+
+    private long owned;
+    private long used;
+    private int rows;
+    private int capacity;
+
+    /** A whole word can be read at any byte of a text. */
+    private byte[] texts = NO_TEXTS;
+
+    private int textBytes;
+
+    public Sheet() {
+        Arrays.fill(columns, NO_CELLS);
+    }
+
+    public int rows() {
+        return rows;
+    }
+
+    /** Adds a row without values, and returns its number. */
+    public int add() {
+        return add(1);
+    }
+
+    /** Adds several, and returns the first one's number. */
+    public int add(int count) {
+        int first = rows;
+        if (count > capacity - first) {
+            grow(Math.addExact(first, count));
+        }
+        rows = first + count;
+        return first;
+    }
+
+    public long get(int column, int row) {
+        return columns[column][row];
+    }
+
+    public long get(int column, int row, long ifAbsent) {
+        long value = columns[column][row];
+        return value == ABSENT ? ifAbsent : value;
+    }
+
+    public boolean has(int column, int row) {
+        return columns[column][row] != ABSENT;
+    }
+
+    public void set(int column, int row, long value) {
+        writable(column)[row] = value;
+    }
+
+    /** If not, all the column's cells are absent. */
+    public boolean uses(int column) {
+        return Columns.has(used, column);
+    }
+
+    /** The cells by row, to be read only, until a row is added. */
+    public long[] column(int column) {
+        return columns[column];
+    }
+
+    /** The same, to be changed too. */
+    public long[] writable(int column) {
+        if (!uses(column)) {
+            use(column);
+        }
+        return columns[column];
+    }
+
+    /** Copies the text. */
+    public void setText(int column, int row, byte[] bytes, int from, int length) {
+        int start = textBytes;
+        appendText(bytes, from, length);
+        set(column, row, textFrom(start));
+    }
+
+    /** Valid until a text is added. */
+    public byte[] texts() {
+        return texts;
+    }
+
+    /** The length of all texts. */
+    public int textBytes() {
+        return textBytes;
+    }
+
+    public static int textStart(long cell) {
+        return (int) (cell >>> Integer.SIZE);
+    }
+
+    /** 0 for an absent one. */
+    public static int textLength(long cell) {
+        return (int) cell;
+    }
+
+    /** Adds all rows of another sheet. */
+    public void addAll(Sheet other) {
+        int first = add(other.rows);
+        long shift = (long) textBytes << Integer.SIZE;
+        appendText(other.texts, 0, other.textBytes);
+        for (long rest = other.used; rest != 0; rest &= rest - 1) {
+            int column = Long.numberOfTrailingZeros(rest);
+            long[] cells = writable(column);
+            System.arraycopy(other.columns[column], 0, cells, first, other.rows);
+            for (int row = Columns.has(Columns.TEXTS, column) ? first : rows; row < rows; row++) {
+                cells[row] += cells[row] == ABSENT ? 0 : shift;
+            }
+        }
+    }
+
+    /** Adds one row of another sheet, and returns its number here. */
+    public int add(Sheet other, int otherRow) {
+        int row = add();
+        for (long rest = other.used; rest != 0; rest &= rest - 1) {
+            int column = Long.numberOfTrailingZeros(rest);
+            long cell = other.get(column, otherRow);
+            if (cell != ABSENT && Columns.has(Columns.TEXTS, column)) {
+                setText(column, row, other.texts, textStart(cell), textLength(cell));
+            } else if (cell != ABSENT) {
+                set(column, row, cell);
+            }
+        }
+        return row;
+    }
+
+    /** Makes all cells of these rows absent. */
+    public void erase(int from, int to) {
+        for (long rest = used; rest != 0; rest &= rest - 1) {
+            Arrays.fill(columns[Long.numberOfTrailingZeros(rest)], from, to, ABSENT);
+        }
+    }
+
+    /** Forgets the rows, and keeps the room that they took. */
+    public void clear() {
+        cutBack(0, 0);
+        used = 0;
+    }
+
+    /** The memory that it holds. */
+    public int capacityBytes() {
+        return (Long.bitCount(owned) + 1) * capacity * Long.BYTES + texts.length;
+    }
+
+    long used() {
+        return used;
+    }
+
+    void cutBack(int keptRows, int keptTextBytes) {
+        erase(keptRows, rows);
+        rows = keptRows;
+        textBytes = keptTextBytes;
+    }
+
+    void appendText(byte[] bytes, int from, int length) {
+        if (length > texts.length - Long.BYTES - textBytes) {
+            int needed = Math.addExact(textBytes + Long.BYTES, length);
+            texts = Arrays.copyOf(texts, Math.max(needed, needed + texts.length / 2));
+        }
+        System.arraycopy(bytes, from, texts, textBytes, length);
+        textBytes += length;
+    }
+
+    /** The cell for all that has been appended since the texts had this length. */
+    long textFrom(int start) {
+        return (long) start << Integer.SIZE | (textBytes - start);
+    }
+
+    private void use(int column) {
+        if (!Columns.has(owned, column)) {
+            columns[column] = columns[column].clone();
+            owned |= 1L << column;
+        }
+        used |= 1L << column;
+    }
+
+    private void grow(int needed) {
+        capacity = Math.max(needed, needed + capacity / 2);
+        long[] blank = new long[capacity];
+        Arrays.fill(blank, ABSENT);
+        for (int column = 0; column < Columns.COUNT; column++) {
+            long[] cells = blank;
+            if (Columns.has(owned, column)) {
+                cells = blank.clone();
+                System.arraycopy(columns[column], 0, cells, 0, rows);
+            }
+            columns[column] = cells;
+        }
+    }
+}
