@@ -42,7 +42,7 @@ final class GatewayLog {
     private final SnapshotTimes times;
     private final LongSupplier followingRoundNanos;
     private final DoubleConsumer gatherSeconds;
-    private final BatchLayout layout = new BatchLayout();
+    private final BatchEncoder encoder = new BatchEncoder();
     private final LoadWindow window = new LoadWindow();
     private final Congestion congestion = new Congestion();
     private final ArrayDeque<PackedRequest> live = new ArrayDeque<>();
@@ -164,7 +164,7 @@ final class GatewayLog {
                 }
             }
             if (!requests.isEmpty()) {
-                var batch = new OpenBatch(own, ++sent, limit, requests, bytes);
+                var batch = new OpenBatch(own, ++sent, limit, requests, bytes, encoder);
                 batch.madeNanos = env.nanos();
                 batch.loadBytesAhead = loadBytes;
                 open.addLast(batch);
@@ -314,12 +314,11 @@ final class GatewayLog {
     private void post(OpenBatch batch) {
         batch.sentNanos = env.nanos();
         batch.sends++;
-        batch.layOut(layout);
+
         long nextInNanos = followingRoundNanos.getAsLong() - batch.sentNanos;
         shardMap.shardsByNode().forEach((node, shards) -> {
-            var message = WriteBatches.newBuilder()
-                    .addBatches(batch.part(layout, shards))
-                    .setNextInNanos(nextInNanos);
+            var message =
+                    WriteBatches.newBuilder().addBatches(batch.part(shards)).setNextInNanos(nextInNanos);
             Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message));
         });
     }

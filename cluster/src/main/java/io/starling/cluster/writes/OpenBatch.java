@@ -2,7 +2,6 @@ package io.starling.cluster.writes;
 
 import io.starling.api.Cursor;
 import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -43,12 +42,16 @@ final class OpenBatch {
 
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
-    private final int dearRows;
-    private boolean shortened;
-    private long withRows;
+    private final EncodedBatch encoded;
     private long answered;
 
-    OpenBatch(WriterRecord writer, long number, int limit, List<PackedRequest> requests, int bytes) {
+    OpenBatch(
+            WriterRecord writer,
+            long number,
+            int limit,
+            List<PackedRequest> requests,
+            int bytes,
+            BatchEncoder encoder) {
         this.writer = writer;
         this.number = number;
         this.limit = limit;
@@ -64,36 +67,18 @@ final class OpenBatch {
         loadBytes = requests.stream()
                 .mapToInt(request -> request.isLive() ? 0 : request.rows.bytes())
                 .sum();
-        dearRows =
-                requests.stream().mapToInt(request -> request.rows.dearRows()).sum();
-    }
-
-    /** Comes before {@link #part}, at each send. */
-    void layOut(BatchLayout layout) {
-        if (withRows != 0) {
-            layout.layOut(requests, bytes, shortened);
-            return;
-        }
-        shortened = layout.layOutNew(requests, bytes);
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            withRows |= layout.entries[shard].isEmpty() ? 0 : Masks.of(shard);
-        }
+        encoded = encoder.encode(requests.stream().map(request -> request.rows).toList());
     }
 
     /** What the node that keeps these shards gets. */
-    WriteBatch part(BatchLayout layout, long shards) {
+    WriteBatch part(long shards) {
         var part = WriteBatch.newBuilder()
                 .setWriter(writer.getId())
                 .setOpened(writer.getOpened())
                 .setGateway(writer.getNode())
                 .setNumber(number)
-                .setFormat(DiskFormat.CURRENT)
-                .setLimit(limit)
-                .setDictionary(layout.dictionary)
-                .setDearRows(dearRows)
-                .setShards(shards);
-        Masks.forEach(shards, shard -> part.addEntries(layout.entries[shard]));
-        return part.build();
+                .setLimit(limit);
+        return encoded.addTo(part, shards).build();
     }
 
     /** Returns whether that was the last word needed, and the requests have had their replies. */
@@ -104,7 +89,7 @@ final class OpenBatch {
             }
         }
         answered |= outcome.getShards();
-        if ((withRows & ~answered) != 0) {
+        if ((encoded.shardsWithRows() & ~answered) != 0) {
             return false;
         }
         requests.forEach(request -> request.applied(outcome.getSnapshot()));

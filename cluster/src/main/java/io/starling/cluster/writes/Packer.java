@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.CutNotice;
@@ -9,6 +10,9 @@ import io.starling.model.BadInput;
 import io.starling.model.ClockGap;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 
 /** Checks one request's writes after another's, and turns them into rows. */
 final class Packer {
@@ -24,23 +28,38 @@ final class Packer {
     /** Write {@code i} has the bytes from {@code ends[i]} to {@code ends[i + 1]}. */
     private int[] ends = new int[1];
 
+    /** The write with which the present piece begins. */
+    private int first;
+
     /** What it keeps alive, which includes the last request. */
     int capacity() {
         return rows.bytes().length + write.bytes().length;
     }
 
     /**
-     * Notes the invalid writes in the reply.
+     * Returns the valid writes in at least one piece, and notes the others in the reply.
      *
      * @param cut the newest, by which fix times are judged
      */
-    void pack(Writes request, boolean live, CutNotice cut, SortedRows into, EncodedReply reply) {
+    List<SortedRows> pack(
+            Writes request,
+            boolean live,
+            CutNotice cut,
+            Packers.Bounds bounds,
+            IntFunction<SortedRows> blank,
+            EncodedReply reply) {
+        List<SortedRows> pieces = new ArrayList<>(1);
+        first = 0;
         if (shards.length < request.count()) {
             shards = new byte[request.count()];
             ends = new int[request.count() + 1];
         }
         rows.clear();
         request.forEach((index, bytes, from, to) -> {
+            if (index - first + rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1) >= bounds.rows()
+                    || rows.size() >= bounds.bytes()) {
+                pieces.add(finish(index, blank));
+            }
             try {
                 request.checkAllowed(write.read(bytes, from, to).getOpValue());
                 WriteRules.check(write);
@@ -48,17 +67,26 @@ final class Packer {
                     long shift = ClockGap.shiftMillis(write.getFixTime(), cut.getSnapshot(), cut.getClockGapMicros());
                     WriteRules.checkFixTime(write, live, cut.getSnapshot() / 1000 - shift);
                 }
-                shards[index] = (byte) rows.add(write);
+                shards[index - first] = (byte) rows.add(write);
                 if (write.hasMark()) {
                     reply.onMark(index);
                 }
             } catch (BadInput bad) {
-                shards[index] = INVALID;
+                shards[index - first] = INVALID;
                 reply.set(index, Outcome.INVALID_VALUE, 0);
                 reply.add(WriteDetail.newBuilder().setIndex(index).setError(bad.getMessage()));
             }
-            ends[index + 1] = rows.size();
+            ends[index - first + 1] = rows.size();
         });
-        into.fill(rows, shards, ends, request.count());
+        pieces.add(finish(request.count(), blank));
+        return pieces;
+    }
+
+    private SortedRows finish(int end, IntFunction<SortedRows> blank) {
+        SortedRows piece = blank.apply(end - first);
+        piece.fill(rows, shards, ends, first, end - first);
+        rows.clear();
+        first = end;
+        return piece;
     }
 }

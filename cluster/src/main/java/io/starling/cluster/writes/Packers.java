@@ -1,8 +1,10 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.CutNotice;
+import java.util.List;
 
 /** Packs requests on their callers' threads, with buffers that are used again. */
 final class Packers {
@@ -25,13 +27,31 @@ final class Packers {
         newestCut = notice;
     }
 
+    /**
+     * A piece ends with the write that reaches either.
+     *
+     * @param rows in which a dear one counts as {@link Row#REPORTS_PER_DEAR_ROW}
+     * @param bytes as in {@link SortedRows#bytes}
+     */
+    record Bounds(int rows, int bytes) {
+        static final Bounds NONE = new Bounds(Integer.MAX_VALUE, Integer.MAX_VALUE);
+    }
+
     /** Returns the valid writes, and notes the others in the reply. */
     SortedRows pack(Writes request, boolean live, EncodedReply reply) {
-        SortedRows rows = request.count() < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
+        return pack(request, live, Bounds.NONE, reply).get(0);
+    }
+
+    /** The same, cut in order into pieces. A piece of invalid writes has no rows. */
+    List<SortedRows> pack(Writes request, boolean live, Bounds bounds, EncodedReply reply) {
         Packer packer = packers.take();
-        packer.pack(request, live, newestCut, rows, reply);
+        List<SortedRows> pieces = packer.pack(request, live, newestCut, bounds, this::blank, reply);
         packers.give(packer);
-        return rows;
+        return pieces;
+    }
+
+    private SortedRows blank(int writes) {
+        return writes < LEAST_WRITES_FOR_SPARES ? new SortedRows() : spareRows.take();
     }
 
     /** Takes the rows of a request of so many writes back. */

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** One request's rows in the order of their shards. It is filled again for a later request. */
+/** The rows of one piece of a request, in the order of their shards. It is filled again for a later request. */
 final class SortedRows {
     /** Shard {@code s} has the rows, and the bytes, from element {@code s} up to the next. */
     private final int[] firstRows = new int[Shards.COUNT + 1];
@@ -17,12 +17,16 @@ final class SortedRows {
     private final int[] firstBytes = new int[Shards.COUNT + 1];
     private byte[] bytes = {};
     private int dearRows;
+    private int firstWrite;
+    private int writeCount;
 
     /** For each row, the index of its write. */
     private int[] writes = {};
 
     /** Takes for each write its shard or a negative number. Write {@code i} lies from {@code ends[i]} to the next. */
-    void fill(RowWriter writer, byte[] shards, int[] ends, int count) {
+    void fill(RowWriter writer, byte[] shards, int[] ends, int first, int count) {
+        firstWrite = first;
+        writeCount = count;
         byte[] rows = writer.bytes();
         dearRows = writer.dearRows();
         Arrays.fill(firstRows, 0);
@@ -44,9 +48,18 @@ final class SortedRows {
             if (shards[i] >= 0) {
                 firstBytes[shards[i]] -= ends[i + 1] - ends[i];
                 System.arraycopy(rows, ends[i], bytes, firstBytes[shards[i]], ends[i + 1] - ends[i]);
-                writes[--firstRows[shards[i]]] = i;
+                writes[--firstRows[shards[i]]] = first + i;
             }
         }
+    }
+
+    /** It has the valid ones among so many writes of its request, from {@link #firstWrite} on. */
+    int writes() {
+        return writeCount;
+    }
+
+    int firstWrite() {
+        return firstWrite;
     }
 
     int count() {

@@ -5,10 +5,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.rows.RowShortener;
 import io.starling.cluster.shards.Shards;
+import java.util.Arrays;
 import java.util.List;
 
 /** Lays one batch after another out by shard, in arrays that it uses again, and shortens the rows where that pays. */
-final class BatchLayout {
+final class BatchEncoder {
     /** Shortening costs every copy time, which only long rows earn back. */
     private static final int LEAST_ROW_BYTES = 80;
 
@@ -19,36 +20,46 @@ final class BatchLayout {
     private static final int RESTING_BATCHES = 32;
 
     /** For each shard, its rows. Like the dictionary, which is empty if they are whole, valid until the next batch. */
-    final ByteString[] entries = new ByteString[Shards.COUNT];
+    private final ByteString[] entries = new ByteString[Shards.COUNT];
 
-    ByteString dictionary = ByteString.EMPTY;
+    private ByteString dictionary = ByteString.EMPTY;
 
     private final int[] starts = new int[Shards.COUNT + 1];
     private final RowShortener shortener = new RowShortener();
     private byte[] rows = {};
     private int resting;
 
-    /** For a new batch. Returns whether it has shortened the rows. */
-    boolean layOutNew(List<PackedRequest> requests, int bytes) {
-        long count =
-                requests.stream().mapToLong(request -> request.rows.count()).sum();
+    /** Takes the rows in the order in which they apply. They are free again afterwards. */
+    EncodedBatch encode(List<SortedRows> requests) {
+        long count = requests.stream().mapToLong(SortedRows::count).sum();
+        int bytes = requests.stream().mapToInt(SortedRows::bytes).sum();
         resting = Math.max(0, resting - 1);
         boolean tries = resting == 0 && count >= LEAST_ROWS && bytes >= count * LEAST_ROW_BYTES;
-        layOut(requests, bytes, tries);
+        int[] counts = new int[Shards.COUNT];
+        layOut(requests, bytes, tries, counts);
         if (tries && 100L * shortener.bytes() > (long) MOST_SHORT_PERCENT * bytes) {
             resting = RESTING_BATCHES;
             takeRows(false);
         }
-        return tries && resting == 0;
+        ByteString[] kept = Arrays.stream(entries).map(BatchEncoder::copy).toArray(ByteString[]::new);
+        return new EncodedBatch(
+                copy(dictionary),
+                kept,
+                counts,
+                requests.stream().mapToInt(SortedRows::dearRows).sum());
     }
 
-    /** A batch must come out the same each time, since a node may put it together from several sends. */
-    void layOut(List<PackedRequest> requests, int bytes, boolean shortened) {
+    private static ByteString copy(ByteString view) {
+        return view.isEmpty() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(view.toByteArray());
+    }
+
+    private void layOut(List<SortedRows> requests, int bytes, boolean shortened, int[] counts) {
         rows = rows.length < bytes || rows.length > 4 * Mail.ENOUGH_BYTES ? new byte[bytes + bytes / 4] : rows;
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             int end = starts[shard];
             for (int i = 0; i < requests.size(); i++) {
-                end = requests.get(i).rows.copyTo(shard, rows, end);
+                end = requests.get(i).copyTo(shard, rows, end);
+                counts[shard] += requests.get(i).count(shard);
             }
             starts[shard + 1] = end;
         }

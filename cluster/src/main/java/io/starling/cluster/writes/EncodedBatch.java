@@ -1,0 +1,57 @@
+package io.starling.cluster.writes;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.wire.WriteBatch;
+
+/** The rows of one batch as bytes. They never change, since a node may put a batch together from several sends. */
+final class EncodedBatch {
+    private final ByteString dictionary;
+    private final ByteString[] entries;
+    private final int[] rows;
+    private final int dearRows;
+    private final long shardsWithRows;
+
+    EncodedBatch(ByteString dictionary, ByteString[] entries, int[] rows, int dearRows) {
+        this.dictionary = dictionary;
+        this.entries = entries;
+        this.rows = rows;
+        this.dearRows = dearRows;
+        long shards = 0;
+        for (int shard = 0; shard < rows.length; shard++) {
+            shards |= rows[shard] == 0 ? 0 : Masks.of(shard);
+        }
+        shardsWithRows = shards;
+    }
+
+    long shardsWithRows() {
+        return shardsWithRows;
+    }
+
+    /** Of the part for these shards. */
+    int bytes(long shards) {
+        int bytes = dictionary.size();
+        for (long rest = shards & shardsWithRows; rest != 0; rest &= rest - 1) {
+            bytes += entries[Long.numberOfTrailingZeros(rest)].size();
+        }
+        return bytes;
+    }
+
+    int rows(long shards) {
+        int count = 0;
+        for (long rest = shards & shardsWithRows; rest != 0; rest &= rest - 1) {
+            count += rows[Long.numberOfTrailingZeros(rest)];
+        }
+        return count;
+    }
+
+    /** Adds what the node that keeps these shards gets. */
+    WriteBatch.Builder addTo(WriteBatch.Builder part, long shards) {
+        Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
+        return part.setFormat(DiskFormat.CURRENT)
+                .setDictionary(dictionary)
+                .setDearRows(dearRows)
+                .setShards(shards);
+    }
+}
