@@ -222,20 +222,24 @@ final class CopyChecks {
         Map<Long, Set<String>> votes = new HashMap<>();
         Set<String> forOwn = vote(votes, env.self().node(), check.own);
         List<String> unheard = new ArrayList<>();
+        boolean vouchedFor = false;
         for (String peer : copy.peers) {
             CopyDigest heard = check.ofPeers.get(peer);
             if (heard != null && heard.getStep() == check.step) {
                 vote(votes, peer, heard);
+                vouchedFor |= heard.getConfirmed() && heard.getDigest() == check.own.getDigest();
             } else {
                 unheard.add(peer);
             }
         }
         boolean unanimous = votes.size() == 1 && unheard.isEmpty() && !copy.peers.isEmpty();
-        if (unanimous || forOwn.size() >= MAJORITY) {
+        if (unanimous || vouchedFor || forOwn.size() >= MAJORITY) {
             if (copy.installed < check.step) {
                 copy.table.clonedFrom = "";
             }
             confirmedCounter.accept(1);
+            check.own = check.own.toBuilder().setConfirmed(true).build();
+            copy.peers.forEach(peer -> send(peer, check.own));
             stop(check);
         } else if (votes.values().stream().anyMatch(voters -> voters.size() >= MAJORITY)) {
             LOG.error(
