@@ -17,6 +17,7 @@ import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,7 @@ class DifferingCopiesTest {
 
     @Test
     void aCopyThatDiffersFromTwoOthersIsReplacedAndSoIsWhatItFed() {
-        String feeder = status().getShards(SHARD).getReplicas(0);
+        String feeder = findFeeder();
         reportWithOtherTagsAt(Map.of(feeder, "free"));
         assertThat(ALL).anyMatch(gateway -> queriedTag(gateway).orElseThrow().equals("free"));
 
@@ -147,6 +148,20 @@ class DifferingCopiesTest {
         world.runFor(CHECKED_NANOS);
 
         assertAllShowBusy();
+    }
+
+    /** It need not be the first in the shard's list, since hosts turn to other copies by themselves. */
+    private String findFeeder() {
+        List<String> feeders = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (message.getFeed().toByteString().toString(ISO_8859_1).contains("car")) {
+                feeders.add(from.node());
+            }
+            return message;
+        });
+        assertThat(nodes.place("a", 0)).isEqualTo(Outcome.APPLIED);
+        world.runUntil(() -> !feeders.isEmpty(), millis(1000));
+        return feeders.get(0);
     }
 
     private void awaitComparison() {
