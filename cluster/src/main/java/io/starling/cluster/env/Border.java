@@ -74,6 +74,16 @@ public final class Border implements Spawner {
         }
 
         @Override
+        public void onRoom(Address to) {
+            actor.onRoom(to);
+        }
+
+        @Override
+        public void onLoss(Address to) {
+            actor.onLoss(to);
+        }
+
+        @Override
         public void onIdle() {
             actor.onIdle();
         }
@@ -85,11 +95,11 @@ public final class Border implements Spawner {
         }
 
         @Override
-        public void send(Address to, Envelope message) {
+        public void send(Address to, Envelope message, Traffic traffic) {
             if (to.node().equals(self().node())) {
-                super.send(to, message);
+                super.send(to, message, traffic);
             } else if (open) {
-                super.send(to, message.toBuilder().setCluster(cluster).build());
+                super.send(to, message.toBuilder().setCluster(cluster).build(), traffic);
             }
         }
     }

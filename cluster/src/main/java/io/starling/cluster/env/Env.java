@@ -19,16 +19,29 @@ public interface Env {
     RandomGenerator random();
 
     /**
-     * Sends without blocking. Messages from one actor to another arrive in order and once at most. Between nodes any
-     * run of them may be lost, as when a connection breaks or its bounded queue is full, and they may be very late or
-     * reach a later incarnation. Within a node none is lost, unless the slot has no actor.
+     * Sends without blocking. Messages of one precedence from one actor to another arrive in order and once at most. None
+     * is lost without a call of {@link Actor#onLoss}, unless the slot has no actor. They may be very late, or reach a
+     * later incarnation. Whoever can send much asks {@link #hasRoom} first, since a huge backlog is given up.
      *
      * <p>The message's bytes have been copied when this returns, so its fields may wrap arrays that the caller reuses.
      *
      * <p>What is for another node's ledger, gateway or host leaves in one write for each node, just before {@link
      * Actor#onIdle} and just after it. So work that should not delay a message belongs in a later turn.
      */
-    void send(Address to, Envelope message);
+    void send(Address to, Envelope message, Traffic traffic);
+
+    default void send(Address to, Envelope message) {
+        send(to, message, Traffic.LIVE);
+    }
+
+    /**
+     * The bytes of this precedence that this actor has sent there, and that have yet to leave. They wait for the turn to
+     * end, for a slow link, for a paused process, or for a receiver that has too much unread mail.
+     */
+    long backlog(Address to, Traffic traffic);
+
+    /** Whether the backlog is small enough for one more message of any size. If not, {@link Actor#onRoom} will follow. */
+    boolean hasRoom(Address to, Traffic traffic);
 
     /**
      * Says that the actor is done with the byte fields of a message, the very object that it received. They are views of

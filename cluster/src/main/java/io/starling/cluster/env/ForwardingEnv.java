@@ -12,8 +12,23 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
-    public void send(Address to, Envelope message) {
-        env.send(to, message);
+    public final void send(Address to, Envelope message) {
+        send(to, message, Traffic.LIVE);
+    }
+
+    @Override
+    public void send(Address to, Envelope message, Traffic traffic) {
+        env.send(to, message, traffic);
+    }
+
+    @Override
+    public long backlog(Address to, Traffic traffic) {
+        return env.backlog(to, traffic);
+    }
+
+    @Override
+    public boolean hasRoom(Address to, Traffic traffic) {
+        return env.hasRoom(to, traffic);
     }
 
     @Override

@@ -7,7 +7,12 @@ import java.util.function.DoubleConsumer;
 /** Makes a node's metrics. Names follow Prometheus, without the prefix {@code starling_}. Actors may share a name. */
 public interface Meters {
     /** Returns what adds to a counter. */
-    DoubleConsumer counter(String name, String help);
+    default DoubleConsumer counter(String name, String help) {
+        return counter(name, help, Map.of());
+    }
+
+    /** Counters of one name must have the same labels. */
+    DoubleConsumer counter(String name, String help, Map<String, String> labels);
 
     /** Returns what sets a gauge, which is labelled with the actor. */
     DoubleConsumer gauge(String name, String help);

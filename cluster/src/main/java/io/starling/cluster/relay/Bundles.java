@@ -6,8 +6,8 @@ import static com.google.protobuf.CodedOutputStream.computeUInt32SizeNoTag;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
 import java.io.IOException;
@@ -24,8 +24,10 @@ final class Bundles {
     /** After so many sendings the arrays are dropped, so that a burst or a node that has gone holds no memory. */
     private static final int SENDS_PER_ARRAY = 500;
 
+    static final List<Traffic> PRECEDENCES = List.of(Traffic.LIVE, Traffic.URGENT, Traffic.REPAIR);
+
     private final Env env;
-    private final Map<Address, Load> loads = new HashMap<>();
+    private final Map<Way, Load> loads = new HashMap<>();
     private final List<Load> waiting = new ArrayList<>();
     private int sends;
 
@@ -37,16 +39,29 @@ final class Bundles {
         this.env = env;
     }
 
+    static int numberOf(Traffic traffic) {
+        return PRECEDENCES.indexOf(traffic.precedence());
+    }
+
+    static Traffic precedenceOf(Bundle bundle) {
+        return PRECEDENCES.get(bundle.getPrecedence());
+    }
+
+    int bytes(Way next) {
+        Load load = loads.get(next);
+        return load == null ? 0 : load.length;
+    }
+
     boolean isEmpty() {
         return waiting.isEmpty();
     }
 
     /** Takes the snapshot that the parcel brings its receiver to, or 0. */
-    void add(Address next, ByteString from, ByteString to, Envelope message, long snapshot) {
+    void add(Way next, ByteString from, ByteString to, Envelope message, long snapshot) {
         add(next, from, to, message.getSerializedSize(), message::writeTo, snapshot);
     }
 
-    void add(Address next, ByteString from, ByteString to, ByteString envelope) {
+    void add(Way next, ByteString from, ByteString to, ByteString envelope) {
         add(next, from, to, envelope.size(), out -> out.writeRawBytes(envelope), 0);
     }
 
@@ -60,7 +75,7 @@ final class Bundles {
         }
     }
 
-    private void add(Address next, ByteString from, ByteString to, int size, Contents envelope, long snapshot) {
+    private void add(Way next, ByteString from, ByteString to, int size, Contents envelope, long snapshot) {
         Load load = loads.computeIfAbsent(next, Load::new);
         if (load.length == 0) {
             waiting.add(load);
@@ -89,20 +104,21 @@ final class Bundles {
         if (load.length > 0) {
             var bundle = Bundle.newBuilder()
                     .setParcels(UnsafeByteOperations.unsafeWrap(load.bytes, 0, load.length))
-                    .setSnapshot(load.snapshot);
-            env.send(load.next, Envelope.newBuilder().setBundle(bundle).build());
+                    .setSnapshot(load.snapshot)
+                    .setPrecedence(numberOf(load.next.precedence()));
+            env.send(load.next.to(), Envelope.newBuilder().setBundle(bundle).build(), load.next.precedence());
             load.length = 0;
             load.snapshot = 0;
         }
     }
 
     private static final class Load {
-        final Address next;
+        final Way next;
         byte[] bytes = {};
         int length;
         long snapshot;
 
-        Load(Address next) {
+        Load(Way next) {
             this.next = next;
         }
     }

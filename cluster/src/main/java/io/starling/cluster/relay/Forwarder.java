@@ -6,6 +6,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Bundle;
 import io.starling.cluster.wire.Envelope;
 import java.util.Collections;
@@ -27,11 +28,17 @@ public final class Forwarder implements Actor {
 
     private final Env env;
     private final Parcels parcels = new Parcels();
+    private final Senders senders;
+    /** Urgent parcels and repair belong to no round. */
+    private final Bundles prompt;
+
     private final Round toHosts;
     private final Round fromHosts;
 
     public Forwarder(Env env) {
         this.env = env;
+        senders = new Senders(env, parcels);
+        prompt = new Bundles(env);
         // Orders come a while before the feeds, and would wake a host once more if they did not wait for those.
         toHosts = new Round(1);
         fromHosts = new Round(0.5);
@@ -40,13 +47,25 @@ public final class Forwarder implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasBundle()) {
+            senders.onBundle(from);
             (from.slot() >= Address.FIRST_HOST ? fromHosts : toHosts).add(from, message.getBundle());
             env.recycle(message);
         }
     }
 
     @Override
+    public void onRoom(Address to) {
+        senders.onRoom(to);
+    }
+
+    @Override
+    public void onLoss(Address to) {
+        senders.onLoss(to);
+    }
+
+    @Override
     public void onIdle() {
+        prompt.send();
         toHosts.review();
         fromHosts.review();
     }
@@ -67,9 +86,12 @@ public final class Forwarder implements Actor {
         }
 
         void add(Address from, Bundle bundle) {
-            Parcels.read(
-                    bundle.getParcels(),
-                    (sender, to, envelope) -> bundles.add(parcels.addressOf(to), sender, to, envelope));
+            Traffic precedence = Bundles.precedenceOf(bundle);
+            Parcels.read(bundle.getParcels(), (sender, to, envelope) -> {
+                var way = new Way(parcels.addressOf(to), precedence);
+                senders.onParcel(from, way);
+                (precedence == Traffic.LIVE ? bundles : prompt).add(way, sender, to, envelope);
+            });
             if (bundle.getSnapshot() != 0) {
                 reached.merge(from, bundle.getSnapshot(), Math::max);
                 moved = true;

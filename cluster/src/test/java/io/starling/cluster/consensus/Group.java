@@ -7,6 +7,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.ConsensusMessage;
@@ -203,7 +204,7 @@ final class Group {
     private Env watched(Env env) {
         return new ForwardingEnv(env) {
             @Override
-            public void send(Address to, Envelope message) {
+            public void send(Address to, Envelope message, Traffic traffic) {
                 RaftPacket packet = message.getConsensus().getRaft();
                 if (message.getConsensus().hasRaft() && packet.getKind() == RaftPacket.Kind.APPEND) {
                     String process = self().node() + " " + incarnation();
@@ -212,7 +213,7 @@ final class Group {
                         throw new IllegalStateException("Term " + packet.getTerm() + " has two leaders");
                     }
                 }
-                super.send(to, message);
+                super.send(to, message, traffic);
             }
         };
     }

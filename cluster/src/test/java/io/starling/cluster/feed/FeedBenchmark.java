@@ -8,6 +8,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Envelopes;
 import io.starling.cluster.env.ForwardingEnv;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
@@ -193,7 +194,7 @@ final class FeedBenchmark implements RegionSink {
         world.node(self.node()).boot().spawn(self.slot(), env -> (from, message) -> {});
         return new ForwardingEnv(world.node(self.node()).env(self.slot())) {
             @Override
-            public void send(Address to, Envelope message) {
+            public void send(Address to, Envelope message, Traffic traffic) {
                 if (to.equals(ledger)) {
                     publisher.onMessage(self, message.getFeed());
                     return;

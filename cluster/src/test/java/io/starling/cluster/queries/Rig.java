@@ -8,6 +8,7 @@ import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.shards.Shards;
@@ -182,11 +183,11 @@ final class Rig {
                                     }
 
                                     @Override
-                                    public void send(Address to, Envelope message) {
+                                    public void send(Address to, Envelope message, Traffic traffic) {
                                         if (message.hasRegion() && slowFrames.merge(host, -1, Integer::sum) >= 0) {
                                             aheadNanos += millis(200);
                                         }
-                                        env.send(to, message);
+                                        env.send(to, message, traffic);
                                     }
                                 },
                                 1,

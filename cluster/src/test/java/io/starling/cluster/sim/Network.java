@@ -1,13 +1,19 @@
 package io.starling.cluster.sim;
 
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.links.Flow;
+import io.starling.cluster.links.Kinds;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Carries messages between nodes: in order for each pair of actors, once at most, and maybe late or never. */
@@ -59,14 +65,25 @@ public final class Network {
         private boolean stuck;
         private int underWay;
         private long unreceivedBytes;
+        private final Segments segments;
+        /** What runs when the newest message has arrived, or null if it has. */
+        private @Nullable List<Runnable> followers;
 
         private Connection(Link link) {
             this.link = link;
+            segments = new Segments(nic(outward, link.pair.from), nic(inward, link.pair.to));
         }
 
         /** Loses nothing. What the link does not carry waits until it is healed. */
+        @SuppressWarnings("ReferenceEquality") // Each message has a list of its own.
         public void send(long bytes, Runnable arrive) {
-            var message = new Message(this, bytes, arrive);
+            List<Runnable> own = new ArrayList<>(0);
+            followers = own;
+            var message = new Message(this, bytes, () -> {
+                followers = followers == own ? null : followers;
+                arrive.run();
+                own.forEach(Runnable::run);
+            });
             unreceivedBytes += bytes;
             stuck |= link.cut || link.holding || bytes > link.largestBytes;
             if (stuck) {
@@ -80,24 +97,55 @@ public final class Network {
             return unreceivedBytes;
         }
 
-        /** As a node's transport does, which gives up a connection that is stuck, and all that it holds. */
-        private void sendOrLose(long bytes, Runnable arrive) {
+        /**
+         * Runs the task once all that was sent so far has arrived. A link that has no capacity set carries any amount
+         * however late it is, so there it is enough that nothing is stuck.
+         */
+        void afterAll(Runnable task) {
+            if (followers == null || !(stuck || isFinite())) {
+                world.after(isFinite() ? minDelayNanos : 0, task);
+            } else {
+                followers.add(task);
+            }
+        }
+
+        /** Takes a few bytes back to the sender. They queue like any others, but no fault hits them. */
+        void answer(Runnable arrive) {
+            long delayNanos = isFinite() ? minDelayNanos + link(link.pair.to, link.pair.from).extraNanos : 0;
+            nic(outward, link.pair.to)
+                    .pass(
+                            ANSWER_BYTES,
+                            () -> nic(inward, link.pair.from)
+                                    .pass(ANSWER_BYTES, () -> world.after(delayNanos, arrive)));
+        }
+
+        private boolean isFinite() {
+            return link.nanosPerByte > 0 || segments.isFinite();
+        }
+
+        /** Whether a sender would hear nothing, not even that the connection has broken. */
+        boolean isSilent() {
+            return link.cut || world.nanos() < brokenUntilNanos;
+        }
+
+        /** A node's transport gives up a connection that is stuck, and all that it holds. */
+        boolean loses(long bytes) {
             long nowNanos = world.nanos();
             if (link.cut || bytes > link.largestBytes) {
                 world.node(link.pair.from).onFailedConnection(link.pair.to);
             }
             if (link.cut || nowNanos < link.losingUntilNanos || nowNanos < brokenUntilNanos) {
-                return;
-            }
-            if (bytes > link.largestBytes) {
+                return true;
+            } else if (bytes > link.largestBytes) {
                 brokenUntilNanos = nowNanos + GIVE_UP_NANOS;
+                return true;
             } else if (happens(lossChance)) {
                 if (world.random().nextBoolean()) {
                     link.losingUntilNanos = nowNanos + world.random().nextLong(World.millis(20));
                 }
-            } else if (!link.holding || link.held.size() < MAX_HELD) {
-                send(bytes, arrive);
+                return true;
             }
+            return link.holding && link.held.size() >= MAX_HELD;
         }
 
         /** TCP sends a lost packet again when a later one shows the gap, or else after its least timeout. */
@@ -133,7 +181,11 @@ public final class Network {
             Runnable receive = () -> pass(link.receiver, packets, message.bytes, arrive);
             busyUntilNanos = Math.max(busyUntilNanos, world.nanos()) + message.bytes * link.nanosPerByte;
             long waitNanos = extraNanos + busyUntilNanos - world.nanos();
-            pass(link.sender, packets, message.bytes, () -> travel(waitNanos, receive));
+            pass(
+                    link.sender,
+                    packets,
+                    message.bytes,
+                    () -> segments.send(message.bytes, () -> travel(waitNanos, receive)));
         }
 
         private void pass(@Nullable Machine machine, long packets, long bytes, Runnable then) {
@@ -158,10 +210,15 @@ public final class Network {
     private static final int PACKET_BYTES = 60_000;
     private static final int WINDOW_PACKETS = 10;
     private static final long RESEND_NANOS = World.millis(200);
-    private static final long GIVE_UP_NANOS = World.millis(1_500);
+    private static final int ANSWER_BYTES = 16;
+    static final long GIVE_UP_NANOS = World.millis(1_500);
 
     private final World world;
     private final Map<Pair, Link> links = new LinkedHashMap<>();
+    private final Map<String, Nic> outward = new HashMap<>();
+    private final Map<String, Nic> inward = new HashMap<>();
+    private final Map<Traffic, Map<String, Long>> sentBytes = new EnumMap<>(Traffic.class);
+    int givenUp;
     private Tap tap = (from, to, message) -> message;
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 300_000;
@@ -191,6 +248,30 @@ public final class Network {
     /** Limits the rate of each connection in one direction of one link. */
     public void narrow(String from, String to, int megabitsPerSecond) {
         link(from, to).nanosPerByte = 8_000 / megabitsPerSecond;
+    }
+
+    /** Limits what a node sends in all, and what it receives. That includes its clients' traffic. */
+    public void capacity(String node, double megabitsPerSecond) {
+        nic(outward, node).capacity(megabitsPerSecond);
+        nic(inward, node).capacity(megabitsPerSecond);
+    }
+
+    public long bytesFrom(String node) {
+        return nic(outward, node).bytes;
+    }
+
+    public long bytesTo(String node) {
+        return nic(inward, node).bytes;
+    }
+
+    /** What actors have sent to other nodes so far, by kind. */
+    public Map<String, Long> bytes(Traffic traffic) {
+        return new TreeMap<>(sentBytes.getOrDefault(traffic, Map.of()));
+    }
+
+    /** How many messages were lost because their senders did not heed a backlog. */
+    public int givenUp() {
+        return givenUp;
     }
 
     /** With this chance a message is lost, and sometimes with it all that its link carries for up to 20 ms. */
@@ -255,10 +336,12 @@ public final class Network {
         return new Connection(link(from, to));
     }
 
-    void send(SimEnv sender, Address to, Envelope sent) {
+    void send(SimEnv sender, Address to, Envelope sent, Traffic traffic) {
+        Flow flow = sender.flows.to(to, traffic);
         Address from = sender.self();
         Envelope message = tap.pass(from, to, sent);
         if (message == null) {
+            linkOf(sender, to).lose(flow, 0);
             return;
         }
         Costs.Price price = world.costs == null
@@ -266,15 +349,32 @@ public final class Network {
                 : world.costs.of(from, to, message);
         sender.spend(price.sender());
         byte[] encoded = message.toByteArray();
-        Runnable arrive = () -> world.node(to.node()).deliver(from, to.slot(), encoded, price.receiver());
+        int bytes = Math.toIntExact(price.bytes());
+        flow.onQueued(bytes);
         if (from.node().equals(to.node())) {
-            world.afterWork(arrive);
+            world.afterWork(() -> sender.node.deliver(from, to.slot(), encoded, price, () -> flow.onGone(bytes)));
         } else {
-            Link link = link(from.node(), to.node());
-            Connection connection =
-                    link.connections.computeIfAbsent(from.slot() << 8 | to.slot(), unused -> new Connection(link));
-            world.afterWork(() -> connection.sendOrLose(price.bytes(), arrive));
+            sentBytes
+                    .computeIfAbsent(traffic, unused -> new HashMap<>())
+                    .merge(Kinds.of(message), price.bytes(), Long::sum);
+            Runnable arrive = () -> world.node(to.node()).deliver(from, to.slot(), encoded, price, () -> {});
+            world.afterWork(() -> linkOf(sender, to).send(flow, bytes, arrive));
         }
+    }
+
+    private SimLink linkOf(SimEnv sender, Address to) {
+        SimLink known = sender.links.get(to);
+        if (known == null || known.hasFailed()) {
+            Link link = link(sender.self().node(), to.node());
+            int slots = sender.self().slot() << 8 | to.slot();
+            known = new SimLink(sender, to, link.connections.computeIfAbsent(slots, unused -> new Connection(link)));
+            sender.links.put(to, known);
+        }
+        return known;
+    }
+
+    private Nic nic(Map<String, Nic> direction, String node) {
+        return direction.computeIfAbsent(node, unused -> new Nic(world));
     }
 
     private boolean happens(double chance) {

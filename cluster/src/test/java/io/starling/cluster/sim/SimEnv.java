@@ -10,9 +10,15 @@ import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Notes;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.links.Flows;
 import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -28,11 +34,16 @@ final class SimEnv extends SimThread implements Env {
     private final ArrayDeque<Received> received = new ArrayDeque<>();
     private final Address self;
     private final SplittableRandom random;
+    private final List<Runnable> heldBack = new ArrayList<>();
     private @Nullable Actor actor;
+    private long mailBytes;
+    final Flows flows;
+    final Map<Address, SimLink> links = new HashMap<>();
 
     SimEnv(SimNode node, SimNode.Incarnation process, Address self) {
         super(node, process, process.code(Math.min(self.slot(), Address.FIRST_HOST)));
         this.self = self;
+        flows = new Flows(self, this::execute, () -> Objects.requireNonNull(actor));
         this.random = world.random().split();
         addHelpers(self.slot() == Address.FIRST_HOST ? node.machine().cores / 2 - 1 : 0);
     }
@@ -41,9 +52,21 @@ final class SimEnv extends SimThread implements Env {
         actor = constructed;
     }
 
-    void receive(Address from, byte[] encoded, Costs.Work work) {
+    /** Whether the actor is swamped. If so, the task runs once it no longer is. */
+    boolean holdsBack(Runnable resume) {
+        return mailBytes > Flows.MOST_MAIL_BYTES && heldBack.add(resume);
+    }
+
+    void receive(Address from, byte[] encoded, Costs.Price price, Runnable onTaken) {
+        mailBytes += price.bytes();
         execute(() -> {
-            spend(work);
+            mailBytes -= price.bytes();
+            onTaken.run();
+            if (mailBytes <= Flows.MOST_MAIL_BYTES / 2) {
+                heldBack.forEach(Runnable::run);
+                heldBack.clear();
+            }
+            spend(price.receiver());
             Envelope message = Envelopes.parse(UnsafeByteOperations.unsafeWrap(encoded));
             if (received.size() == REMEMBERED_MESSAGES) {
                 received.removeLast();
@@ -79,13 +102,23 @@ final class SimEnv extends SimThread implements Env {
     }
 
     @Override
-    public void send(Address to, Envelope message) {
+    public void send(Address to, Envelope message, Traffic traffic) {
         if (process.alive) {
             if (!to.node().equals(self.node())) {
                 process.messagesSent++;
             }
-            world.network().send(this, to, message);
+            world.network().send(this, to, message, traffic);
         }
+    }
+
+    @Override
+    public long backlog(Address to, Traffic traffic) {
+        return flows.to(to, traffic).backlog();
+    }
+
+    @Override
+    public boolean hasRoom(Address to, Traffic traffic) {
+        return flows.to(to, traffic).hasRoom();
     }
 
     @Override

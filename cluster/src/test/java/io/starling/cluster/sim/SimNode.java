@@ -6,9 +6,11 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
@@ -74,6 +76,7 @@ public final class SimNode implements Platform {
 
     private Map<Integer, SimDisk> disks = new TreeMap<>();
     private final List<Runnable> resets = new ArrayList<>();
+    final Set<SimLink> inbound = new LinkedHashSet<>();
     private Machine machine;
     private @Nullable Incarnation process;
     private long heapBytes = 4L << 30;
@@ -206,6 +209,7 @@ public final class SimNode implements Platform {
     public void powerLoss() {
         powerless = true;
         crash();
+        inbound.forEach(SimLink::probe);
         disks.values().forEach(disk -> disk.losePower(world.random()));
     }
 
@@ -284,19 +288,27 @@ public final class SimNode implements Platform {
         }
     }
 
-    void deliver(Address from, int slot, byte[] message, Costs.Work work) {
+    void deliver(Address from, int slot, byte[] message, Costs.Price price, Runnable onTaken) {
         SimEnv receiver = process == null ? null : process.actors.get(slot);
         if (receiver != null) {
-            receiver.receive(from, message, work);
+            receiver.receive(from, message, price, onTaken);
+        } else {
+            onTaken.run();
         }
     }
 
+    boolean isPowerless() {
+        return powerless;
+    }
+
     private void resetConnections() {
+        inbound.forEach(SimLink::reset);
+        inbound.clear();
         resets.forEach(Runnable::run);
         resets.clear();
     }
 
-    private Incarnation running() {
+    Incarnation running() {
         return Objects.requireNonNull(process, "The node is down");
     }
 

@@ -25,6 +25,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -58,14 +59,17 @@ public final class NodeMetrics {
     public Meters metersOf(String actor) {
         return new Meters() {
             @Override
-            public DoubleConsumer counter(String name, String help) {
+            public DoubleConsumer counter(String name, String help, Map<String, String> labels) {
+                var sorted = new TreeMap<>(labels);
                 return counters.computeIfAbsent(
-                        name,
-                        unused -> Counter.builder()
-                                .name(PREFIX + name)
-                                .help(help)
-                                .withoutExemplars()
-                                .register(registry))::inc;
+                                name,
+                                unused -> Counter.builder()
+                                        .name(PREFIX + name)
+                                        .help(help)
+                                        .labelNames(sorted.keySet().toArray(String[]::new))
+                                        .withoutExemplars()
+                                        .register(registry))
+                        .labelValues(sorted.values().toArray(String[]::new))::inc;
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.starling.server.runtime;
 
+import io.netty.buffer.ByteBuf;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -7,6 +8,8 @@ import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Notes;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.links.Flow;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.disk.NoteFiles;
 import io.starling.server.transport.Frame;
@@ -33,6 +36,7 @@ final class ActorEnv implements Env {
     private final Address self;
     private final String name;
     private final Meters meters;
+    private final SentBytes sentBytes;
     private final RandomGenerator random;
     private @Nullable Disk disk;
 
@@ -42,6 +46,7 @@ final class ActorEnv implements Env {
         self = runner.self;
         name = runner.name;
         meters = platform.metersOf.apply(name);
+        sentBytes = new SentBytes(meters);
         // Processes that start together must not draw the same election timeouts.
         random = new SplittableRandom(platform.incarnation + self.slot());
         if (!(meters instanceof NoMeters)) {
@@ -86,22 +91,36 @@ final class ActorEnv implements Env {
     }
 
     @Override
-    public void send(Address to, Envelope message) {
+    public void send(Address to, Envelope message, Traffic traffic) {
         runner.checkThread();
+        Flow flow = runner.flows.to(to, traffic);
         if (to.node().equals(self.node())) {
             ActorRunner neighbour = platform.actor(to.slot());
             if (neighbour != null) {
                 Frame frame = Frame.of(self.slot(), to.slot(), message, platform.transport.pool());
-                neighbour.deliver(self, frame, frame.parse());
+                flow.onQueued(frame.length());
+                neighbour.deliver(self, frame, frame.parse(), flow);
             }
             return;
         }
         int loop = Slots.loop(to.slot());
-        runner.outbox.add(new Address(to.node(), loop), Frames.encode(self.slot(), to.slot(), message));
+        ByteBuf frame = Frames.encode(self.slot(), to.slot(), message);
+        sentBytes.add(message, traffic, frame.readableBytes());
+        runner.outbox.add(new Address(to.node(), loop), flow, frame);
         // Only the actors of the rounds share a connection. Raft counts on its followers syncing while the leader does.
         if (loop != Slots.ROUNDS) {
             runner.outbox.flush();
         }
+    }
+
+    @Override
+    public long backlog(Address to, Traffic traffic) {
+        return runner.flows.to(to, traffic).backlog();
+    }
+
+    @Override
+    public boolean hasRoom(Address to, Traffic traffic) {
+        return runner.flows.to(to, traffic).hasRoom();
     }
 
     @Override

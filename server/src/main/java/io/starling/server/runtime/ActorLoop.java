@@ -67,10 +67,9 @@ final class ActorLoop extends SingleThreadIoEventLoop {
     private void receive(String fromNode, Frame frame, Envelope message) {
         workload.begin();
         ActorRunner actor = platform.actor(frame.toSlot());
-        if (actor != null && actor.isSwamped()) {
-            endpoint.onDropped("this node's " + actor.name + ", which does not take them fast enough");
-        } else if (actor != null) {
-            actor.deliver(new Address(fromNode, frame.fromSlot()), frame, message);
+        if (actor != null) {
+            actor.deliver(new Address(fromNode, frame.fromSlot()), frame, message, null);
+            actor.holdBackIfSwamped();
         }
     }
 

@@ -3,11 +3,14 @@ package io.starling.server.runtime;
 import io.netty.util.internal.PlatformDependent;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.links.Flow;
+import io.starling.cluster.links.Flows;
 import io.starling.cluster.wire.Envelope;
 import io.starling.model.Invariant;
 import io.starling.server.transport.Frame;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * queues something and wakes the wrong thread has queued it in time for the right one.
  */
 final class ActorRunner {
-    /** Past this, messages from other nodes are dropped. Only an actor that is apart can fall so far behind. */
-    private static final long MOST_MAIL_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     /** A rough cost of a message's objects, so that tiny ones cannot queue by the million. */
     private static final int MESSAGE_OVERHEAD_BYTES = 256;
@@ -35,10 +35,12 @@ final class ActorRunner {
     final Timers timers = new Timers();
     final Outbox outbox;
     final Loans loans;
+    final Flows flows;
 
     private final ThreadPlatform platform;
     private final Queue<Runnable> mail = PlatformDependent.newMpscQueue();
     private final AtomicLong mailBytes = new AtomicLong();
+    private final AtomicBoolean swamped = new AtomicBoolean();
     private Actor actor = (from, message) -> {};
 
     private @Nullable ThreadLane lane;
@@ -52,6 +54,7 @@ final class ActorRunner {
         this.self = self;
         this.loop = loop;
         name = Slots.name(self.slot());
+        flows = new Flows(self, this::post, () -> actor);
         outbox = new Outbox(loop);
         loans = new Loans(platform.transport.pool());
     }
@@ -63,12 +66,16 @@ final class ActorRunner {
         post(() -> {});
     }
 
-    /** Any thread may call. */
-    void deliver(Address from, Frame frame, Envelope message) {
+    /** Any thread may call. Only a message from this node comes with its flow. */
+    void deliver(Address from, Frame frame, Envelope message, @Nullable Flow flow) {
         int bytes = frame.length() + MESSAGE_OVERHEAD_BYTES;
         mailBytes.addAndGet(bytes);
         post(() -> {
             mailBytes.addAndGet(-bytes);
+            resumeIfDrained();
+            if (flow != null) {
+                flow.onGone(frame.length());
+            }
             loans.add(message, frame.array());
             actor.onMessage(from, message);
         });
@@ -90,8 +97,19 @@ final class ActorRunner {
         return mail.size();
     }
 
-    boolean isSwamped() {
-        return apart && mailBytes.get() > MOST_MAIL_BYTES;
+    /** Must be called on the loop. Only an actor that is apart can fall behind its sockets. */
+    void holdBackIfSwamped() {
+        if (apart && mailBytes.get() > Flows.MOST_MAIL_BYTES) {
+            loop.endpoint.holdBack(self.slot());
+            swamped.set(true);
+            resumeIfDrained();
+        }
+    }
+
+    private void resumeIfDrained() {
+        if (swamped.get() && mailBytes.get() <= Flows.MOST_MAIL_BYTES / 2 && swamped.compareAndSet(true, false)) {
+            loop.execute(() -> loop.endpoint.resume(self.slot()));
+        }
     }
 
     boolean isApart() {

@@ -2,6 +2,7 @@ package io.starling.server.runtime;
 
 import io.netty.buffer.ByteBuf;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.links.Flow;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,14 +16,15 @@ final class Outbox {
 
     private volatile long written;
 
-    private record Letter(Address endpoint, ByteBuf frame) {}
+    private record Letter(Address endpoint, Flow flow, ByteBuf frame) {}
 
     Outbox(ActorLoop loop) {
         this.loop = loop;
     }
 
-    void add(Address endpoint, ByteBuf frame) {
-        letters.add(new Letter(endpoint, frame));
+    void add(Address endpoint, Flow flow, ByteBuf frame) {
+        flow.onQueued(frame.readableBytes());
+        letters.add(new Letter(endpoint, flow, frame));
     }
 
     void flush() {
@@ -44,7 +46,7 @@ final class Outbox {
 
     private void write(List<Letter> batch) {
         for (Letter letter : batch) {
-            loop.endpoint.write(letter.endpoint, letter.frame);
+            loop.endpoint.write(letter.endpoint, letter.flow, letter.frame);
         }
         loop.endpoint.flush();
     }

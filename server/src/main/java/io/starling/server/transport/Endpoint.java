@@ -4,26 +4,23 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.links.Flow;
+import io.starling.cluster.links.SendQueue;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 
 /** One loop's connections, in and out. Only that loop's thread may use it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
 public final class Endpoint {
-    /** A link that has this much unsent drops messages. */
-    static final int LINK_QUEUE_BYTES = 32 << 20;
-
-    /** While all of its links together hold this much, each may hold only {@link #ASSURED_QUEUE_BYTES}.
-     * The queues lie outside the heap, where the JVM allows as much again and callers' buffers may take a third of that. */
+    /** The queues lie outside the heap, where the JVM allows as much again and callers' buffers may take a third of that. */
     private static final long TOTAL_QUEUE_BYTES =
             Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
-
-    private static final long ASSURED_QUEUE_BYTES = 256 << 10;
 
     /** A sender closes a link that it has not used for two sweeps. A receiver waits for four, in case the sender died. */
     private static final long SWEEP_SECONDS = 30;
@@ -31,16 +28,16 @@ public final class Endpoint {
     final Address self;
     final EventLoop loop;
     final Receiver receiver;
+    final BooleanSupplier shortOfMemory = () -> queuedBytes() >= TOTAL_QUEUE_BYTES;
 
     private final Transport transport;
     private final Map<Address, Link> links = new HashMap<>();
     private final Map<Address, Inbound> inbound = new HashMap<>();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
     private final DoubleConsumer sentMessages;
-    private final DoubleConsumer sentBytes;
     private final DoubleConsumer droppedMessages;
     private int unflushedMessages;
-    private long unflushedBytes;
+    private int swampedSlots;
     private int sweeps;
 
     Endpoint(Transport transport, Address self, EventLoop loop, Meters meters, Receiver receiver) {
@@ -49,28 +46,20 @@ public final class Endpoint {
         this.loop = loop;
         this.receiver = receiver;
         sentMessages = meters.counter("transport_sent_messages_total", "Messages queued for other nodes.");
-        sentBytes = meters.counter("transport_sent_bytes_total", "Bytes queued for other nodes.");
-        droppedMessages =
-                meters.counter("transport_dropped_messages_total", "Messages dropped because a queue was full.");
+        droppedMessages = meters.counter(
+                "transport_dropped_messages_total", "Messages given up because their backlog grew too large.");
         loop.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, TimeUnit.SECONDS);
     }
 
-    /** Queues a frame for another node's endpoint, until the next {@link #flush}. A full queue drops it. */
-    public void write(Address to, ByteBuf frame) {
+    /** Queues a frame for another node's endpoint, until the next {@link #flush}. */
+    public void write(Address to, Flow flow, ByteBuf frame) {
         Link link = links.get(to);
         if (link == null) {
             link = new Link(transport, this, to);
             links.put(to, link);
         }
-        long queued = link.queuedBytes();
-        if (queued >= ASSURED_QUEUE_BYTES && (queued >= LINK_QUEUE_BYTES || queuedBytes() >= TOTAL_QUEUE_BYTES)) {
-            frame.release();
-            onDropped(to.node() + ", which does not read them fast enough");
-            return;
-        }
         unflushedMessages++;
-        unflushedBytes += frame.readableBytes();
-        if (link.write(frame)) {
+        if (link.write(flow, frame)) {
             unflushed.add(link);
         }
     }
@@ -85,15 +74,26 @@ public final class Endpoint {
         }
         transport.messagesSent.add(unflushedMessages);
         sentMessages.accept(unflushedMessages);
-        sentBytes.accept((double) unflushedBytes);
         unflushedMessages = 0;
-        unflushedBytes = 0;
     }
 
-    /** Counts a message that a full queue has cost, at either end. */
-    public void onDropped(String forWhomAndWhy) {
-        droppedMessages.accept(1);
-        transport.complaints.log("Dropping messages for " + forWhomAndWhy + ".");
+    void onGivenUp(int messages, String node) {
+        droppedMessages.accept(messages);
+        transport.complaints.log("Giving up a backlog of messages for " + node + ", which does not take them.");
+    }
+
+    /** Has the senders keep what they have for a slot, from their next receipt on and until {@link #resume}. */
+    public void holdBack(int slot) {
+        swampedSlots |= SendQueue.bitOf(slot);
+    }
+
+    public void resume(int slot) {
+        swampedSlots &= ~SendQueue.bitOf(slot);
+        List.copyOf(inbound.values()).forEach(connection -> connection.resume(slot));
+    }
+
+    int swampedSlots() {
+        return swampedSlots;
     }
 
     /** The bytes that no socket has taken yet. */

@@ -6,17 +6,48 @@ import com.google.protobuf.CodedOutputStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.links.Flow;
 import io.starling.cluster.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** A frame is a four-byte length, two bytes for each of the two actors' slots, and then a body of that length. */
+/**
+ * A frame is a four-byte length, two bytes for each of the two actors' slots, and then a body of that length.
+ *
+ * <p>A frame may travel in pieces, between which others pass. A piece has the top bit of its length set, and in place of
+ * the slots a number that is the same for all pieces of one flow.
+ */
 public final class Frames {
     static final int HEADER_BYTES = Long.BYTES;
     static final int MAX_HANDSHAKE_BYTES = 2048;
     static final int MAX_MESSAGE_BYTES = 64 << 20;
 
+    static final int PIECE = Integer.MIN_VALUE;
+    /** The slot of the frames that the two ends of a connection send each other: asks, and their receipts. */
+    static final int OWN_SLOT = 0xFFFF;
+
     private Frames() {}
+
+    static ByteBuf pieceHeader(Flow flow, int bytes) {
+        int slots = flow.from().slot() << Short.SIZE | flow.to().slot();
+        return header(PIECE | bytes, flow.precedence() == Traffic.REPAIR ? ~slots : slots);
+    }
+
+    static ByteBuf ask() {
+        return header(0, OWN_SLOT);
+    }
+
+    static ByteBuf receipt(int answered, int swampedSlots) {
+        return header(2 * Integer.BYTES, OWN_SLOT).writeInt(answered).writeInt(swampedSlots);
+    }
+
+    private static ByteBuf header(int length, int slots) {
+        return ByteBufAllocator.DEFAULT
+                .directBuffer(2 * HEADER_BYTES)
+                .writeInt(length)
+                .writeInt(slots);
+    }
 
     static ByteBuf encode(String text) {
         byte[] bytes = text.getBytes(UTF_8);

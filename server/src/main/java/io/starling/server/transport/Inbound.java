@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.links.SendQueue;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
 import java.io.IOException;
@@ -18,6 +19,8 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
     private final Channel channel;
     private @Nullable Address from;
     private int heardAtSweep;
+    private int unansweredAsks;
+    private int toldSwamped;
 
     private Inbound(Transport transport, Endpoint endpoint, Channel channel) {
         this.transport = transport;
@@ -40,9 +43,37 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
         heardAtSweep = endpoint.sweeps();
         if (from == null) {
             greet(Hello.parse(frame));
+        } else if (frame.toSlot() == Frames.OWN_SLOT) {
+            unansweredAsks++;
         } else if (endpoint.isCurrent(from, this)) {
             endpoint.receiver.receive(from.node(), frame, frame.parse());
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (unansweredAsks > 0 && channel.isWritable()) {
+            giveReceipt();
+        }
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        channelReadComplete(context);
+    }
+
+    /** Lets the sender go on, if it was told that this slot is swamped. */
+    void resume(int slot) {
+        if ((toldSwamped & SendQueue.bitOf(slot)) != 0) {
+            giveReceipt();
+        }
+    }
+
+    private void giveReceipt() {
+        toldSwamped = endpoint.swampedSlots();
+        int answered = unansweredAsks;
+        unansweredAsks = 0;
+        channel.writeAndFlush(Frames.receipt(answered, toldSwamped), channel.voidPromise());
     }
 
     private void greet(Hello hello) {

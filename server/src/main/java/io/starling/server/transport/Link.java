@@ -7,39 +7,44 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.concurrent.Future;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.links.Flow;
+import io.starling.cluster.links.SendQueue;
 import io.starling.server.net.HostPort;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end, from one endpoint to one other. It connects only while it has something to send, and each failure drops
- * what was waiting, so a peer that returns gets no backlog of stale messages.
+ * what was waiting and tells its senders, so a peer that returns gets no backlog of stale messages.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures reach its pipeline.
-final class Link {
+final class Link implements SendQueue.Wire<ByteBuf> {
     /** Attempts overlap, since TCP itself waits a whole second before it repeats a lost request to connect. */
     private static final long REDIAL_MS = 100;
 
     private static final long REDIAL_AFTER_REFUSAL_MS = 1000;
 
-    /** A rough cost of a queued frame's objects, so that tiny messages cannot queue by the million. */
-    private static final int FRAME_OVERHEAD_BYTES = 256;
+    /** The kernel notices that a peer has vanished only while it has something to deliver. */
+    private static final long PROBE_MS = 250;
+
+    /** Only a flood of urgent messages can leave this much that the socket has not taken. It ends the connection. */
+    private static final int MOST_UNTAKEN_BYTES = 2 * Frames.MAX_MESSAGE_BYTES;
 
     private final Transport transport;
     private final Endpoint endpoint;
     private final Address to;
     private final Dialer dialer;
-    private final Queue<ByteBuf> waiting = new ArrayDeque<>(2);
+    private SendQueue<ByteBuf> queue = new SendQueue<>(this);
     private @Nullable Channel channel;
     private boolean welcomed;
     private int pauses;
     private boolean unflushed;
-    private long waitingBytes;
+    private boolean probing;
     private int usedAtSweep;
 
     Link(Transport transport, Endpoint endpoint, Address to) {
@@ -50,15 +55,12 @@ final class Link {
     }
 
     /** Returns whether this is the first frame to wait for a {@link #flush}. */
-    boolean write(ByteBuf frame) {
+    boolean write(Flow flow, ByteBuf frame) {
         usedAtSweep = endpoint.sweeps();
-        if (channel == null || !welcomed) {
-            waiting.add(frame);
-            waitingBytes += frame.readableBytes() + FRAME_OVERHEAD_BYTES;
-            dialIfDue();
-            return false;
+        int givenUp = queue.add(flow, frame, frame.readableBytes(), endpoint.shortOfMemory);
+        if (givenUp > 0) {
+            endpoint.onGivenUp(givenUp, to.node());
         }
-        channel.write(frame, channel.voidPromise());
         boolean first = !unflushed;
         unflushed = true;
         return first;
@@ -66,36 +68,76 @@ final class Link {
 
     void flush() {
         unflushed = false;
-        if (channel != null) {
-            channel.flush();
+        Channel open = channel;
+        if (open == null || !welcomed) {
+            dialIfDue();
+            return;
+        }
+        queue.pump(System.nanoTime());
+        open.flush();
+        if (queue.heldBytes() > 0 && !probing) {
+            probing = true;
+            endpoint.loop.schedule(this::probe, PROBE_MS, TimeUnit.MILLISECONDS);
         }
     }
 
+    private void probe() {
+        probing = false;
+        if (welcomed && queue.heldBytes() > 0) {
+            queue.ask(System.nanoTime());
+            flush();
+        }
+    }
+
+    @Override
+    public void carry(Flow flow, ByteBuf frame, int offset, int bytes) {
+        if (bytes < frame.readableBytes()) {
+            put(Frames.pieceHeader(flow, bytes));
+        }
+        put(offset + bytes < frame.readableBytes() ? frame.retainedSlice(offset, bytes) : frame.skipBytes(offset));
+    }
+
+    @Override
+    public void ask() {
+        put(Frames.ask());
+    }
+
+    @Override
+    public void discard(ByteBuf frame) {
+        frame.release();
+    }
+
+    private void put(ByteBuf bytes) {
+        Channel open = Objects.requireNonNull(channel);
+        open.write(bytes, open.voidPromise());
+    }
+
     long queuedBytes() {
-        return channel == null || !welcomed
-                ? waitingBytes
-                : Math.max(0, Endpoint.LINK_QUEUE_BYTES - channel.bytesBeforeUnwritable());
+        return queue.heldBytes();
     }
 
     int usedAtSweep() {
         return usedAtSweep;
     }
 
+    /** Closes a link that has long been idle. All that has left it has arrived by now. */
     void close() {
-        dropWaiting();
+        if (queue.heldBytes() > 0) {
+            queue.fail();
+        }
+        queue = new SendQueue<>(this);
         if (channel != null) {
             channel.close();
         }
     }
 
     private void dropWaiting() {
-        waiting.forEach(ByteBuf::release);
-        waiting.clear();
-        waitingBytes = 0;
+        queue.fail();
+        queue = new SendQueue<>(this);
     }
 
     private void dialIfDue() {
-        if (channel != null || pauses > 0 || waiting.isEmpty()) {
+        if (channel != null || pauses > 0 || queue.heldBytes() == 0) {
             return;
         }
         pauseDialing(REDIAL_MS);
@@ -128,9 +170,7 @@ final class Link {
 
     private void greet(Channel fresh) {
         channel = fresh;
-        // Netty counts what the socket has not taken, and says so as the distance from this mark.
-        int limit = Endpoint.LINK_QUEUE_BYTES;
-        fresh.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit, limit));
+        fresh.config().setWriteBufferWaterMark(new WriteBufferWaterMark(MOST_UNTAKEN_BYTES, MOST_UNTAKEN_BYTES));
         Tls tls = transport.tls;
         fresh.write(new Preface(Preface.VERSION, tls != null, to.slot()).encode());
         if (tls != null) {
@@ -154,13 +194,9 @@ final class Link {
         });
     }
 
-    private void onWelcome(Channel open) {
+    private void onWelcome() {
         welcomed = true;
-        for (ByteBuf frame = waiting.poll(); frame != null; frame = waiting.poll()) {
-            open.write(frame, open.voidPromise());
-        }
-        waitingBytes = 0;
-        open.flush();
+        flush();
     }
 
     private void onRefusal(String reason) {
@@ -168,19 +204,28 @@ final class Link {
         pauseDialing(REDIAL_AFTER_REFUSAL_MS);
     }
 
-    /** Reads the one frame that the receiver ever sends. */
+    /** Reads the answer to the greeting, and then the receipts. */
     private final class Reply extends SimpleChannelInboundHandler<Frame> {
         boolean arrived;
 
         @Override
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             arrived = true;
-            if (frame.length() == 0) {
-                onWelcome(context.channel());
+            if (frame.toSlot() == Frames.OWN_SLOT) {
+                ByteBuffer receipt = ByteBuffer.wrap(frame.array(), 0, frame.length());
+                queue.onReceipt(receipt.getInt(), receipt.getInt(), System.nanoTime());
+                flush();
+            } else if (frame.length() == 0) {
+                onWelcome();
             } else {
                 onRefusal(Frames.text(frame));
                 context.close();
             }
+        }
+
+        @Override
+        public void channelWritabilityChanged(ChannelHandlerContext context) {
+            endpoint.loop.execute(context::close);
         }
 
         @Override

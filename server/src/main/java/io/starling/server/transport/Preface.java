@@ -7,7 +7,7 @@ import io.netty.handler.codec.CorruptedFrameException;
 /** The first bytes of a connection. Their layout is the same in every version, so that a mismatch can be named. */
 record Preface(int version, boolean tls, int slot) {
     /** Raise this with any change to the frames or the messages that an older node would misread. */
-    static final int VERSION = 5;
+    static final int VERSION = 6;
 
     /** The slot of a caller that only asks for the version. It gets a preface back, from version 3 on. */
     static final int INQUIRY = 0xFFFF;

@@ -9,12 +9,12 @@
  *   <li>a {@code Preface} in the clear, by which the listener hands the socket to the receiving loop;
  *   <li>the TLS handshake, if the cluster uses TLS;
  *   <li>a {@code Hello} frame, and in reply one frame that is empty or else gives the reason for a refusal;
- *   <li>one frame for each message.
+ *   <li>one frame for each message, whole or in pieces, and now and then an ask, which gets a receipt.
  * </ol>
  *
  * <p>Order survives a reconnect, because a receiver closes a sender's old connection before it welcomes the new one, and
- * a sender sends no message until it is welcomed. A message has 64 MiB at most. A connection queues 32 MiB and an
- * endpoint 128 or a quarter of the heap's size, and past that messages are dropped.
+ * a sender sends no message until it is welcomed. A message has 64 MiB at most. The package {@code cluster.links}
+ * decides what leaves when.
  */
 @NullMarked
 package io.starling.server.transport;

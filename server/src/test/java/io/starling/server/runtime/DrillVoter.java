@@ -9,6 +9,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.NoMeters;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.disk.FileDisk;
@@ -62,10 +63,10 @@ final class DrillVoter implements Actor, Consensus.Machine {
         this.seeds = seeds;
         var network = new ForwardingEnv(env) {
             @Override
-            public void send(Address to, Envelope message) {
+            public void send(Address to, Envelope message, Traffic traffic) {
                 if (!mute) {
                     messages++;
-                    super.send(to, message);
+                    super.send(to, message, traffic);
                 }
             }
         };

@@ -1,0 +1,234 @@
+package io.starling.cluster.links;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The messages that wait for one link. Urgent ones leave at once. The others leave in pieces as their {@link Window}
+ * allows, and the flows of one precedence take turns. The receiver's receipts open the windows.
+ *
+ * @param <M> an encoded message
+ */
+public final class SendQueue<M> {
+    /** A flow with this much waiting has not heeded its backlog, and loses it. */
+    private static final long MOST_FLOW_BYTES = 32 << 20;
+    /** The same, while memory is short. */
+    private static final long ASSURED_FLOW_BYTES = 256 << 10;
+    /** A rough cost of a waiting message's objects, so that tiny ones cannot queue by the million. */
+    private static final int OVERHEAD_BYTES = 256;
+
+    private static final int LEAST_PIECE_BYTES = 4 << 10;
+    private static final int RECEIPTS_PER_WINDOW = 4;
+
+    public interface Wire<M> {
+        /** Carries some bytes of a message. With its last ones the message belongs to the wire. */
+        void carry(Flow flow, M message, int offset, int bytes);
+
+        /** Asks for a receipt, which the receiver gives once it has all that was carried before. */
+        void ask();
+
+        void discard(M message);
+    }
+
+    private record Waiting<M>(M message, int bytes) {}
+
+    private record Ask(long nanos, long liveBytes, long repairBytes, boolean light) {}
+
+    private final Wire<M> wire;
+    private final Map<Flow, Line> lines = new LinkedHashMap<>();
+    private final ArrayDeque<Line> urgent = new ArrayDeque<>(1);
+    private final Level live = new Level(new Window(64 << 10, TimeUnit.MILLISECONDS.toNanos(25)));
+    private final Level repair = new Level(new Window(16 << 10, TimeUnit.MILLISECONDS.toNanos(6)));
+    private final RoundTrip roundTrip = new RoundTrip();
+    private final ArrayDeque<Ask> asks = new ArrayDeque<>(1);
+    private int swampedSlots;
+    private long heldBytes;
+
+    public SendQueue(Wire<M> wire) {
+        this.wire = wire;
+    }
+
+    /** A slot's bit in a set of slots. */
+    public static int bitOf(int slot) {
+        return 1 << Math.min(slot, Integer.SIZE - 1);
+    }
+
+    /** Queues a message that its flow has counted. Returns how many had to be given up, which should be none. */
+    public int add(Flow flow, M message, int bytes, BooleanSupplier shortOfMemory) {
+        Line line = lines.get(flow);
+        if (line == null) {
+            line = new Line(flow);
+            lines.put(flow, line);
+        }
+        boolean overflows =
+                line.held >= ASSURED_FLOW_BYTES && (line.held >= MOST_FLOW_BYTES || shortOfMemory.getAsBoolean());
+        if (line.messages.isEmpty()) {
+            turnsOf(flow).add(line);
+        }
+        line.add(message, bytes);
+        // A message that has begun to leave must end, or the receiver would misread the next.
+        return overflows ? line.giveUp(line.offset > 0 ? 1 : 0) : 0;
+    }
+
+    /** Gives the wire all that may leave now. */
+    public void pump(long nowNanos) {
+        for (Line line = urgent.poll(); line != null; line = urgent.poll()) {
+            while (!line.messages.isEmpty()) {
+                line.carry(Integer.MAX_VALUE);
+            }
+        }
+        live.pump(roundTrip.unloadedNanos(), nowNanos);
+        repair.pump(roundTrip.leastNanos(), nowNanos);
+    }
+
+    /** The receiver has answered so many more asks, and wants only urgent messages for these slots. */
+    public void onReceipt(int answered, int swamped, long nowNanos) {
+        swampedSlots = swamped;
+        for (int i = 0; i < answered && !asks.isEmpty(); i++) {
+            Ask ask = asks.remove();
+            roundTrip.add(nowNanos - ask.nanos, ask.light, nowNanos);
+            live.onDelivered(ask.liveBytes, nowNanos);
+            repair.onDelivered(ask.repairBytes, nowNanos);
+        }
+    }
+
+    /** Asks for a receipt. By itself that finds out whether a connection that is being waited for still exists. */
+    public void ask(long nowNanos) {
+        boolean light = live.flyingBytes < live.window.leastBytes * 3 / 2;
+        asks.add(new Ask(nowNanos, live.unaskedBytes, repair.unaskedBytes, light));
+        live.unaskedBytes = 0;
+        repair.unaskedBytes = 0;
+        wire.ask();
+    }
+
+    /** The connection is gone. Drops what waits, and tells all who used it. The queue is of no use afterwards. */
+    public void fail() {
+        lines.values().forEach(line -> line.giveUp(0));
+    }
+
+    /** The memory that the waiting messages take. */
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    /** Whether live messages wait for the network or the receiving process, and not just for a swamped actor. */
+    public boolean isFull() {
+        return live.full;
+    }
+
+    private ArrayDeque<Line> turnsOf(Flow flow) {
+        return switch (flow.precedence()) {
+            case URGENT -> urgent;
+            case LIVE, REPEAT -> live.turns;
+            case REPAIR -> repair.turns;
+        };
+    }
+
+    /** The messages of one flow. */
+    private final class Line {
+        final Flow flow;
+        final ArrayDeque<Waiting<M>> messages = new ArrayDeque<>(2);
+        /** How much of the first message has left. */
+        int offset;
+
+        long held;
+
+        Line(Flow flow) {
+            this.flow = flow;
+        }
+
+        void add(M message, int bytes) {
+            messages.add(new Waiting<>(message, bytes));
+            hold((long) bytes + OVERHEAD_BYTES);
+        }
+
+        int carry(long mostBytes) {
+            Waiting<M> first = messages.element();
+            int start = offset;
+            int bytes = (int) Math.min(first.bytes - start, mostBytes);
+            offset += bytes;
+            if (offset == first.bytes) {
+                offset = 0;
+                messages.remove();
+                hold(-(long) first.bytes - OVERHEAD_BYTES);
+            }
+            wire.carry(flow, first.message, start, bytes);
+            flow.onGone(bytes);
+            return bytes;
+        }
+
+        int giveUp(int kept) {
+            flow.onLoss();
+            int count = messages.size() - kept;
+            while (messages.size() > kept) {
+                Waiting<M> last = messages.removeLast();
+                hold(-(long) last.bytes - OVERHEAD_BYTES);
+                wire.discard(last.message);
+                flow.onGone((long) last.bytes - (messages.isEmpty() ? offset : 0));
+            }
+            if (kept == 0) {
+                offset = 0;
+                turnsOf(flow).remove(this);
+            }
+            return count;
+        }
+
+        private void hold(long bytes) {
+            held += bytes;
+            heldBytes += bytes;
+        }
+    }
+
+    /** The flows of one precedence. */
+    private final class Level {
+        final ArrayDeque<Line> turns = new ArrayDeque<>(2);
+        final Window window;
+        long flyingBytes;
+        long unaskedBytes;
+        boolean full;
+
+        Level(Window window) {
+            this.window = window;
+        }
+
+        void pump(long roundTripNanos, long nowNanos) {
+            full = false;
+            if (turns.isEmpty()) {
+                return;
+            }
+            long mostBytes = window.bytes(roundTripNanos, nowNanos);
+            long askBytes = Math.max(window.leastBytes / 2, mostBytes / RECEIPTS_PER_WINDOW);
+            for (int passedOver = 0; passedOver < turns.size() && flyingBytes < mostBytes; ) {
+                Line line = turns.remove();
+                if ((swampedSlots & bitOf(line.flow.to().slot())) != 0) {
+                    passedOver++;
+                } else {
+                    passedOver = 0;
+                    int bytes = line.carry(Math.max(LEAST_PIECE_BYTES, Math.min(askBytes, mostBytes - flyingBytes)));
+                    flyingBytes += bytes;
+                    unaskedBytes += bytes;
+                }
+                if (!line.messages.isEmpty()) {
+                    turns.add(line);
+                }
+                if (unaskedBytes >= askBytes) {
+                    ask(nowNanos);
+                }
+            }
+            full = !turns.isEmpty() && flyingBytes >= mostBytes;
+            if (unaskedBytes >= window.leastBytes / 2) {
+                ask(nowNanos);
+            }
+        }
+
+        void onDelivered(long bytes, long nowNanos) {
+            if (bytes > 0) {
+                flyingBytes -= bytes;
+                window.onDelivered(bytes, nowNanos);
+            }
+        }
+    }
+}

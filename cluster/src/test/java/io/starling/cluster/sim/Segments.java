@@ -1,0 +1,54 @@
+package io.starling.cluster.sim;
+
+import java.util.ArrayDeque;
+
+/** Takes one connection's messages over two finite links. As with TCP, only so much of them queues there at a time. */
+final class Segments {
+    private static final int SEGMENT_BYTES = 16 << 10;
+    private static final int MOST_FLYING_BYTES = 128 << 10;
+
+    private record Message(long bytes, Runnable then) {}
+
+    private final Nic out;
+    private final Nic in;
+    private final ArrayDeque<Message> waiting = new ArrayDeque<>(0);
+    private long offset;
+    private long flyingBytes;
+
+    Segments(Nic out, Nic in) {
+        this.out = out;
+        this.in = in;
+    }
+
+    boolean isFinite() {
+        return out.isFinite() || in.isFinite();
+    }
+
+    void send(long bytes, Runnable then) {
+        out.bytes += bytes;
+        in.bytes += bytes;
+        if (isFinite()) {
+            waiting.add(new Message(bytes, then));
+            pump();
+        } else {
+            then.run();
+        }
+    }
+
+    private void pump() {
+        while (!waiting.isEmpty() && flyingBytes < MOST_FLYING_BYTES) {
+            long bytes = Math.min(SEGMENT_BYTES, waiting.element().bytes - offset);
+            boolean last = offset + bytes == waiting.element().bytes;
+            Runnable then = last ? waiting.remove().then : () -> {};
+            offset = last ? 0 : offset + bytes;
+            flyingBytes += bytes;
+            out.pass(
+                    bytes,
+                    () -> in.pass(bytes, () -> {
+                        flyingBytes -= bytes;
+                        then.run();
+                        pump();
+                    }));
+        }
+    }
+}
