@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -168,6 +169,16 @@ public final class WriteBuffer {
         return garbledUnless(Inputs.isText(tags.getValuesList()));
     }
 
+    /** The same without a message. The list is free for other use at once. */
+    public WriteBuffer tags(List<String> tags) {
+        int start = end;
+        if (putShortAscii(tags)) {
+            return this;
+        }
+        end = start;
+        return tags(Tags.newBuilder().addAllValues(tags).build());
+    }
+
     /** The buffer is free for more at once. Writes that fill little of its page are copied, and others lent. */
     Submission submit(Consumer<WriteResults> callback, long nowNanos) {
         complete();
@@ -275,6 +286,31 @@ public final class WriteBuffer {
         out[at] = (byte) (field << 3 | WIRETYPE_FIXED64);
         LONG.set(out, at + 1, Double.doubleToRawLongBits(value));
         return at + 1 + Long.BYTES;
+    }
+
+    /** Returns false, perhaps half way, unless each tag takes one byte for its length and one for each character. */
+    private boolean putShortAscii(List<String> tags) {
+        int length = 0;
+        for (int i = 0; i < tags.size(); i++) {
+            length += PREFIX_BYTES + tags.get(i).length();
+        }
+        putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, length);
+        ensure(length);
+        byte[] out = bytes;
+        int bits = 0;
+        for (int i = 0; i < tags.size(); i++) {
+            String tag = tags.get(i);
+            int at = end + PREFIX_BYTES;
+            out[at - 2] = Tags.VALUES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+            out[at - 1] = (byte) tag.length();
+            bits |= tag.length();
+            for (int index = 0; index < tag.length(); index++) {
+                bits |= tag.charAt(index);
+                out[at + index] = (byte) tag.charAt(index);
+            }
+            end = at + tag.length();
+        }
+        return bits <= Byte.MAX_VALUE;
     }
 
     private void putMessage(MessageLite message) {

@@ -114,6 +114,12 @@ class WriteBufferTest {
         if (random.nextBoolean()) {
             write.setTags(Writes.tags("t".repeat(random.nextInt(1 << random.nextInt(16)))));
             buffer.tags(write.getTags());
+        } else if (random.nextBoolean()) {
+            List<String> tags = IntStream.range(0, random.nextInt(5))
+                    .mapToObj(tag -> (random.nextInt(8) > 0 ? "t" : "é").repeat(random.nextInt(140)))
+                    .toList();
+            write.getTagsBuilder().addAllValues(tags);
+            buffer.tags(tags);
         }
         return write.build();
     }
