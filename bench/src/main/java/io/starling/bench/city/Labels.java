@@ -30,6 +30,7 @@ public final class Labels {
     private final Spell[] spells;
     private final Spot[] zones;
     private final int fleets;
+    private final String[] fleetTags;
     private final double roamingShare;
     private final boolean ownTags;
     private final boolean depots;
@@ -48,6 +49,7 @@ public final class Labels {
                 .map(spell -> spell.zone() == Traits.Zone.STADIUM ? stadium.grounds() : traffic.busiestDistrict())
                 .toArray(Spot[]::new);
         fleets = traits.fleets.count();
+        fleetTags = IntStream.range(0, fleets).mapToObj(Labels::fleetTag).toArray(String[]::new);
         roamingShare = traits.fleets.roamingShare();
         ownTags = traits.ownTags;
         depots = traits.piles.depots();
@@ -58,7 +60,11 @@ public final class Labels {
 
     /** The tags of a report. */
     public List<String> tagsOf(Fix fix) {
-        List<String> names = new ArrayList<>();
+        return addTags(fix, new ArrayList<>());
+    }
+
+    /** Adds them to the list, and returns that. */
+    public List<String> addTags(Fix fix, List<String> names) {
         for (int tag = 0; tag < tags.length; tag++) {
             String name = (fix.tagBits & bitOf(tag, true)) != 0 ? tags[tag].name() : tags[tag].otherwise();
             if (name != null) {
@@ -66,7 +72,7 @@ public final class Labels {
             }
         }
         if (fix.fleet >= 0) {
-            names.add(fleetTag(fix.fleet));
+            names.add(fleetTags[fix.fleet]);
         }
         if (ownTags) {
             names.add(ownTag(fix.object));

@@ -1,7 +1,6 @@
 package io.starling.bench.load;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
@@ -11,15 +10,13 @@ import io.starling.bench.city.Timetable;
 import io.starling.client.WriteBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The reports of one slice and round after another, derived in place. */
 final class SliceReports {
-    private static final int MOST_KEPT_TAGS = 20_000;
-
     final Fix[] fixes;
 
     /** Which of them are removals. */
@@ -32,11 +29,8 @@ final class SliceReports {
     private final Fleet fleet;
     private final byte[] ids;
     private final int[] idLengths;
-    private final @Nullable Tags[] tags;
-
-    /** By fleet and tag bits. */
-    private final Long2ObjectOpenHashMap<Tags> keptTags = new Long2ObjectOpenHashMap<>();
-
+    private final boolean[] tagged;
+    private final List<List<String>> tags;
     private final WriteBuffer writes = new WriteBuffer();
     private int slice;
     private int round;
@@ -48,7 +42,8 @@ final class SliceReports {
         fixes = Stream.generate(Fix::new).limit(most).toArray(Fix[]::new);
         ids = new byte[most * Ids.MOST_BYTES];
         idLengths = new int[most];
-        tags = new Tags[most];
+        tagged = new boolean[most];
+        tags = Stream.<List<String>>generate(ArrayList::new).limit(most).toList();
     }
 
     void derive(int nextSlice, int nextRound, Predicate<Fix> needsTags) {
@@ -58,7 +53,11 @@ final class SliceReports {
         removals.clear();
         for (int i = 0, size = fleet.timetable().sizeOf(slice); i < size; i++) {
             idLengths[i] = fleet.ids().put(fixes[i].object, ids, i * Ids.MOST_BYTES);
-            tags[i] = needsTags.test(fixes[i]) ? tagsOf(fixes[i]) : null;
+            tagged[i] = needsTags.test(fixes[i]);
+            if (tagged[i]) {
+                tags.get(i).clear();
+                fleet.labels().addTags(fixes[i], tags.get(i));
+            }
             if (fixes[i].removed) {
                 removals.add(i);
             }
@@ -89,23 +88,10 @@ final class SliceReports {
                 writes.speed(fix.speed).heading(fix.heading);
             }
             writes.ttlSeconds(ttlSeconds);
-            Tags own = tags[i];
-            if (own != null) {
-                writes.tags(own);
+            if (tagged[i]) {
+                writes.tags(tags.get(i));
             }
         }
         return writes;
-    }
-
-    private Tags tagsOf(Fix fix) {
-        long key = (long) fix.fleet << Integer.SIZE | fix.tagBits;
-        Tags kept = keptTags.get(key);
-        if (kept == null) {
-            kept = Tags.newBuilder().addAllValues(fleet.labels().tagsOf(fix)).build();
-            if (!city.traits().ownTags && keptTags.size() < MOST_KEPT_TAGS) {
-                keptTags.put(key, kept);
-            }
-        }
-        return kept;
     }
 }

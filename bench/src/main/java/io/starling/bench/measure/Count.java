@@ -30,7 +30,11 @@ public enum Count {
     /** Applied reports that lie in another region than the applied one before them. An estimate, from a sample. */
     CROSSINGS,
     /** Regions that began to serve, by a move, a split or a merge. */
-    NEW_REGIONS;
+    NEW_REGIONS,
+    /** The CPU time of the busiest thread of the bench or its client library. */
+    BUSIEST_CLIENT_THREAD_MICROS(true),
+    /** How much of the second the cores of the bench's machine were busy, on average. */
+    CLIENT_MACHINE_BUSY_MICROS(true);
 
     private final boolean peak;
 

@@ -28,6 +28,8 @@ public final class Summary {
             Borders       {/regions/crossingsPerSecond} crossings/s, {/regions/borderQueries} queries on them
             Client        {/clientCores} cores, {/clientLibraryCores} of them in the library; \
             behind by {/generatorLagP99Ms} ms (p99), at most {/longestGeneratorLagMs}
+            Client limit  {/clientWasLimit}: the generator was late for {/clientLimitSeconds/generatorLate} s, \
+            a thread full for {/clientLimitSeconds/threadFull} s, the machine for {/clientLimitSeconds/machineFull} s
             Waits         missed: {/missedWaits}; met from {/waitsMetFromMs} ms, fresh from {/freshFromMs} ms
             """;
     private static final String STADIUM = """

@@ -89,6 +89,20 @@ class CityTest {
     }
 
     /** Figures of different releases are compared on it. */
+    @ParameterizedTest
+    @CsvSource({"7312, -6627047360531694087", "7316, -40967617301866398"})
+    void drawsWithManyTagsReportAsInEarlierReleases(long seed, long digest) {
+        Fleet fleet = Plans.city(seed, Scenario.MIXED, 0.01).fleet();
+        Fix fix = new Fix();
+        long reports = 0;
+        for (int object = 0; object < fleet.size(); object++) {
+            fleet.report(object, object % 80, fix);
+            reports = 31 * reports
+                    + (fix.lonE7 + " " + fix.latE7 + " " + fleet.labels().tagsOf(fix)).hashCode();
+        }
+        assertThat(reports).isEqualTo(digest);
+    }
+
     @Test
     void theRushHourIsThatOfEarlierReleases() {
         Fix fix = new Fix();

@@ -75,6 +75,21 @@ class FiguresTest {
         assertThat(figures.get("waitsMetFromMs").asDouble()).isEqualTo(11_700);
     }
 
+    @Test
+    void saysInHowManyMeasuredSecondsTheClientWasAtALimit() {
+        Timeline timeline = steady(10);
+        timeline.at(19).count(Count.BUSIEST_CLIENT_THREAD_MICROS, 990_000);
+        timeline.at(30).count(Count.BUSIEST_CLIENT_THREAD_MICROS, 600_000);
+        assertThat(figures(timeline, timeline).get("clientWasLimit").asBoolean())
+                .isFalse();
+        timeline.at(31).count(Count.BUSIEST_CLIENT_THREAD_MICROS, 990_000);
+        timeline.at(32).count(Count.BUSIEST_CLIENT_THREAD_MICROS, 990_000);
+        timeline.begin(Wait.GENERATOR_LAG, 40, 1);
+        timeline.end(Wait.GENERATOR_LAG, 40, 80_000_000, 1);
+        assertThat(Summary.of(figures(timeline)))
+                .contains("true: the generator was late for 1 s, a thread full for 2 s, the machine for 0 s");
+    }
+
     private static Timeline steady(int millis) {
         Timeline timeline = new Timeline();
         for (int second = 0; second < CITY.plan().endSecond(); second++) {

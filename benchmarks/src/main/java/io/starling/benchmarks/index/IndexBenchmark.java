@@ -5,6 +5,7 @@ import io.starling.bench.city.City;
 import io.starling.bench.plan.Plan;
 import java.io.IOException;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,9 @@ public final class IndexBenchmark implements Callable<Integer> {
 
     @Option(names = "--take-over", description = "Ends with every query moving to the spare twin.")
     private boolean takeOver;
+
+    @Option(names = "--trace", description = "Prints each second's cores, and those of its dearest region and tenth.")
+    private boolean trace;
 
     @Mixin
     private PlanOptions planOptions = new PlanOptions();
@@ -74,11 +78,33 @@ public final class IndexBenchmark implements Callable<Integer> {
 
     private void measure(Feed feed, QuerySchedule askers, Plan plan) {
         feed.regions.forEach(Region::resetCounts);
-        play(feed, askers, plan.endSecond());
+        for (int second = plan.warmupSeconds(); second < plan.endSecond(); second++) {
+            playSecond(feed, askers, second);
+        }
         print(feed.regions, plan.seconds());
     }
 
-    private void play(Feed feed, QuerySchedule askers, int untilSecond) {
+    private void playSecond(Feed feed, QuerySchedule askers, int second) {
+        var tenths = new LongSummaryStatistics();
+        double changes = sum(feed.regions, each -> each.changes);
+        for (int tenth = 1; tenth <= 10; tenth++) {
+            long[] before = feed.regions.stream().mapToLong(Region::activeNanos).toArray();
+            play(feed, askers, second + tenth / 10.0);
+            for (int i = 0; i < before.length; i++) {
+                tenths.accept(feed.regions.get(i).activeNanos() - before[i]);
+            }
+        }
+        if (trace) {
+            System.out.printf(
+                    "%3d s  %.2f cores, %.2f in one region for a tenth, %.0f changes%n",
+                    second,
+                    (double) tenths.getSum() / 1e9,
+                    (double) tenths.getMax() / 1e8,
+                    sum(feed.regions, each -> each.changes) - changes);
+        }
+    }
+
+    private void play(Feed feed, QuerySchedule askers, double untilSecond) {
         while (seconds() < untilSecond) {
             playRound(feed, askers);
         }

@@ -62,6 +62,10 @@ final class Region implements PartialSink {
         removals.add(key);
     }
 
+    long activeNanos() {
+        return putNanos + settleNanos;
+    }
+
     long parts() {
         return active.queries();
     }
