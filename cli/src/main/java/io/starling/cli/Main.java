@@ -43,8 +43,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        // A node that returns under its old name may have a new address, and the JVM would keep the old one for 30 s.
-        // It reads these once, at its first look-up.
+        // As in jvm/names.security, whose place a user's own security file takes.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         Logs.toConsole();

@@ -1,0 +1,53 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The package's JVM flags follow a container's limits, and give way to the user's. */
+class LauncherIT {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            node   | large | -XX:ActiveProcessorCount=4 -Xmx2g      | MaxNewSize         | 201326592
+            node   | large | -XX:ActiveProcessorCount=4 -Xmx192m    | MaxNewSize         | 67108864
+            node   | large | -XX:ActiveProcessorCount=2             | MaxNewSize         | 33554432
+            node   | large | -XX:ActiveProcessorCount=1             | TieredStopAtLevel  | 1
+            node   | large | -XX:MaxRAM=500m                        | MaxHeapSize        | 314572800
+            node   | small | -XX:MaxRAM=500m                        | MaxHeapSize        | 314572800
+            node   | small | -XX:MaxRAM=64g                         | MaxHeapSize        | 1073741824
+            node   | small | -Xms1100m                              | InitialHeapSize    | 1153433600
+            node   | large | -XX:+UseZGC -Xmx1g                     | UseZGC             | true
+            node   | large | -XX:+UseG1GC                           | MaxGCPauseMillis   | 10
+            node   | large | -XX:+DisableExplicitGC                 | G1UseAdaptiveIHOP  | true
+            node   | small | -XX:+UseParallelGC                     | UseParallelGC      | true
+            node   | large | -XX:OnOutOfMemoryError="echo too full" | OnOutOfMemoryError | echo too full
+            ingest | large | -XX:MaxRAM=500m                        | MaxHeapSize        | 314572800
+            backup | large | -Xmx128m -XX:+UseG1GC                  | MaxHeapSize        | 134217728
+            status | large | -XX:+UseG1GC                           | UseG1GC            | true
+            """)
+    void flagsCountWhereverTheyAreGiven(String command, String size, String flags, String name, String value)
+            throws Exception {
+        for (String variable : new String[] {"STARLING_JAVA_OPTS", "JAVA_TOOL_OPTIONS"}) {
+            var starling = new Program(folder);
+            starling.environment.put("STARLING_NODE_SIZE", size);
+            starling.environment.put(variable, flags + " -XX:+PrintFlagsFinal");
+
+            assertThat(starling.run(command + " --version")).containsPattern(" " + name + " += " + value + " ");
+        }
+    }
+
+    @Test
+    void anUnknownSizeIsNamed() throws Exception {
+        var starling = new Program(folder);
+        starling.environment.put("STARLING_NODE_SIZE", "medium");
+
+        assertThat(starling.run("node --version", 2)).contains("'medium'", "large or small");
+    }
+}
