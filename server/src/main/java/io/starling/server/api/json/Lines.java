@@ -73,6 +73,7 @@ public final class Lines {
     private Watch.@Nullable Builder watch;
     private String opName = "";
     private @Nullable String unknownField;
+    private int nulls;
     private boolean changes;
     private long token;
     private double atMs;
@@ -165,12 +166,16 @@ public final class Lines {
         write.clear();
         watch = null;
         unknownField = null;
+        nulls = 0;
         changes = false;
         atMs = Double.NaN;
         int seen = in.object(ALL, known, unknown);
+        refuseNulls((seen & OP) == 0 ? nulls & Op.UPDATE.needed : 0);
         in.require(ALL, seen, OP);
         Op op = op();
-        int misplaced = seen & ~(op.allowed | COMMON);
+        // A mark that lost its time to live would hold for ever.
+        refuseNulls(op == Op.UPDATE || op == Op.REMOVE ? nulls & op.needed : nulls & op.allowed);
+        int misplaced = seen & ~(op.allowed | COMMON | nulls);
         if (unknownField != null || misplaced != 0) {
             String name = unknownField != null ? unknownField : ALL.describe(Integer.lowestOneBit(misplaced));
             throw BadInput.of(
@@ -214,6 +219,11 @@ public final class Lines {
     }
 
     private void field(String name) throws IOException {
+        // Producers with a schema write each of its fields, and null for those that are not set.
+        if (in.token() == JsonToken.VALUE_NULL && (ALL.bit(name) & Op.UPDATE.allowed) != 0) {
+            nulls |= ALL.bit(name);
+            return;
+        }
         switch (name) {
             case "op" -> opName = in.text();
             case "at" -> atMs = in.number();
@@ -222,8 +232,8 @@ public final class Lines {
             case "seq" -> write.setWhole(Write.SEQ_FIELD_NUMBER, in.whole(0, Long.MAX_VALUE));
             case "lon" -> write.setDouble(Write.LON_FIELD_NUMBER, in.number());
             case "lat" -> write.setDouble(Write.LAT_FIELD_NUMBER, in.number());
-            case "speed" -> numberOrNull(Write.SPEED_FIELD_NUMBER);
-            case "heading" -> numberOrNull(Write.HEADING_FIELD_NUMBER);
+            case "speed" -> write.setDouble(Write.SPEED_FIELD_NUMBER, in.number());
+            case "heading" -> write.setDouble(Write.HEADING_FIELD_NUMBER, in.number());
             case "ttlSeconds" -> write.setDouble(Write.TTL_SECONDS_FIELD_NUMBER, in.number());
             case "fixTime" -> write.setWhole(Write.FIX_TIME_FIELD_NUMBER, (long) Math.floor(in.number()));
             case "tags" -> write.readTags(in, Limits.TAGS);
@@ -242,9 +252,10 @@ public final class Lines {
         }
     }
 
-    private void numberOrNull(int field) throws IOException {
-        if (in.token() != JsonToken.VALUE_NULL) {
-            write.setDouble(field, in.number());
+    private static void refuseNulls(int fields) {
+        if (fields != 0) {
+            String name = ALL.describe(Integer.lowestOneBit(fields));
+            throw BadInput.of("%s must be %s, but is null", name, name.equals("id") ? "a string" : "a number");
         }
     }
 

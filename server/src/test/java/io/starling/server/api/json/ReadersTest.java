@@ -165,6 +165,23 @@ class ReadersTest {
     }
 
     @Test
+    void soAreAllFieldsOfASchemaThatAreNotSet() {
+        String unset = ",'epoch':null,'tags':null,'ttlSeconds':null,'fixTime':null,'speed':null";
+        String update = "{'op':'update','id':'a','seq':1,'lon':1,'lat':2";
+        String remove = "{'op':'remove','id':'a','seq':1";
+
+        assertThat(alone(update + unset + "}")).isInstanceOf(Line.Writing.class).isEqualTo(alone(update + "}"));
+        assertThat(alone(remove + unset + ",'lon':null}")).isEqualTo(alone(remove + "}"));
+        assertThat(alone("{'op':'remove','id':'a','seq':null}")).isInstanceOf(Line.Bad.class);
+        assertThat(alone("{'op':'mark','id':'a','add':['x'],'ttlSeconds':null}"))
+                .isInstanceOf(Line.Bad.class);
+    }
+
+    private static Line alone(String line) {
+        return Lines.parse(bytes(line), 0, bytes(line).length);
+    }
+
+    @Test
     void aGeoJsonFileIsReadOnItsOwn() {
         assertThat(QueryReader.parseArea(bytes(POLYGON)))
                 .isEqualTo(within(POLYGON).getWithin());
