@@ -146,6 +146,8 @@ public final class Ingest {
             }
         } catch (KafkaException failure) {
             throw kafka.inWords(failure);
+        } catch (LinkageError failure) {
+            throw KafkaOptions.withoutCodec(failure);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import com.google.common.base.Throwables;
 import io.starling.model.BadInput;
 import java.io.IOException;
 import java.io.StringReader;
@@ -70,7 +71,20 @@ public final class KafkaOptions {
         return other;
     }
 
+    /** Snappy throws its error bare, and zstd's comes inside Kafka's. */
+    static IllegalStateException withoutCodec(Throwable failure) {
+        return new IllegalStateException(
+                "the code for the topic's compression did not load. It is unpacked to java.io.tmpdir, which is "
+                        + System.getProperty("java.io.tmpdir")
+                        + ". Mount a folder there that is writable and not noexec, or name another in"
+                        + " STARLING_JAVA_OPTS=-Djava.io.tmpdir=DIR. The cause: " + Throwables.getRootCause(failure),
+                failure);
+    }
+
     IllegalStateException inWords(KafkaException failure) {
+        if (Throwables.getCausalChain(failure).stream().anyMatch(LinkageError.class::isInstance)) {
+            return withoutCodec(failure);
+        }
         Throwable cause = failure.getCause();
         String why = cause == null ? "" : ": " + cause.getMessage();
         return new IllegalStateException("Kafka at " + brokers + ": " + failure.getMessage() + why, failure);
