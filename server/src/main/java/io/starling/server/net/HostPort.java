@@ -3,24 +3,23 @@ package io.starling.server.net;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.net.UnknownHostException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A host's name or address with a port, written as {@code host:port} or {@code [::1]:port}. */
 public record HostPort(String host, int port) {
+    /** {@link java.net.URI} would refuse an underscore, which Docker puts into the names of services. */
+    private static final Pattern FORM =
+            Pattern.compile("(\\w[\\w.-]*|\\[[\\p{XDigit}:.]+(?:%[\\w.-]+)?]):([1-9]\\d{0,4})");
+
     public static HostPort parse(String text) {
-        String complaint = "'" + text + "' is not an address. Write HOST:PORT, such as 127.0.0.1:7000.";
-        try {
-            URI uri = new URI("tcp://" + text);
-            var parsed = new HostPort(String.valueOf(uri.getHost()), uri.getPort());
-            if (parsed.port < 1 || parsed.port > 65_535 || !parsed.toString().equals(text)) {
-                throw new IllegalArgumentException(complaint);
-            }
-            return parsed;
-        } catch (URISyntaxException e) {
-            throw new IllegalArgumentException(complaint, e);
+        Matcher parts = FORM.matcher(text);
+        if (!parts.matches() || Integer.parseInt(parts.group(2)) > 65_535) {
+            throw new IllegalArgumentException(
+                    "'" + text + "' is not an address. Write HOST:PORT, such as 127.0.0.1:7000.");
         }
+        return new HostPort(parts.group(1), Integer.parseInt(parts.group(2)));
     }
 
     /** The host without the brackets of an IPv6 address. */

@@ -1,6 +1,7 @@
 package io.starling.server.api.watch;
 
 import com.google.common.hash.Hashing;
+import com.google.common.net.InetAddresses;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.ClusterStatus;
@@ -10,9 +11,13 @@ import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
+import io.starling.server.net.HostPort;
 import io.starling.server.net.Tls;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -23,6 +28,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -96,8 +102,7 @@ public final class StreamOwners {
         if (address == null) {
             throw noSuchStream();
         }
-        var request = HttpRequest.newBuilder(
-                        URI.create((tls == null ? "http://" : "https://") + address + WatchStream.PATH + "/" + id))
+        var request = HttpRequest.newBuilder()
                 .timeout(PATIENCE)
                 .header(FORWARDED, caller)
                 .POST(HttpRequest.BodyPublishers.ofByteArray(lines));
@@ -107,7 +112,9 @@ public final class StreamOwners {
                 request.header(name, value);
             }
         }
-        var unused = client().sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
+        HttpClient http = client();
+        var unused = CompletableFuture.supplyAsync(() -> URI.create(origin(address) + WatchStream.PATH + "/" + id))
+                .thenCompose(uri -> http.sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray()))
                 .whenComplete((reply, failure) -> exchange.run(() -> {
                     if (reply == null) {
                         throw Refusal.unavailable("the stream's node " + address + " does not answer; open a new one");
@@ -120,6 +127,19 @@ public final class StreamOwners {
                             .status(HttpResponseStatus.valueOf(reply.statusCode()))
                             .end(reply.body());
                 }));
+    }
+
+    /** May block. The JDK's client refuses a name with an underscore, so it gets a name only if TLS must check it. */
+    private String origin(String address) {
+        try {
+            if (tls != null) {
+                return "https://" + address;
+            }
+            InetSocketAddress found = HostPort.parse(address).resolve();
+            return "http://" + InetAddresses.toUriString(found.getAddress()) + ":" + found.getPort();
+        } catch (UnknownHostException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     /** It has a thread, and most nodes never need it. */
