@@ -1,6 +1,8 @@
-# Prometheus rules for one cluster, scraped as the job "starling".
+# Prometheus rules for one cluster, scraped as the job "starling". The urgent ones look at the last two scrapes, so they
+# fire within one scrape interval and 20 to 35 s. Scrape every 5 to 15 s.
 groups:
   - name: starling
+    interval: 5s
     rules:
       - alert: StarlingNodeDown
         expr: up{job="starling"} == 0
@@ -9,8 +11,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. The end of its log says why it stopped."
       - alert: StarlingNoCuts
-        expr: sum(rate(starling_cut_commit_seconds_count[1m])) == 0 or absent(starling_cut_commit_seconds_count)
-        for: 30s
+        expr: sum(irate(starling_cut_commit_seconds_count[3m])) == 0 or absent(starling_cut_commit_seconds_count)
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: No snapshot is being committed, so nothing is served. Bring back a majority of the nodes.
@@ -21,11 +23,32 @@ groups:
         annotations:
           summary: "{{ $value }} shards have fewer than three copies. Bring a node back, or add one."
       - alert: StarlingResultsStale
+        expr: sum(irate(starling_stale_query_seconds_total[3m])) / sum(irate(starling_query_seconds_total[3m])) > 0.01
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the standing queries are stale. See `starling status`."
+      - alert: StarlingResultsOftenStale
         expr: sum(rate(starling_stale_query_seconds_total[5m])) / sum(rate(starling_query_seconds_total[5m])) > 0.01
-        for: 5m
+        for: 6m
         labels: {severity: critical}
         annotations:
           summary: "Standing queries are stale {{ $value | humanizePercentage }} of the time. See `starling status`."
+      - alert: StarlingReportsStopped
+        # Far fewer come than would have, at the rate of the last ten minutes or, if none comes, of the last day.
+        expr: >-
+          (sum(irate(starling_writes_total[3m])) < 0.2 * (sum(rate(starling_writes_total[10m])) > 100))
+          or (sum(irate(starling_writes_total[3m])) == 0 and sum(increase(starling_writes_total[1d])) > 0)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value | humanize }} writes a second arrive. Results show old places, so see to the senders."
+      - alert: StarlingSourceBehind
+        expr: starling_source_behind_seconds > 5
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "A source is {{ $value | humanizeDuration }} behind. `starling sources` names it."
       - alert: StarlingResultsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(starling_freshness_seconds_bucket[5m]))) > 0.25
         for: 10m
@@ -33,8 +56,8 @@ groups:
         annotations:
           summary: "p99 freshness is {{ $value | humanizeDuration }}. Look for a busy thread or a slow disk."
       - alert: StarlingWritesTurnedAway
-        expr: sum(rate(starling_writes_refused_total[5m]) + rate(starling_writes_failed_total[5m])) > 0.01 * sum(rate(starling_writes_total[5m]))
-        for: 5m
+        expr: sum(irate(starling_writes_refused_total[3m]) + irate(starling_writes_failed_total[3m])) > 0.01 * sum(irate(starling_writes_total[3m]))
+        for: 15s
         labels: {severity: critical}
         annotations:
           summary: Over 1% of writes are refused or unknown. Add nodes if threads are busy.
@@ -77,6 +100,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "When the {{ $labels.certificate }} certificate of {{ $labels.instance }} expires, no new connection works."
+      - alert: StarlingBackupOverdue
+        # For the job in kubernetes.yaml. The metrics are those of kube-state-metrics.
+        expr: >-
+          time() - (max(kube_cronjob_status_last_successful_time{namespace="starling", cronjob="backup"})
+          or max(kube_cronjob_created{namespace="starling", cronjob="backup"})) > 3 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "No backup has been made for {{ $value | humanizeDuration }}. See the log of the job."
       - alert: StarlingSubscriberSlow
         expr: starling_slow_streams > 0
         for: 10m
