@@ -81,7 +81,7 @@ final class CertsCommand implements Callable<Integer> {
                     "(\\*\\.)?\\p{Alnum}[\\p{Alnum}-]*(\\.[\\p{Alnum}-]+)*|\\p{XDigit}*:\\p{XDigit}*:[\\p{XDigit}:]*")) {
                 throw new IllegalArgumentException(
                         "'" + host
-                                + "' is not a host's name or address. A name has letters, digits, hyphens and inner dots. Leave out any port.");
+                                + "' is not a host's name or address. A name has letters, digits, hyphens and inner dots. Leave out any port, and give a service with an underscore an alias.");
             }
         }
         return hosts;

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
 final class NodeCommand implements Callable<Integer> {
     private static final int MOST_HOSTS = 64;
     private static final int MOST_DEFAULT_HOSTS = 8;
+    private static final int LEAST_STOP_SECONDS = 3;
 
     @Option(names = "--dir", paramLabel = "DIR", required = true, description = "The folder for its data.")
     Path folder = Path.of("");
@@ -126,8 +128,19 @@ final class NodeCommand implements Callable<Integer> {
     @Nullable
     Path logFile;
 
+    @Option(
+            names = "--stop-within",
+            paramLabel = "SECONDS",
+            description = "How long it may take to hand over after SIGTERM. Keep it below what your supervisor allows."
+                    + " Default: ${DEFAULT-VALUE}.")
+    int stopSeconds = 13;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (stopSeconds < LEAST_STOP_SECONDS) {
+            throw new IllegalArgumentException(
+                    "--stop-within is " + stopSeconds + ", and must be at least " + LEAST_STOP_SECONDS + ".");
+        }
         NodeConfig config = config();
         if (logFile != null) {
             Logs.toFile(logFile);
@@ -152,10 +165,10 @@ final class NodeCommand implements Callable<Integer> {
     }
 
     /** After a signal the JVM would exit with 128 plus its number, which a supervisor takes for a failure. */
-    private static void stop(@Nullable NodeProcess node) {
+    private void stop(@Nullable NodeProcess node) {
         try {
             if (node != null) {
-                node.stop();
+                node.stop(Duration.ofSeconds(stopSeconds));
             }
         } catch (IOException e) {
             LoggerFactory.getLogger(NodeCommand.class).warn("The data folder did not close.", e);
@@ -194,15 +207,18 @@ final class NodeCommand implements Callable<Integer> {
 
     private List<String> seeds() {
         return Objects.requireNonNullElse(seeds, List.of(name)).stream()
-                .map(NodeCommand::callable)
+                .map(this::callable)
                 .distinct()
                 .toList();
     }
 
-    private static String callable(String address) {
+    private String callable(String address) {
         if (List.of("0.0.0.0", "[::]").contains(HostPort.parse(address).host())) {
             throw new IllegalArgumentException("Nobody can call " + address
                     + ". Give an address that others can reach, and add --bind 0.0.0.0 to listen on all.");
+        } else if (tlsFolder != null && address.contains("_")) {
+            throw new IllegalArgumentException(
+                    "TLS allows no underscore in a name, as in " + address + ". Give that host an alias without one.");
         }
         return address;
     }

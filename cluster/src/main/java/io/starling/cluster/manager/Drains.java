@@ -34,13 +34,18 @@ final class Drains {
 
     /** Why a drain of the member must not begin. A node that is silent now, or whose disk is, may be gone for good. */
     Optional<String> refusal(NodeRecord member, CutNews news) {
-        List<NodeRecord> rest = answering(rest(member)).stream()
+        return refusal(member, news, rest(member));
+    }
+
+    /** The same, if just these members stay. */
+    Optional<String> refusal(NodeRecord member, CutNews news, List<NodeRecord> staying) {
+        List<NodeRecord> rest = answering(staying).stream()
                 .filter(node -> roll.of(node).filter(Contact::hasStalledDisk).isEmpty())
                 .toList();
         // A cluster whose copies would outlive the loss of a node must not be left with votes that would not.
         boolean hardy = rest.stream().filter(NodeRecord::getMayKeepCopies).count() >= Replicas.COPIES;
         int votes = hardy && member.getMayVote() ? Replicas.COPIES : 0;
-        return obstacle(member, news, rest)
+        return obstacle(member, news, rest, staying.size())
                 .or(() -> lack(rest, NodeRecord::getMayVote, votes, "three other nodes that may vote"))
                 .or(() -> brokenLink(member, news, rest));
     }
@@ -85,7 +90,11 @@ final class Drains {
                 || (configuration.hasLeft(member)
                         && !news.getVotersList().contains(name)
                         && !news.getLaggingVotersList().contains(name)
-                        && lackOfMajority(member, news, answering(rest(member))).isEmpty()
+                        && lackOfMajority(
+                                        news,
+                                        answering(rest(member)),
+                                        rest(member).size())
+                                .isEmpty()
                         && (!member.getMayVote() || otherVotersCanRestart(news))
                         && (!member.getMayKeepCopies() || otherCopiesCanCommit()));
     }
@@ -102,8 +111,7 @@ final class Drains {
                 .toList();
     }
 
-    private Optional<String> lackOfMajority(NodeRecord member, CutNews news, List<NodeRecord> rest) {
-        int staying = rest(member).size();
+    private Optional<String> lackOfMajority(CutNews news, List<NodeRecord> rest, int staying) {
         int drained = configuration.members().size() - staying;
         int size = Math.max(staying, planner.membership.sizeBeforeLosses(news.getSnapshot()) - drained);
         return 2 * rest.size() > size
@@ -114,6 +122,10 @@ final class Drains {
     }
 
     private Optional<String> obstacle(NodeRecord member, CutNews news, List<NodeRecord> rest) {
+        return obstacle(member, news, rest, rest(member).size());
+    }
+
+    private Optional<String> obstacle(NodeRecord member, CutNews news, List<NodeRecord> rest, int staying) {
         String name = Configuration.name(member);
         int votes = member.getMayVote() || news.getVotersList().contains(name) ? Spread.LEAST_HOLDERS : 0;
         int copies = member.getMayKeepCopies() || configuration.keepers().contains(name) ? Spread.LEAST_HOLDERS : 0;
@@ -123,7 +135,7 @@ final class Drains {
                 .or(() -> lack(rest, NodeRecord::getMayKeepCopies, copies, "two other nodes that may keep copies"))
                 .or(() -> lack(rest, node -> node.getHosts() > 0, hosts, "another node that may own regions"))
                 .or(() -> lack(rest, node -> !node.getApi().isEmpty(), ports, "another node with a public port"))
-                .or(() -> lackOfMajority(member, news, rest))
+                .or(() -> lackOfMajority(news, rest, staying))
                 .or(() -> lackOfRoom(member, rest))
                 .or(() -> lackOfPlaces(member, news, rest));
     }

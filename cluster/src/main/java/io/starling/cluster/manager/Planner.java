@@ -31,6 +31,7 @@ final class Planner {
     final Voters voters;
     final Regions regions;
     final Drains drains;
+    final Stops stops;
     final Pace pace = new Pace();
     Fullness fullness = Fullness.UNKNOWN;
 
@@ -73,6 +74,7 @@ final class Planner {
         gateways = new Gateways(configuration, roll, nowNanos);
         outage = new Outage(configuration, roll);
         drains = new Drains(configuration, roll, this);
+        stops = new Stops(configuration, this);
     }
 
     /** Whether each member has been heard from, or found to be silent. */
@@ -104,6 +106,7 @@ final class Planner {
     }
 
     private void planMembers(Reconfiguration.Builder change, CutNews news, long timeMicros, long nowNanos) {
+        stops.crowdOutIfTooMany(news);
         membership.plan(change, news, views.relays()::relayOf, timeMicros, nowNanos);
         gateways.admit(change);
         if (change.getRemovedCount() > 0 || change.getJoinedList().stream().anyMatch(this::comesOrGoes)) {

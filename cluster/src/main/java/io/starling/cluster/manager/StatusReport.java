@@ -149,6 +149,8 @@ final class StatusReport {
                 .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));
         if (member.getDrain() == NodeRecord.Drain.FULL && !status.getDrained()) {
             planner.drains.obstacle(member, news).ifPresent(status::setDrainObstacle);
+        } else if (member.getDrain() == NodeRecord.Drain.BRIEF) {
+            planner.stops.obstacle(news).ifPresent(status::setDrainObstacle);
         }
         roll.of(name).ifPresent(contact -> addReports(contact, status));
         return status.build();

@@ -5,20 +5,28 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Drains a node that is about to stop, so that a planned restart leaves no query stale. */
+/**
+ * Drains a node that is about to stop, so that a planned restart leaves no query stale. It also keeps the node running
+ * while the others could not serve without it, for as long as its time allows.
+ */
 final class Handover {
-    /** Leaves room within the 15 s that the files in deploy/ give a node to stop. */
-    private static final long LIMIT_NANOS = TimeUnit.SECONDS.toNanos(11);
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
 
-    /** It gives up sooner if no region or query has left for this long. */
-    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** What the rest of a stop may take. */
+    private static final Duration CLOSING = Duration.ofSeconds(2);
+
+    /** A cluster that is silent for longer than an election has stopped too. */
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
     /** Clients that move their watches by themselves have done so by then. Others never will. */
     private static final long STREAMS_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -36,11 +44,13 @@ final class Handover {
         this.clock = clock;
     }
 
-    /** Blocks, and returns how it ended, for the log. */
-    String run() {
+    /** Blocks, and returns how it ended, for the log. It gives up early if nothing has moved for half its time. */
+    String run(Duration stopWithin) {
+        long limitNanos = stopWithin.minus(CLOSING).toNanos();
         long startNanos = clock.getAsLong();
         long progressNanos = startNanos;
         long leastWork = Long.MAX_VALUE;
+        String obstacle = "";
         DrainRequest request =
                 DrainRequest.newBuilder().setNode(node).setBrief(true).build();
         Optional<ClusterStatus> status = ask(reply -> admin.drain(request, reply));
@@ -51,27 +61,48 @@ final class Handover {
             if (self.isEmpty() || status.get().getNodesList().stream().allMatch(NodeStatus::getDraining)) {
                 return "there is nobody to hand work to";
             }
+            if (obstacle.isEmpty() && !self.get().getDrainObstacle().isEmpty()) {
+                obstacle = self.get().getDrainObstacle();
+                LOG.warn("Waiting to stop, since {}.", obstacle);
+            }
             long nowNanos = clock.getAsLong();
-            long work = status.get().getRegionsList().stream()
-                    .filter(region -> region.getOwner().equals(node))
-                    .mapToLong(region -> 1 + region.getQueries())
-                    .sum();
+            long work = workLeft(status.get());
             if (work < leastWork) {
                 leastWork = work;
                 progressNanos = nowNanos;
             }
             long waitedNanos = nowNanos - startNanos;
             boolean streamsGone = self.get().getGateway().getStreams() == 0 || waitedNanos > STREAMS_LIMIT_NANOS;
-            boolean done = self.get().getDrained() && streamsGone;
-            if (done || nowNanos - progressNanos > STUCK_NANOS || waitedNanos > LIMIT_NANOS) {
+            boolean done =
+                    self.get().getDrained() && self.get().getDrainObstacle().isEmpty() && streamsGone;
+            if (done || nowNanos - progressNanos > limitNanos / 2 || waitedNanos > limitNanos) {
                 return done
                         ? "the work was handed over in " + TimeUnit.NANOSECONDS.toMillis(waitedNanos) + " ms"
                         : "the handover took too long, so the other nodes will take the rest as after a crash";
             }
-            LockSupport.parkNanos(POLL_NANOS);
-            status = ask(admin::status);
+            status = nextStatus();
         }
         return "the cluster does not answer, so no more work can be handed over";
+    }
+
+    private long workLeft(ClusterStatus status) {
+        return status.getRegionsList().stream()
+                        .filter(region -> region.getOwner().equals(node))
+                        .mapToLong(region -> 1 + region.getQueries())
+                        .sum()
+                + status.getShardsList().stream()
+                        .filter(shard -> shard.getReplicasList().contains(node))
+                        .count();
+    }
+
+    private Optional<ClusterStatus> nextStatus() {
+        long startNanos = clock.getAsLong();
+        Optional<ClusterStatus> status;
+        do {
+            LockSupport.parkNanos(POLL_NANOS);
+            status = ask(admin::status);
+        } while (status.isEmpty() && clock.getAsLong() - startNanos < SILENCE_NANOS);
+        return status;
     }
 
     private static Optional<ClusterStatus> ask(Consumer<Reply<ClusterStatus>> call) {

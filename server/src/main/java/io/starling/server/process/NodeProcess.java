@@ -80,9 +80,9 @@ public final class NodeProcess {
                 settings.gateway() ? "Clients reach it at " + settings.api() + "." : "It is no gateway.");
     }
 
-    /** Hands the node's work to the others if they can take it, and stops. It takes a few seconds at most. */
-    public void stop() throws IOException {
-        LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name(), System::nanoTime).run());
+    /** Hands the node's work to the others if they can take it, and stops. */
+    public void stop(Duration within) throws IOException {
+        LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name(), System::nanoTime).run(within));
         publicPorts.ifPresent(PublicPorts::close);
         leaveTheVoters();
         platform.close();

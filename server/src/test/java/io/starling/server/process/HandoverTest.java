@@ -8,6 +8,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,7 @@ class HandoverTest implements AdminPort {
     private int seconds;
     private int regions;
     private int leavingPerSecond;
+    private int neededUntil;
 
     @ParameterizedTest
     @CsvSource({"8, 1, 8, was handed over", "8, 0, 6, took too long", "50, 1, 12, took too long"})
@@ -24,7 +26,17 @@ class HandoverTest implements AdminPort {
         regions = owned;
         leavingPerSecond = pace;
 
-        assertThat(new Handover(this, "a", () -> TimeUnit.SECONDS.toNanos(seconds)).run())
+        assertThat(new Handover(this, "a", () -> TimeUnit.SECONDS.toNanos(seconds)).run(Duration.ofSeconds(13)))
+                .contains(ending);
+        assertThat(seconds).isEqualTo(expectedSeconds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 20, was handed over", "13, 6, took too long"})
+    void aNodeThatIsNeededStaysWhileItsTimeAllows(int allowed, int expectedSeconds, String ending) {
+        neededUntil = 20;
+
+        assertThat(new Handover(this, "a", () -> TimeUnit.SECONDS.toNanos(seconds)).run(Duration.ofSeconds(allowed)))
                 .contains(ending);
         assertThat(seconds).isEqualTo(expectedSeconds);
     }
@@ -48,7 +60,11 @@ class HandoverTest implements AdminPort {
 
     private ClusterStatus status() {
         var status = ClusterStatus.newBuilder()
-                .addNodes(NodeStatus.newBuilder().setName("a").setDraining(true).setDrained(regions == 0))
+                .addNodes(NodeStatus.newBuilder()
+                        .setName("a")
+                        .setDraining(true)
+                        .setDrained(regions == 0)
+                        .setDrainObstacle(seconds < neededUntil ? "it is needed" : ""))
                 .addNodes(NodeStatus.newBuilder().setName("b"));
         for (int i = 0; i < regions; i++) {
             status.addRegions(RegionStatus.newBuilder().setOwner("a"));

@@ -40,6 +40,7 @@ public final class Membership {
     private Map<String, NodeRecord.Drain> proposedDrains = Map.of();
 
     private final Set<String> leavers = new HashSet<>();
+    private final Set<String> crowdedOut = new HashSet<>();
     private final Map<String, List<Long>> requestIds = new TreeMap<>();
     /** The absent nodes, machines and zones to give up, by the request's id. */
     private final Map<Long, String> retirements = new TreeMap<>();
@@ -68,6 +69,11 @@ public final class Membership {
     public void drain(NodeRecord member, DrainRequest request, long requestId) {
         String name = Configuration.name(member);
         requestIds.computeIfAbsent(name, unused -> new ArrayList<>()).add(requestId);
+        if (request.getBrief() && isCrowdedOut(member)) {
+            crowdedOut.add(name);
+        } else {
+            crowdedOut.remove(name);
+        }
         if (request.getUndo()) {
             drains.put(name, NodeRecord.Drain.NONE);
         } else if (request.getBrief() && drainOf(member) == NodeRecord.Drain.FULL) {
@@ -75,6 +81,15 @@ public final class Membership {
             leavers.add(name);
         } else {
             drains.put(name, request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL);
+        }
+    }
+
+    /** Has a member that is stopping hand over its copies and its vote too. */
+    public void crowdOut(NodeRecord member) {
+        String name = Configuration.name(member);
+        if (drains.putIfAbsent(name, NodeRecord.Drain.FULL) == null) {
+            leavers.add(name);
+            crowdedOut.add(name);
         }
     }
 
@@ -125,6 +140,13 @@ public final class Membership {
     public NodeRecord.Drain drainOf(NodeRecord member) {
         String name = Configuration.name(member);
         return drains.getOrDefault(name, proposedDrains.getOrDefault(name, member.getDrain()));
+    }
+
+    private boolean isCrowdedOut(NodeRecord member) {
+        String name = Configuration.name(member);
+        return drains.containsKey(name) || proposedDrains.containsKey(name)
+                ? crowdedOut.contains(name)
+                : member.getCrowdedOut();
     }
 
     /** Whether some drain has yet to go into a change. */
@@ -223,11 +245,12 @@ public final class Membership {
                 loss -> loss.toBuilder().setMembers(loss.getMembers() - 1).build());
     }
 
-    /** A drain outlasts a restart, unless it was finished and the node had said that it stops. */
+    /** An operator's drain outlasts a restart, unless it was finished and the node had said that it stops. */
     private NodeRecord.Drain inheritedDrain(String name) {
         NodeRecord before = configuration.member(name);
         return before != null
                         && drainOf(before) == NodeRecord.Drain.FULL
+                        && !isCrowdedOut(before)
                         && !(before.getLeaving() && configuration.hasLeft(before))
                 ? NodeRecord.Drain.FULL
                 : NodeRecord.Drain.NONE;
@@ -270,6 +293,7 @@ public final class Membership {
                     .setDrain(drain)
                     .setHealth(now)
                     .setLeaving(leaving)
+                    .setCrowdedOut(leaving && isCrowdedOut(member))
                     .setRestNanos(restNanos));
         }
     }
