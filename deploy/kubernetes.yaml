@@ -1,5 +1,5 @@
 # Five nodes in the namespace "starling"; any number from three will do. First make the secret, and then
-# run `starling init` once, as in docs/operations.md.
+# run `starling init` once, as in docs/kubernetes.md. Every machine needs the label of its zone.
 apiVersion: v1
 kind: Service
 metadata:
@@ -45,13 +45,18 @@ spec:
   podManagementPolicy: Parallel
   # Lets a restarted node's compiler warm up, and its work come back, before the next one stops.
   minReadySeconds: 15
+  updateStrategy:
+    type: RollingUpdate
+    rollingUpdate: {maxUnavailable: 1}
   selector:
     matchLabels: {app: starling}
   template:
     metadata:
       labels: {app: starling}
     spec:
-      terminationGracePeriodSeconds: 15
+      # Scaling down and rollouts ask no disruption budget. So a node that the others still need keeps running, and
+      # hands over its copies. Any other stops within seconds.
+      terminationGracePeriodSeconds: 7205
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext:
@@ -64,6 +69,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {app: starling}
+      topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {app: starling}
       containers:
         - name: node
           image: starling:0.6.0
@@ -75,6 +86,8 @@ spec:
             - --bind=0.0.0.0
             - --seeds=starling-0.nodes.starling.svc:7100,starling-1.nodes.starling.svc:7100,starling-2.nodes.starling.svc:7100
             - --machine=$(MACHINE)
+            - --zone=$(ZONE)
+            - --stop-within=7200
             - --tls=/etc/starling/tls
             - --tokens=/etc/starling/tls/tokens
           env:
@@ -82,6 +95,9 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: MACHINE
               valueFrom: {fieldRef: {fieldPath: spec.nodeName}}
+            # Kubernetes copies this label from the machine, from version 1.35 on.
+            - name: ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             # Put the id that `starling init` prints into this map. From its next start on, a pod then refuses the
             # volume of another cluster, and founds no second one if its own volume is lost.
             - name: STARLING_CLUSTER_ID
@@ -124,3 +140,70 @@ spec:
         accessModes: [ReadWriteOnce]
         resources:
           requests: {storage: 20Gi}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: backups
+  namespace: starling
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 20Gi}
+---
+# A backup every hour, of which the newest 24 are kept.
+apiVersion: batch/v1
+kind: CronJob
+metadata:
+  name: backup
+  namespace: starling
+spec:
+  schedule: "17 * * * *"
+  concurrencyPolicy: Forbid
+  jobTemplate:
+    spec:
+      activeDeadlineSeconds: 3000
+      template:
+        spec:
+          restartPolicy: OnFailure
+          automountServiceAccountToken: false
+          enableServiceLinks: false
+          securityContext:
+            runAsNonRoot: true
+            fsGroup: 10001
+            seccompProfile: {type: RuntimeDefault}
+          containers:
+            - name: backup
+              image: starling:0.6.0
+              workingDir: /backups
+              command:
+                - sh
+                - -ec
+                - |
+                  starling backup "fleet-$(date -u +%Y%m%dT%H%M%SZ).backup"
+                  ls -r fleet-*.backup | tail -n +25 | xargs -r rm
+              env:
+                - {name: STARLING_SERVER, value: "api.starling.svc:7000"}
+                - {name: STARLING_CA, value: /etc/starling/tls/ca.crt}
+                - name: STARLING_TOKEN
+                  valueFrom: {secretKeyRef: {name: starling-admin, key: admin.token}}
+                - name: STARLING_CLUSTER_ID
+                  valueFrom: {configMapKeyRef: {name: starling-cluster, key: id}}
+              resources:
+                requests: {cpu: 500m, memory: 1Gi}
+                limits: {memory: 1Gi}
+              securityContext:
+                allowPrivilegeEscalation: false
+                readOnlyRootFilesystem: true
+                capabilities: {drop: [ALL]}
+              volumeMounts:
+                - {name: backups, mountPath: /backups}
+                - {name: tls, mountPath: /etc/starling/tls, readOnly: true}
+                - {name: tmp, mountPath: /tmp}
+          volumes:
+            - name: backups
+              persistentVolumeClaim: {claimName: backups}
+            - name: tls
+              secret: {secretName: starling-tls, items: [{key: ca.crt, path: ca.crt}]}
+            - name: tmp
+              emptyDir: {}
