@@ -30,6 +30,15 @@ final class Bundle {
         rows.flip();
     }
 
+    /** Whether the leader gets it anyway, so that it is only checked to end a doubt. */
+    boolean isHandedOn() {
+        return lateNanos == lapseNanos;
+    }
+
+    boolean isLate(long nowNanos) {
+        return !isHandedOn() && nowNanos - lateNanos >= 0;
+    }
+
     int bytes() {
         return OVERHEAD_BYTES + rows.capacity();
     }

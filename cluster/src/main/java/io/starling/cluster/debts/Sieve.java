@@ -17,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>No write is taken for paid unchecked. Results are stale while the sieve is behind, and for the whole life of a debt
  * that it had no room for.
+ *
+ * <p>Until a debt is due it is a <em>doubt</em>, which holds pongs back. So the sieve checks each one early.
  */
 public final class Sieve {
     /** The leader checks so many of one node in time. */
@@ -42,7 +45,7 @@ public final class Sieve {
 
     private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
 
-    /** The usual time for a check. It starts so long before a debt is due. */
+    /** The usual time for a check. */
     private static final long CHECK_NANOS = MILLISECONDS.toNanos(100);
 
     private static final class Asked {
@@ -106,9 +109,31 @@ public final class Sieve {
         long now = env.nanos();
         var bundle = new Bundle(writes, dueNanos, now + Math.max(dueNanos - now + TICK_NANOS, CHECK_NANOS), lapseNanos);
         if (debts.count() + writes.size() <= FEW_DEBTS && bundle.bytes() <= MOST_ASKED_BYTES) {
-            debts.add(writes, dueNanos, lapseNanos);
+            handOn(writes, dueNanos, lapseNanos);
         } else if (bundle.hasNext()) {
             keep(bundle);
+        }
+    }
+
+    /** The age of the oldest write in doubt, or 0. Only the actor's thread may ask. */
+    public synchronized long doubtNanos() {
+        if (!ticking || debts.hasJustWoken()) {
+            return 0;
+        }
+        long now = env.nanos();
+        return Stream.concat(
+                        asked.values().stream().map(each -> each.bundle),
+                        kept.stream().filter(Bundle::hasNext))
+                .mapToLong(bundle -> now - bundle.dueNanos + Debts.GRACE_NANOS)
+                .filter(ageNanos -> ageNanos < Debts.GRACE_NANOS + CHECK_NANOS)
+                .reduce(0, Math::max);
+    }
+
+    private void handOn(List<Owed> writes, long dueNanos, long lapseNanos) {
+        debts.add(writes, dueNanos, lapseNanos);
+        long auditedNanos = dueNanos + CHECK_NANOS;
+        if (auditedNanos - env.nanos() > 0 && !writes.isEmpty()) {
+            keep(new Bundle(writes, dueNanos, auditedNanos, auditedNanos));
         }
     }
 
@@ -116,7 +141,7 @@ public final class Sieve {
         if (keptBytes + bundle.bytes() <= mostKeptBytes) {
             kept.add(bundle);
             charge(bundle.bytes());
-        } else if (!isStaleUntil(bundle.lapseNanos)) {
+        } else if (!bundle.isHandedOn() && !isStaleUntil(bundle.lapseNanos)) {
             // A little longer, so that the refusals which follow need not be read.
             staleUntilNanos = bundle.lapseNanos + CHECK_NANOS;
             debts.add(List.of(Owed.UNNAMED), bundle.dueNanos, staleUntilNanos);
@@ -172,11 +197,13 @@ public final class Sieve {
     }
 
     private boolean handsOn(Asked unpaid) {
-        boolean hasRoom = debts.count() < FEW_DEBTS;
-        if (hasRoom) {
-            debts.add(List.of(unpaid.owed), unpaid.bundle.dueNanos, unpaid.bundle.lapseNanos);
+        Bundle bundle = unpaid.bundle;
+        boolean goes =
+                !bundle.isHandedOn() && bundle.dueNanos - env.nanos() <= 2 * TICK_NANOS && debts.count() < FEW_DEBTS;
+        if (goes) {
+            handOn(List.of(unpaid.owed), bundle.dueNanos, bundle.lapseNanos);
         }
-        return hasRoom;
+        return goes;
     }
 
     /** The copy that was asked may be lost, or behind the others. */
@@ -221,13 +248,13 @@ public final class Sieve {
         while (!kept.isEmpty() && (!kept.element().hasNext() || now - kept.element().lapseNanos >= 0)) {
             charge(-kept.remove().bytes());
         }
-        boolean isTime = !kept.isEmpty() && kept.element().lateNanos - now <= CHECK_NANOS + TICK_NANOS;
+        boolean isTime = !kept.isEmpty() && kept.element().lateNanos - now <= Debts.GRACE_NANOS;
         return isTime && askedBytes < MOST_ASKED_BYTES ? new Asked(kept.element()) : null;
     }
 
     private synchronized boolean isBehind(long nowNanos) {
-        return asked.values().stream().anyMatch(each -> nowNanos - each.bundle.lateNanos >= 0)
-                || (!kept.isEmpty() && nowNanos - kept.element().lateNanos >= 0);
+        return asked.values().stream().anyMatch(each -> each.bundle.isLate(nowNanos))
+                || (!kept.isEmpty() && kept.element().isLate(nowNanos));
     }
 
     private synchronized boolean goesOnTicking() {

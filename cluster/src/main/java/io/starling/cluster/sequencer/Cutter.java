@@ -235,6 +235,7 @@ final class Cutter {
                 .setMajorityAgeNanos(own.majorityAgeNanos)
                 .setSettled(state.commit().getSettled())
                 .setRefusing(audit.isAnyUnpaid())
+                .setDoubtNanos(logs.doubtNanos())
                 .setNewCutter(now - firstPublishedNanos < NEW_NANOS)
                 .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
                 .setRoundNanos(timetable.roundNanos())

@@ -123,6 +123,16 @@ final class GatewayLogs {
         return false;
     }
 
+    long doubtNanos() {
+        long most = 0;
+        for (WriterRecord log : state.commit().getWritersList()) {
+            Gateway gateway = gateways.get(log.getNode());
+            Beat beat = gateway == null || log.getSealed() ? null : gateway.beat();
+            most = beat == null ? most : Math.max(most, beat.getDoubtNanos());
+        }
+        return most;
+    }
+
     boolean areWatched() {
         for (Gateway gateway : gateways.values()) {
             Beat beat = gateway.beat();

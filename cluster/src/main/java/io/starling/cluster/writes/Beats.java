@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Intake;
@@ -22,6 +23,7 @@ final class Beats {
     private final GatewayLog log;
     private final SnapshotTimes times;
     private final SourceDesk sources;
+    private final Sieve sieve;
     private final Rhythm rhythm;
 
     private volatile Intake intake;
@@ -36,7 +38,8 @@ final class Beats {
     private boolean barrierWanted;
     private boolean watched;
 
-    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times, SourceDesk sources) {
+    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times, SourceDesk sources, Sieve sieve) {
+        this.sieve = sieve;
         this.env = env;
         this.requests = requests;
         this.log = log;
@@ -107,6 +110,7 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setCutOff(times.isCutOff())
+                .setDoubtNanos(sieve.doubtNanos())
                 .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);

@@ -42,6 +42,7 @@ final class SnapshotTimes {
         return cut.setSnapshot(notice.getSnapshot())
                 .setClockGapMicros(notice.getClockGapMicros())
                 .setShedding(notice.getRefusing() || (notice.getNewCutter() && cut.getShedding()))
+                .setDoubtNanos(notice.getDoubtNanos())
                 .setCutOff(notice.getTrailing() ? TRAILING : cutOff)
                 .build();
     }

@@ -72,7 +72,7 @@ public final class WriteRouter implements Actor, WritePort {
         entrance = new Entrance(env, lease, packers, requests, missing);
         log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
         sources = new SourceDesk(env, lease, this::wantCut);
-        beats = new Beats(env, requests, log, times, sources);
+        beats = new Beats(env, requests, log, times, sources, sieve);
         reads = new LedgerReads(env, shardMap, lease);
     }
 

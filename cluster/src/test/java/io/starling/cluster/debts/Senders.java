@@ -6,10 +6,12 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.node.WholeNodes;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,9 @@ final class Senders {
     boolean stale;
     long debtBytes;
 
+    /** What the bystander's streams would know. */
+    final Timeline timeline;
+
     Senders(int count) {
         all = IntStream.range(0, count).mapToObj(node -> "n" + node).toList();
         all.forEach(name -> nodes.start(name, all.subList(0, 3)));
@@ -38,13 +43,21 @@ final class Senders {
                 .toList();
         victim = gateways.get(0);
         bystander = gateways.get(1);
+        timeline = new Timeline(world.node(bystander).env(Address.QUERIES));
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals(bystander)) {
                 stale = message.getCut().getShedding();
+                timeline.onCut(message.getCut());
             }
             debtBytes += message.getDebts().getSerializedSize();
             return message;
         });
+    }
+
+    /** How long ago the newest ping came that the bystander would answer. */
+    long pongAgeNanos() {
+        long now = nodes.ports(bystander).writes().nanos();
+        return now - timeline.answersPingsThrough(timeline.newest(), now);
     }
 
     static Write report(String id, long seq) {

@@ -28,6 +28,8 @@ public final class Timeline {
     private final LongArrayList coveredNanos = new LongArrayList();
     private final LongArrayList watermarkNanos = new LongArrayList();
 
+    private final LongArrayList doubtNanos = new LongArrayList();
+
     private long newestReported;
     private boolean shedding;
 
@@ -50,6 +52,7 @@ public final class Timeline {
             arrivedNanos.removeElements(0, KEPT_CUTS / 2);
             coveredNanos.removeElements(0, KEPT_CUTS / 2);
             watermarkNanos.removeElements(0, KEPT_CUTS / 2);
+            doubtNanos.removeElements(0, KEPT_CUTS / 2);
         }
         if (!snapshots.isEmpty()) {
             long gapNanos = MICROSECONDS.toNanos(cut.getSnapshot() - snapshots.getLong(snapshots.size() - 1));
@@ -59,6 +62,7 @@ public final class Timeline {
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
         watermarkNanos.add(cut.hasWatermarkNanos() ? cut.getWatermarkNanos() : env.nanos());
+        doubtNanos.add(cut.getDoubtNanos());
         int before = snapshots.size() - 2;
         if (before >= 0 && snapshots.getLong(before) == cut.getWatermarkFrom()) {
             watermarkNanos.set(before, cut.getWatermarkNanos());
@@ -98,13 +102,15 @@ public final class Timeline {
 
     /**
      * Pings that had arrived by this time get their pong with the snapshot. A subscriber counts freshness from its ping, so
-     * the pong waits for the sources too, unless the ping is so old that it can make nothing fresh.
+     * the pong also waits for the sources and for the retries of failed writes, unless the ping is so old that it can make nothing fresh.
      */
     public long answersPingsThrough(long snapshot, long nowNanos) {
         int cut = cutsThrough(snapshot) - 1;
         long sourcesNanos =
                 cut < 0 ? 0 : Math.max(nowNanos - watermarkNanos.getLong(cut), nowNanos - watermarkNanos.topLong());
-        return nowNanos - Math.max(ageNanos(snapshot, nowNanos), Math.min(sourcesNanos, WatermarkTimes.STALE_NANOS));
+        long ageNanos = ageNanos(snapshot, nowNanos);
+        long awaitedNanos = Math.max(sourcesNanos, cut < 0 ? 0 : ageNanos + doubtNanos.getLong(cut));
+        return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, WatermarkTimes.STALE_NANOS));
     }
 
     public boolean isStale(long snapshot, long nowNanos) {

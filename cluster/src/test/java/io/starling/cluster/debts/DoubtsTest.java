@@ -1,0 +1,47 @@
+package io.starling.cluster.debts;
+
+import static io.starling.cluster.debts.Senders.fleet;
+import static io.starling.cluster.debts.Senders.report;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A subscriber whose gateway falls silent trusts its last pong for 500 ms. So no pong passes a write that has failed. */
+class DoubtsTest {
+    private final Senders senders = new Senders(3);
+    private long seq;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5000})
+    void noPongPassesAWriteThatIsNotRetriedUntilResultsAreStale(int cars) {
+        run(200);
+        senders.refuse(fleet("car", cars, 1));
+        senders.apply(Arrays.copyOf(fleet("car", cars, 1), cars - 1));
+
+        for (int ms = 0; !senders.stale; ms += Senders.STEP_MS) {
+            assertThat(senders.pongAgeNanos()).isGreaterThanOrEqualTo(millis(ms));
+            run(Senders.STEP_MS);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5000})
+    void pongsGoOnSoonAfterTheRetry(int cars) {
+        run(200);
+        senders.refuse(fleet("car", cars, 1));
+        run(260);
+        senders.apply(fleet("car", cars, 1));
+
+        for (int ms = 0; ms < 1000; ms += Senders.STEP_MS) {
+            run(Senders.STEP_MS);
+            assertThat(senders.pongAgeNanos()).isLessThan(millis(380));
+        }
+    }
+
+    private void run(int ms) {
+        senders.run(ms, () -> senders.apply(report("bus", ++seq)));
+    }
+}
