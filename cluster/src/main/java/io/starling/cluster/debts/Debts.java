@@ -39,12 +39,6 @@ public final class Debts {
     /** A message may be lost, and a new leader knows of no debts. */
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
 
-    /** A pause gives no more time to a debt of this age, so that a node which keeps pausing hides no sender. */
-    private static final long FAILOVER_NANOS = SECONDS.toNanos(2);
-
-    /** A node that has had no turn for this long was paused. */
-    private static final long PAUSE_NANOS = MILLISECONDS.toNanos(200);
-
     private static final int MOST_WAITING_BYTES = 2 << 20;
     private static final int MOST_HANDED_BYTES = 64 << 10;
     private static final int OVERHEAD_BYTES = 100;
@@ -56,10 +50,6 @@ public final class Debts {
     }
 
     private record Entry(long token, Owed owed, long dueNanos, long lapseNanos) {
-        boolean outlastsFailover(long nowNanos) {
-            return nowNanos - dueNanos >= FAILOVER_NANOS - GRACE_NANOS;
-        }
-
         int bytes() {
             return OVERHEAD_BYTES + owed.row.size();
         }
@@ -91,16 +81,12 @@ public final class Debts {
     private volatile int handedCount;
     private long resendNanos;
     private long receiptNanos;
-    private long turnNanos;
-    private long wokeNanos;
 
     /** @param peers nodes through which to try when the leader does not answer */
     public Debts(Env env, Supplier<Set<String>> peers) {
         this.env = env;
         way = new WayToLeader(env, peers);
         receiptNanos = env.nanos();
-        turnNanos = env.nanos();
-        wokeNanos = env.nanos();
         lastToken = env.incarnation();
         resendNanos = env.nanos();
     }
@@ -130,18 +116,6 @@ public final class Debts {
             ticking = true;
             env.execute(this::tick);
         }
-    }
-
-    /** Call it at each cut, and ten times a second while there are writes, so that a pause of this node shows. */
-    public void onTurn() {
-        long now = env.nanos();
-        wokeNanos = now - turnNanos > PAUSE_NANOS ? now : wokeNanos;
-        turnNanos = now;
-    }
-
-    /** Whether senders who waited through a pause of this node still have time for their retries. */
-    boolean hasJustWoken() {
-        return env.nanos() - wokeNanos < GRACE_NANOS;
     }
 
     /** That node leads now, or has been elected again. */
@@ -181,7 +155,6 @@ public final class Debts {
     }
 
     private void handOver() {
-        onTurn();
         long now = env.nanos();
         var message = DebtMessage.newBuilder();
         handed.values().removeIf(entry -> now - entry.lapseNanos >= 0);
@@ -218,7 +191,7 @@ public final class Debts {
 
     private synchronized void takeDue(long nowNanos) {
         int bytes = handed.values().stream().mapToInt(Entry::bytes).sum();
-        while (bytes < MOST_HANDED_BYTES && !waiting.isEmpty() && isDue(waiting.element(), nowNanos)) {
+        while (bytes < MOST_HANDED_BYTES && !waiting.isEmpty() && nowNanos - waiting.element().dueNanos >= 0) {
             Entry entry = takeOldest();
             if (nowNanos - entry.lapseNanos < 0) {
                 handed.put(entry.token, entry);
@@ -226,11 +199,6 @@ public final class Debts {
                 bytes += entry.bytes();
             }
         }
-    }
-
-    /** The senders who waited through a pause learn only at its end that they must try again. */
-    private boolean isDue(Entry entry, long nowNanos) {
-        return hasJustWoken() ? entry.outlastsFailover(nowNanos) : nowNanos - entry.dueNanos >= 0;
     }
 
     private Entry takeOldest() {

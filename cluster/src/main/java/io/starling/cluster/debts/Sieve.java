@@ -86,6 +86,8 @@ public final class Sieve {
     private boolean probing;
     private int silentTicks;
     private long excusedUntilNanos;
+    private long turnNanos;
+    private boolean wasBehind;
 
     /** @param copies gives the nodes that keep a shard */
     public Sieve(Env env, Debts debts, IntFunction<List<String>> copies, IntSupplier growthLimit) {
@@ -96,6 +98,7 @@ public final class Sieve {
         mostKeptBytes = Math.min(MOST_KEPT_BYTES, env.room().limitBytes() / ROOM_PARTS);
         staleUntilNanos = env.nanos();
         excusedUntilNanos = env.nanos();
+        turnNanos = env.nanos();
         lastToken = env.incarnation();
     }
 
@@ -175,12 +178,24 @@ public final class Sieve {
         silentTicks = 0;
     }
 
+    /**
+     * Call it at each cut, so that a pause of this node shows. Most writes that waited through one have applied elsewhere,
+     * so the sieve gets time to catch up. That holds no debt back, and further pauses give it no further time.
+     */
+    public void onTurn() {
+        long now = env.nanos();
+        if (now - turnNanos > 2 * CHECK_NANOS && !wasBehind) {
+            excusedUntilNanos = now + Debts.GRACE_NANOS;
+        }
+        turnNanos = now;
+    }
+
     private boolean isInTouch() {
         return silentTicks * TICK_NANOS <= CHECK_NANOS;
     }
 
     private void tick() {
-        debts.onTurn();
+        onTurn();
         long now = env.nanos();
         silentTicks = asked.isEmpty() ? 0 : silentTicks + 1;
         asked.values().removeIf(each -> now - each.bundle.lapseNanos >= 0 || (++each.ticks > TRIES && handsOn(each)));
@@ -188,7 +203,8 @@ public final class Sieve {
                 asked.values().stream().mapToInt(each -> each.owed.row().size()).sum();
         askOtherCopies();
         askAboutMore();
-        if (isBehind(now) && isInTouch() && now - excusedUntilNanos >= 0 && !debts.hasJustWoken()) {
+        wasBehind = isBehind(now);
+        if (wasBehind && isInTouch() && now - excusedUntilNanos >= 0) {
             debts.add(List.of(Owed.UNNAMED), now, now + CHECK_NANOS);
         }
         if (goesOnTicking()) {

@@ -181,7 +181,7 @@ public final class WriteRouter implements Actor, WritePort {
         packers.onNotice(notice);
         entrance.onNotice(message.getCluster(), notice);
         lease.onCut(cut);
-        debts.onTurn();
+        sieve.onTurn();
         reads.onCut(cut);
         beats.onNotice(from, notice);
     }
@@ -226,7 +226,7 @@ public final class WriteRouter implements Actor, WritePort {
 
     private void tick() {
         ticking = false;
-        debts.onTurn();
+        sieve.onTurn();
         // After a pause of its own, the cuts that tell what became of its writes may be waiting to be read.
         if (env.nanos() - tickDueNanos < TICK_NANOS) {
             lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));

@@ -312,37 +312,37 @@ class DebtsTest {
         assertThat(senders.run(1000)).containsOnly(false);
     }
 
-    /** Its sender has waited for the reply all that time, and tries again only after the delay that the reply asks for. */
+    /** Its sender has waited for the reply all that time, so the write is late, and the node can tell as it wakes. */
     @ParameterizedTest
     @ValueSource(ints = {400, 700})
-    void soHasOneThatItHeldThroughAShortPause(int pauseMs) {
+    void oneThatItHeldThroughAPauseMakesResultsStaleUntilItsRetry(int pauseMs) {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));
         var reply = senders.send(senders.victim, Kind.LIVE, 0, request(report("car", 1)));
         senders.world.node(senders.victim).pause();
-        List<Boolean> marks = senders.run(pauseMs);
+        assertThat(senders.run(pauseMs)).containsOnly(false);
         senders.world.network().heal();
         senders.world.node(senders.victim).resume();
-        while (reply.isEmpty()) {
-            marks.addAll(senders.run(Senders.STEP_MS));
-        }
+        senders.run(100 - Senders.STEP_MS); // The time that the audit has for any debt.
+        assertThat(senders.run(300)).containsOnly(true);
         assertThat(reply.get(0).getOutcomes(0)).isIn(Outcome.REFUSED, Outcome.UNKNOWN);
-        marks.addAll(senders.run(reply.get(0).getRetryAfterMs() + 50));
         senders.apply(report("car", 1));
-        marks.addAll(senders.run(2000));
-        assertThat(marks).containsOnly(false);
+        senders.run(300);
+        assertThat(senders.run(2000)).containsOnly(false);
     }
 
-    @Test
-    void aNodeThatPausesAgainAndAgainHidesASenderForNoLongerThanAFailover() {
+    /** As on a machine that is short of CPU. A large request takes another way to the leader than a small one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3000})
+    void aNodeThatPausesAgainAndAgainHidesNoSender(int cars) {
         var senders = new Senders(3);
-        senders.refuse(report("car", 1));
-        for (int ms = 0; ms < 6000; ms += 400) {
+        senders.refuse(fleet("car", cars, 1));
+        for (int ms = 400; ms <= 6000; ms += 400) {
             senders.world.node(senders.victim).pause();
             senders.run(300);
             senders.world.node(senders.victim).resume();
             senders.run(100);
-            assertThat(senders.stale || ms < 2000).isTrue();
+            assertThat(senders.stale || ms < 500).as("stale after %d ms", ms).isTrue();
         }
     }
 
