@@ -7,6 +7,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -25,8 +26,8 @@ final class Handover {
     /** What the rest of a stop may take. */
     private static final Duration CLOSING = Duration.ofSeconds(2);
 
-    /** A cluster that is silent for longer than an election has stopped too. */
-    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+    /** A cluster that is silent for this long, or for a quarter of the node's time, has stopped too. */
+    private static final long SILENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     /** Clients that move their watches by themselves have done so by then. Others never will. */
     private static final long STREAMS_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -47,18 +48,23 @@ final class Handover {
     /** Blocks, and returns how it ended, for the log. It gives up early if nothing has moved for half its time. */
     String run(Duration stopWithin) {
         long limitNanos = stopWithin.minus(CLOSING).toNanos();
+        long silenceNanos = Math.min(SILENCE_NANOS, limitNanos / 4);
         long startNanos = clock.getAsLong();
         long progressNanos = startNanos;
         long leastWork = Long.MAX_VALUE;
         String obstacle = "";
-        DrainRequest request =
-                DrainRequest.newBuilder().setNode(node).setBrief(true).build();
-        Optional<ClusterStatus> status = ask(reply -> admin.drain(request, reply));
+        DrainRequest request = DrainRequest.newBuilder()
+                .setNode(node)
+                .setBrief(true)
+                .setRequestId(UUID.randomUUID().toString())
+                .build();
+        Optional<ClusterStatus> status = keepAsking(reply -> admin.drain(request, reply), silenceNanos);
         while (status.isPresent()) {
             Optional<NodeStatus> self = status.get().getNodesList().stream()
                     .filter(member -> member.getName().equals(node))
                     .findAny();
             if (self.isEmpty() || status.get().getNodesList().stream().allMatch(NodeStatus::getDraining)) {
+                LockSupport.parkNanos(6 * POLL_NANOS); // So that the others get this status too.
                 return "there is nobody to hand work to";
             }
             if (obstacle.isEmpty() && !self.get().getDrainObstacle().isEmpty()) {
@@ -80,7 +86,7 @@ final class Handover {
                         ? "the work was handed over in " + TimeUnit.NANOSECONDS.toMillis(waitedNanos) + " ms"
                         : "the handover took too long, so the other nodes will take the rest as after a crash";
             }
-            status = nextStatus();
+            status = keepAsking(admin::status, Math.min(silenceNanos, limitNanos - waitedNanos));
         }
         return "the cluster does not answer, so no more work can be handed over";
     }
@@ -95,13 +101,13 @@ final class Handover {
                         .count();
     }
 
-    private Optional<ClusterStatus> nextStatus() {
+    private Optional<ClusterStatus> keepAsking(Consumer<Reply<ClusterStatus>> call, long forNanos) {
         long startNanos = clock.getAsLong();
         Optional<ClusterStatus> status;
         do {
             LockSupport.parkNanos(POLL_NANOS);
-            status = ask(admin::status);
-        } while (status.isEmpty() && clock.getAsLong() - startNanos < SILENCE_NANOS);
+            status = ask(call);
+        } while (status.isEmpty() && clock.getAsLong() - startNanos < forNanos);
         return status;
     }
 

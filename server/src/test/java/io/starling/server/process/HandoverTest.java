@@ -19,6 +19,7 @@ class HandoverTest implements AdminPort {
     private int regions;
     private int leavingPerSecond;
     private int neededUntil;
+    private int silentUntil;
 
     @ParameterizedTest
     @CsvSource({"8, 1, 8, was handed over", "8, 0, 6, took too long", "50, 1, 12, took too long"})
@@ -41,9 +42,21 @@ class HandoverTest implements AdminPort {
         assertThat(seconds).isEqualTo(expectedSeconds);
     }
 
+    @ParameterizedTest
+    @CsvSource({"10, 20, was handed over", "1000, 60, does not answer"})
+    void andOutwaitsAnElection(int silence, int expectedSeconds, String ending) {
+        silentUntil = silence;
+
+        aNodeThatIsNeededStaysWhileItsTimeAllows(600, expectedSeconds, ending);
+    }
+
     @Override
     public void status(Reply<ClusterStatus> reply) {
         seconds++;
+        if (seconds < silentUntil) {
+            reply.unavailable("no leader");
+            return;
+        }
         regions -= leavingPerSecond;
         reply.done(status());
     }
