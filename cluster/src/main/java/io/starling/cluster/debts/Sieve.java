@@ -120,7 +120,7 @@ public final class Sieve {
 
     /** The age of the oldest write in doubt, or 0. Only the actor's thread may ask. */
     public synchronized long doubtNanos() {
-        if (!ticking || debts.hasJustWoken()) {
+        if (!ticking) {
             return 0;
         }
         long now = env.nanos();
