@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
+import io.starling.cluster.env.Retention;
 import io.starling.model.ClusterId;
 import io.starling.server.net.HostPort;
 import io.starling.server.process.NodeConfig;
@@ -57,6 +58,19 @@ final class NodeCommand implements Callable<Integer> {
     /** A node must still start with the command line that an earlier release asked for. */
     @Option(names = "--found", hidden = true)
     boolean found;
+
+    @Option(
+            names = "--event-hours",
+            paramLabel = "HOURS",
+            description = "How long it keeps the events of fences. Default: 24.")
+    double eventHours = Retention.DEFAULT.micros() / 3.6e9;
+
+    @Option(
+            names = "--event-gb",
+            paramLabel = "GB",
+            description = "The most room for those. Default: a quarter of the disk.")
+    @Nullable
+    Double eventGigabytes;
 
     @Option(names = "--api", paramLabel = "HOST:PORT", description = "Makes it a gateway, which clients reach here.")
     @Nullable
@@ -180,6 +194,9 @@ final class NodeCommand implements Callable<Integer> {
         if (hosts < 1 || hosts > MOST_HOSTS) {
             throw new IllegalArgumentException("--hosts is " + hosts + ", and must be from 1 to " + MOST_HOSTS + ".");
         }
+        if (!(eventHours > 0) || (eventGigabytes != null && !(eventGigabytes > 0))) {
+            throw new IllegalArgumentException("--event-hours and --event-gb must be more than 0.");
+        }
         EnumSet<Role> allowed = EnumSet.allOf(Role.class);
         if (roles != null) {
             allowed.retainAll(roles);
@@ -192,7 +209,10 @@ final class NodeCommand implements Callable<Integer> {
                 zone,
                 hosts,
                 allowed,
-                ClusterId.parse(clusterId));
+                ClusterId.parse(clusterId),
+                new Retention(
+                        (long) Math.ceil(eventHours * 3.6e9),
+                        eventGigabytes == null ? 0 : (long) Math.ceil(eventGigabytes * 1e9)));
         var listeners = new NodeConfig.Listeners(listener(name).orElseThrow(), listener(api), listener(metrics));
         var security =
                 new NodeConfig.Security(Optional.ofNullable(tlsFolder), Optional.ofNullable(tokensFile), origins, open);

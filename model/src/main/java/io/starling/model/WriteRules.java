@@ -5,6 +5,7 @@ import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVersion;
+import io.starling.api.v1.StoredVisit;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import java.time.Duration;
@@ -239,6 +240,10 @@ public final class WriteRules {
         if (stored.getTagsCount() > 0) {
             require(stored.hasSeq(), "stored.seq");
             require(!stored.hasTagsVersion() || stored.getTagsVersion().hasSeq(), "stored.tagsVersion.seq");
+        }
+        for (StoredVisit visit : stored.getVisitsList()) {
+            FenceRules.checkName("stored.visits.fence", visit.getFence());
+            checkCount("stored.visits.snapshot", visit.getSnapshot());
         }
         checkLabels("stored.tags", stored.getTagsList());
         checkLabels("stored.marks", stored.getMarksList());

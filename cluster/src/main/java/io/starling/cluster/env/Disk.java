@@ -27,6 +27,11 @@ public interface Disk {
         return "";
     }
 
+    /** The size of the whole disk that the folder is on, or 0 if that is not known. */
+    default long capacityBytes() {
+        return 0;
+    }
+
     default int blockBytes() {
         return 1;
     }

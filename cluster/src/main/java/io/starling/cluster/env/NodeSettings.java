@@ -22,10 +22,11 @@ public record NodeSettings(
         String zone,
         int hosts,
         Set<Role> roles,
-        long clusterId) {
+        long clusterId,
+        Retention events) {
     public NodeSettings(
             String name, List<String> seeds, String api, String machine, String zone, int hosts, Set<Role> roles) {
-        this(name, seeds, api, machine, zone, hosts, roles, 0);
+        this(name, seeds, api, machine, zone, hosts, roles, 0, Retention.DEFAULT);
     }
 
     public enum Role {

@@ -28,6 +28,7 @@ final class Checkpoints {
     private final ShardCopies copies;
     private final StepBacklog backlog;
     private final SharedLog log;
+    private final FenceStore fences;
     private final DoubleConsumer seconds;
     private final CheckpointWriter ownWriter;
     private final CheckpointWriter imageWriter;
@@ -36,7 +37,8 @@ final class Checkpoints {
     private int saving;
     private long dueBytes = LEAST_GAP_BYTES;
 
-    Checkpoints(Env env, Env.Lane lane, ShardCopies copies, StepBacklog backlog, SharedLog log) {
+    Checkpoints(Env env, Env.Lane lane, ShardCopies copies, StepBacklog backlog, SharedLog log, FenceStore fences) {
+        this.fences = fences;
         this.env = env;
         this.lane = lane;
         this.copies = copies;
@@ -72,6 +74,7 @@ final class Checkpoints {
 
     /** Replaces the shard's checkpoint by a table that is no older. */
     void save(int shard, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
+        fences.beforeCheckpoint(shard, lane);
         saving++;
         lane.submit(
                 () -> {
@@ -125,6 +128,7 @@ final class Checkpoints {
     private final class Saving {
         private final ShardCopy copy;
         private final long step;
+        private final long met;
         private final TableImage image;
         private final long startNanos = env.nanos();
         private int nextPart;
@@ -132,6 +136,8 @@ final class Checkpoints {
         Saving(ShardCopy copy) {
             this.copy = copy;
             step = copy.step;
+            met = copy.table.fences.met();
+            fences.beforeCheckpoint(copy.shard, lane);
             image = copy.table.image();
             ownWriter.add(head(copy.shard, step, copy.snapshot));
             saving++;
@@ -150,6 +156,7 @@ final class Checkpoints {
             lane.submit(() -> ownWriter.finish(copy.shard), () -> {
                 saving--;
                 copy.saved = Math.max(copy.saved, step);
+                copy.savedMet = Math.max(copy.savedMet, met);
                 seconds.accept((env.nanos() - startNanos) / 1e9);
             });
         }

@@ -69,7 +69,7 @@ final class CutterLink {
         }
         Map<Long, Long> shardsByStep = new TreeMap<>();
         for (ShardCopy copy : copies) {
-            if (copy.stored != ShardCopy.NONE) {
+            if (copy.stored != ShardCopy.NONE && !copy.lacksEvents) {
                 shardsByStep.merge(copy.stored, Masks.of(copy.shard), Masks::or);
             }
         }

@@ -42,6 +42,7 @@ final class ImageFetcher {
     private final ShardCopies copies;
     private final StepBacklog backlog;
     private final Checkpoints checkpoints;
+    private final CatalogRepair catalog;
     private final Consumer<ShardCopy> onInstalled;
     private final DoubleConsumer installed;
     private final List<Fetch> fetches = new ArrayList<>();
@@ -83,12 +84,14 @@ final class ImageFetcher {
             ShardCopies copies,
             StepBacklog backlog,
             Checkpoints checkpoints,
+            CatalogRepair catalog,
             Consumer<ShardCopy> onInstalled) {
         this.env = env;
         this.lane = lane;
         this.copies = copies;
         this.backlog = backlog;
         this.checkpoints = checkpoints;
+        this.catalog = catalog;
         this.onInstalled = onInstalled;
         nextFetchNanos = env.nanos();
         installed = env.meters().counter("ledger_images_total", "Copies that were brought up to date from an image.");
@@ -121,7 +124,7 @@ final class ImageFetcher {
         if (fetch.whole) {
             noteSource(fetch);
             long hashSeed = env.random().nextLong();
-            lane.submit(() -> load(fetch, hashSeed), () -> save(fetch));
+            lane.submit(() -> load(fetch, hashSeed), () -> cover(fetch));
         } else {
             ask(fetch);
         }
@@ -220,10 +223,19 @@ final class ImageFetcher {
         }
     }
 
-    private void save(Fetch fetch) {
+    /** A table is of no use without the fences that it has seen. */
+    private void cover(Fetch fetch) {
         Table table = fetch.table;
+        if (table == null) {
+            giveUp(fetch);
+        } else {
+            catalog.cover(fetch.copy, table, fetch.source, covered -> save(fetch, table, covered));
+        }
+    }
+
+    private void save(Fetch fetch, Table table, boolean covered) {
         ShardCopy copy = fetch.copy;
-        if (table == null || copies.get(copy.shard) != copy) {
+        if (!covered || copies.get(copy.shard) != copy) {
             giveUp(fetch);
             return;
         }

@@ -5,6 +5,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** A step in the backlog, with those of its batches that are here. */
 final class KnownStep {
@@ -23,6 +24,20 @@ final class KnownStep {
 
     KnownStep(Step step) {
         this.step = step;
+    }
+
+    boolean hasCommonRows() {
+        for (int i = 0; i < batches.size(); i++) {
+            if (!batches.get(i).common.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** That of its last batch. */
+    OptionalInt growthLimit() {
+        return batches.isEmpty() ? OptionalInt.empty() : OptionalInt.of(batches.get(batches.size() - 1).limit);
     }
 
     /** About how long it takes the shard, as the bytes of usual reports that take as long. */

@@ -4,10 +4,13 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.wire.Envelope;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,18 +29,23 @@ public final class Ledger implements Actor {
     private @Nullable Envelope earlyView;
 
     public Ledger(Env env, long heapBytes) {
-        this(env, heapBytes, feeds -> feeds);
+        this(env, heapBytes, Retention.DEFAULT);
+    }
+
+    public Ledger(Env env, long heapBytes, Retention retention) {
+        this(env, heapBytes, retention, feeds -> feeds);
     }
 
     /** For tests, which listen to what the feeds are told. */
-    Ledger(Env env, long heapBytes, UnaryOperator<ShardWatcher> listening) {
+    Ledger(Env env, long heapBytes, Retention retention, UnaryOperator<ShardWatcher> listening) {
         this.env = env;
         feeds = new FeedPublisher(env);
         long startNanos = env.nanos();
         long mostBacklogBytes = heapBytes / HEAP_PER_BACKLOG;
         Env.Lane lane = env.newLane("checkpoints");
         var recovery = new LedgerRecovery(env.disk(), env.random().nextLong(), mostBacklogBytes);
-        lane.submit(recovery::run, () -> {
+        var fences = new AtomicReference<FenceStore>();
+        lane.submit(() -> fences.set(recovery.run(retention)), () -> {
             if (recovery.copies.count() > 0) {
                 LOG.info(
                         "Read {} copies and {} segments of log in {} ms.",
@@ -45,7 +53,13 @@ public final class Ledger implements Actor {
                         recovery.segments.size(),
                         TimeUnit.NANOSECONDS.toMillis(env.nanos() - startNanos));
             }
-            open = new OpenLedger(env, lane, recovery, listening.apply(feeds), mostBacklogBytes);
+            open = new OpenLedger(
+                    env,
+                    lane,
+                    recovery,
+                    Objects.requireNonNull(fences.get()),
+                    listening.apply(feeds),
+                    mostBacklogBytes);
             if (earlyView != null) {
                 open.onView(earlyView.getView());
             }

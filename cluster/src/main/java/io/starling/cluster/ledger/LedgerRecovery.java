@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.Format1Files;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.StoredFiles;
@@ -42,7 +43,9 @@ final class LedgerRecovery {
         format1 = new Format1Files(disk, hashSeed);
     }
 
-    void run() {
+    /** Returns the fences and their events. */
+    FenceStore run(Retention retention) {
+        var fences = new FenceStore(disk, retention, copies);
         List<String> names = disk.list();
         for (int shard = 0; shard < Shards.COUNT && !names.isEmpty(); shard++) {
             if (names.contains(LedgerFiles.checkpoint(shard))) {
@@ -54,16 +57,18 @@ final class LedgerRecovery {
             if (number >= 0) {
                 var segment = new Segment(number);
                 segments.add(segment);
-                replay(segment, name);
+                replay(segment, name, fences);
                 // By the steps of their own time. By the first new step, all would be needed until the next
                 // checkpoints.
                 segments.forEach(each -> each.review(backlog.head()));
             }
         }
         for (ShardCopy copy : copies) {
+            copy.stranded |= !fences.covers(copy);
             copy.stored = copy.stranded ? ShardCopy.NONE : copy.step;
         }
         format1.read(this::hasNotStarted);
+        return fences;
     }
 
     private boolean hasNotStarted(int shard) {
@@ -80,11 +85,12 @@ final class LedgerRecovery {
             ShardCopy copy =
                     new ShardCopy(shard, TableImage.load(shard, hashSeed, parts), head.getStep(), head.getSnapshot());
             copy.saved = copy.step;
+            copy.savedMet = copy.table.fences.met();
             copies.set(shard, copy);
         });
     }
 
-    private void replay(Segment segment, String name) {
+    private void replay(Segment segment, String name, FenceStore fences) {
         StoredFiles.readSegment(disk, name, (bytes, offset) -> {
             LogRecord record = LogRecord.parseFrom(bytes);
             LedgerFiles.checkFormat(name, record.getFormat());
@@ -95,7 +101,8 @@ final class LedgerRecovery {
                 segment.add(fact);
                 replay(fact);
             }
-            copies.forEach(this::advance);
+            fences.prune();
+            copies.forEach(copy -> advance(copy, fences));
             copies.trim(backlog, mostBacklogBytes);
             logged.onSynced(record, offset);
             logged.forgetThrough(backlog.base());
@@ -125,13 +132,15 @@ final class LedgerRecovery {
         });
     }
 
-    private void advance(ShardCopy copy) {
-        while (!copy.stranded) {
+    private void advance(ShardCopy copy, FenceStore fences) {
+        while (!copy.stranded && fences.covers(copy)) {
             KnownStep step = backlog.ready(copy.step + 1, copy.shard);
             if (step == null) {
                 return;
             }
-            copy.take(step, applier, (batch, exceptions) -> {});
+            fences.beforeStep(step, (batch, results) -> {});
+            copy.take(step, fences.catalog, applier, (batch, exceptions) -> {});
+            fences.afterSteps(copy);
         }
     }
 }

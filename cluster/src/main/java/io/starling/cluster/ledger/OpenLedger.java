@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopyReport;
@@ -52,6 +53,7 @@ final class OpenLedger {
     private final Upgrade upgrade;
     private final Reads reads;
     private final CopyChecks checks;
+    private final FenceService fences;
     private final DoubleConsumer copiesGauge;
     private final DoubleConsumer tableBytesGauge;
 
@@ -63,7 +65,13 @@ final class OpenLedger {
 
     private long leftNanos;
 
-    OpenLedger(Env env, Env.Lane lane, LedgerRecovery recovery, ShardWatcher watcher, long mostBacklogBytes) {
+    OpenLedger(
+            Env env,
+            Env.Lane lane,
+            LedgerRecovery recovery,
+            FenceStore fenceStore,
+            ShardWatcher watcher,
+            long mostBacklogBytes) {
         this.env = env;
         this.watcher = watcher;
         this.mostBacklogBytes = mostBacklogBytes;
@@ -76,11 +84,12 @@ final class OpenLedger {
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
         checks = new CopyChecks(env, copies, this::replace);
-        stepper = new Stepper(env, copies, backlog, watcher, reads, checks);
+        fences = new FenceService(env, lane, fenceStore, copies, backlog);
+        stepper = new Stepper(env, copies, backlog, watcher, reads, checks, fences);
         gaps = new BatchGaps(env, copies, backlog, logged);
-        checkpoints = new Checkpoints(env, lane, copies, backlog, log);
+        checkpoints = new Checkpoints(env, lane, copies, backlog, log, fenceStore);
         imageServer = new ImageServer(env, copies, checks);
-        imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, this::onOpened);
+        imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
         upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
         tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
@@ -103,6 +112,8 @@ final class OpenLedger {
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
             case DIGEST -> checks.onDigest(from, message.getDigest());
             case COMPARISON_ASK -> checks.onAsk(message.getComparisonAsk());
+            case FENCES -> fences.onAsk(from, message.getFences());
+            case FENCE_REPAIR -> fences.onRepair(from, message.getFenceRepair());
             case LOOKUP -> reads.onLookup(from, message.getLookup());
             case FOLLOW_ORDERS -> reads.follows.onOrders(from, message.getFollowOrders());
             case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
@@ -129,6 +140,8 @@ final class OpenLedger {
                 copy.peers = peers;
             } else if (copy != null && !peers.isEmpty()) {
                 delete(copy, peers);
+            } else if (!peers.isEmpty()) {
+                fences.store.events.log(shard).clear(); // A copy that had no checkpoint may have left some.
             }
         }
         if (founded != 0) {
@@ -197,6 +210,7 @@ final class OpenLedger {
     private void onOpened(ShardCopy copy) {
         copy.movedNanos = env.nanos();
         copy.table.reach(copy.snapshot, null); // Marks may have expired in steps that brought this shard no rows.
+        fences.onOpened(copy);
         watcher.opened(copy.shard, copy.table, copy.snapshot);
         stepper.onNews();
         keepTicking();
@@ -207,6 +221,7 @@ final class OpenLedger {
         copies.set(copy.shard, null);
         watcher.closed(copy.shard);
         checkpoints.delete(copy.shard);
+        fences.store.events.log(copy.shard).clear();
         keepLeftovers();
     }
 
@@ -216,6 +231,7 @@ final class OpenLedger {
         ShardCopy empty = openEmpty(wrong.shard);
         empty.peers = wrong.peers;
         empty.strand();
+        fences.catalogRepair.distrust();
     }
 
     private ShardCopy openEmpty(int shard) {
@@ -236,6 +252,7 @@ final class OpenLedger {
         if (hasLeftovers && copies.count() == 0 && env.nanos() - leftNanos > LEFTOVER_NANOS) {
             hasLeftovers = false;
             backlog.clear();
+            fences.store.replace(new Catalog());
             checkpoints.deleteLogThrough(Long.MAX_VALUE);
         }
     }
@@ -257,6 +274,7 @@ final class OpenLedger {
         }
         copies.forEach(this::reviewProgress);
         log.tick();
+        fences.tick();
         cutter.tick();
         checkpoints.tick();
         imageServer.tick();
@@ -312,6 +330,7 @@ final class OpenLedger {
             report.addCopies(state);
         }
         checks.describe(report);
+        fences.describe(report);
         copiesGauge.accept(copies.count());
         tableBytesGauge.accept((double) copies.tableBytes());
         env.send(

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.FenceResult;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
@@ -31,8 +32,12 @@ final class OutcomeMail {
         deadline = new Timer(env, this::send);
     }
 
-    /** One shard's part of a batch has applied, with these results for the rows that were not simply applied. */
-    void add(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {
+    /** A batch's common rows have applied. */
+    void add(StoredBatch batch, long snapshot, List<FenceResult> results) {
+        untold(batch, snapshot).addAllCommon(results);
+    }
+
+    private BatchOutcome.Builder untold(StoredBatch batch, long snapshot) {
         BatchOutcome.Builder outcome = batch.untold;
         if (outcome == null) {
             outcome = BatchOutcome.newBuilder()
@@ -42,6 +47,12 @@ final class OutcomeMail {
             batch.untold = outcome;
             waiting.add(batch);
         }
+        return outcome;
+    }
+
+    /** One shard's part of a batch has applied, with these results for the rows that were not simply applied. */
+    void add(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {
+        BatchOutcome.Builder outcome = untold(batch, snapshot);
         outcome.setShards(outcome.getShards() | Masks.of(shard));
         if (!exceptions.isEmpty()) {
             outcome.addExceptions(ShardExceptions.newBuilder().setShard(shard).setRows(exceptions));

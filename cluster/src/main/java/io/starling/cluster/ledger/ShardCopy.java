@@ -1,12 +1,15 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Entries;
 import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.Step;
 import io.starling.model.Invariant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +43,14 @@ final class ShardCopy {
 
     long seenStep = NONE;
 
+    /** Those that its steps have made, until the node's store takes them. */
+    final List<EventRecord> newEvents = new ArrayList<>();
+    /** It skipped steps by an image, and has yet to fetch their events. So it has not stored them. */
+    boolean lacksEvents;
+    /** How many editions of fences its checkpoint has met, and the image that is being saved for it. */
+    long savedMet;
+
+    long imageMet = Long.MAX_VALUE;
     /** The other nodes that keep the shard. */
     List<String> peers = List.of();
 
@@ -56,12 +67,12 @@ final class ShardCopy {
     }
 
     /**
-     * Takes the next step.
+     * Takes the next step, whose common rows the catalog has applied.
      *
      * @param onRows gets, for each batch with rows for the shard, the encoded results of those that were not simply applied
      * @return the number of rows
      */
-    int take(KnownStep known, Applier applier, BiConsumer<StoredBatch, ByteString> onRows) {
+    int take(KnownStep known, Catalog catalog, Applier applier, BiConsumer<StoredBatch, ByteString> onRows) {
         Step next = known.step;
         Invariant.check(
                 next.getNumber() == step + 1 && next.getSnapshot() > snapshot,
@@ -71,10 +82,18 @@ final class ShardCopy {
                 snapshot,
                 next.getNumber(),
                 next.getSnapshot());
+        table.fences.use(catalog);
         table.onStep(snapshot, next);
         step = next.getNumber();
         snapshot = next.getSnapshot();
-        return applier.apply(table, new OwnEntries(shard, known.batches, onRows), snapshot);
+        table.reach(snapshot, applier.watcher);
+        table.fences.beforeRows(step, known.hasCommonRows(), known.growthLimit());
+        int rows = applier.apply(table, new OwnEntries(shard, known.batches, onRows), snapshot);
+        EventRecord events = table.fences.afterRows();
+        if (events != null) {
+            newEvents.add(events);
+        }
+        return rows;
     }
 
     /** Goes on from a later table, which is on disk. */
@@ -84,6 +103,8 @@ final class ShardCopy {
         snapshot = laterSnapshot;
         installed = laterStep;
         saved = laterStep;
+        savedMet = later.fences.met();
+        imageMet = Long.MAX_VALUE;
         stored = laterStep;
         stranded = false;
     }

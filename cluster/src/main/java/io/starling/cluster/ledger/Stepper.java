@@ -20,7 +20,7 @@ final class Stepper {
     /** A few milliseconds of one core, and enough to be worth waking one for. */
     private static final int SLICE_BYTES = 512 << 10;
 
-    /** A mark's expiry takes about as long as so many bytes of rows. */
+    /** A mark's expiry, or a chore of the fences, takes about as long as so many bytes of rows. */
     private static final int BYTES_PER_EXPIRY = 64;
 
     private final Env env;
@@ -29,6 +29,7 @@ final class Stepper {
     private final ShardWatcher watcher;
     private final Reads reads;
     private final CopyChecks checks;
+    private final FenceService fences;
     private final OutcomeMail outcomes;
     private final DoubleConsumer appliedRows;
     private final LongConsumer appliedStage;
@@ -48,7 +49,15 @@ final class Stepper {
 
     private record Applied(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {}
 
-    Stepper(Env env, ShardCopies copies, StepBacklog backlog, ShardWatcher watcher, Reads reads, CopyChecks checks) {
+    Stepper(
+            Env env,
+            ShardCopies copies,
+            StepBacklog backlog,
+            ShardWatcher watcher,
+            Reads reads,
+            CopyChecks checks,
+            FenceService fences) {
+        this.fences = fences;
         this.env = env;
         this.copies = copies;
         this.backlog = backlog;
@@ -68,12 +77,14 @@ final class Stepper {
     /** Applies one slice, and has the actor called again if there is more. Returns whether all possible is done. */
     boolean work() {
         if (feeding.isEmpty() && others.isEmpty()) {
-            if (!mayAdvance) {
+            if (!mayAdvance || fences.store.events.isBehind()) {
                 return true;
             }
             mayAdvance = false;
             for (ShardCopy copy : copies) {
-                if (!copy.stranded && backlog.ready(copy.step + 1, copy.shard) != null) {
+                if (!fences.store.covers(copy)) {
+                    copy.strand();
+                } else if (!copy.stranded && backlog.ready(copy.step + 1, copy.shard) != null) {
                     (watcher.isFeeding(copy.shard) ? feeding : others).add(copy);
                 }
             }
@@ -93,6 +104,7 @@ final class Stepper {
         if (queue.isEmpty()) {
             outcomes.sendSoon();
             reads.flush();
+            fences.flush();
         }
         boolean done = !mayAdvance && feeding.isEmpty() && others.isEmpty();
         if (!done) {
@@ -118,6 +130,7 @@ final class Stepper {
         env.inParallel(
                 jobs.size(), threads, (job, thread) -> workers.get(thread).run(jobs.get(job)));
         workers.forEach(Worker::finish);
+        jobs.forEach(job -> fences.store.afterSteps(job.copy));
     }
 
     /** Adds the job that takes the copy as far as it can go in a slice, if that is anywhere. Returns its bytes. */
@@ -133,6 +146,8 @@ final class Stepper {
                 break;
             }
             job.steps.add(next);
+            fences.store.beforeStep(next, (batch, results) -> outcomes.add(batch, next.step.getSnapshot(), results));
+            bytes += (long) BYTES_PER_EXPIRY * copy.table.fences.chores();
             bytes += next.work(copy.shard) + (long) BYTES_PER_EXPIRY * copy.table.expiring(next.step.getSnapshot());
             newestSnapshot = Math.max(newestSnapshot, next.step.getSnapshot());
         }
@@ -162,11 +177,12 @@ final class Stepper {
                 // An export from a time in which the cluster did not serve would lack the marks that this prolongs.
                 boolean served = next.step.getDownMicros() == 0 && next.step.getDoubtedMicros() == 0;
                 reads.onUnchangedThrough(copy, served ? snapshot - 1 : copy.snapshot);
+                fences.members.beforeStep(copy, snapshot);
                 rows += copy.take(
                         next,
+                        fences.store.catalog,
                         applier,
                         (batch, exceptions) -> applied.add(new Applied(batch, copy.shard, snapshot, exceptions)));
-                copy.table.reach(snapshot, watcher);
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);
                 checks.onStepTaken(copy, previous);

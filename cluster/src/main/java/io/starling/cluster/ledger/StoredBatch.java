@@ -5,8 +5,10 @@ import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.BatchOutcome;
+import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.WriteBatch;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What this node has of one batch of one writer. A batch never changes, so its parts may come from anywhere. */
@@ -25,6 +27,7 @@ final class StoredBatch {
 
     final int limit;
     final int dearRows;
+    final List<CommonRow> common;
     final @Nullable RowDictionary dictionary;
 
     /** The shards whose rows are here, if only to know that there are none. */
@@ -53,6 +56,8 @@ final class StoredBatch {
         format = part.getFormat();
         limit = part.getLimit();
         dearRows = part.getDearRows();
+        common = part.getCommonList();
+        common.forEach(row -> bytes += OVERHEAD_BYTES + row.getSerializedSize());
         dictionary = part.getDictionary().isEmpty() ? null : new RowDictionary(part.getDictionary());
         bytes += part.getDictionary().size();
     }
@@ -85,6 +90,7 @@ final class StoredBatch {
                 .setLimit(limit)
                 .setDictionary(dictionary == null ? ByteString.EMPTY : dictionary.encoded())
                 .setDearRows(dearRows)
+                .addAllCommon(common)
                 .setShards(wanted & shards);
         Masks.forEach(wanted & shards, shard -> part.addEntries(entries[shard]));
         return part.build();

@@ -31,7 +31,7 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
         // A role only says what the node may be given. Its disk may hold a vote or copies, which it must hand over.
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
-        Relayed.spawn(border, Address.LEDGER, env -> new Ledger(env, platform.heapBytes()));
+        Relayed.spawn(border, Address.LEDGER, env -> new Ledger(env, platform.heapBytes(), settings.events()));
         if (settings.regionHosts() > 0) {
             Relayed.spawn(
                     border, Address.FIRST_HOST, env -> new RegionHost(env, settings.hosts(), platform.heapBytes()));

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.sim.SimDisk;
@@ -54,7 +55,7 @@ class LaterFormatTest {
                 .addEntries(ByteString.EMPTY);
         new SegmentWriter(disk).write(List.of(record.build()), null, new long[1]);
 
-        assertThatThrownBy(new LedgerRecovery(disk, 1, 1 << 20)::run)
+        assertThatThrownBy(() -> new LedgerRecovery(disk, 1, 1 << 20).run(Retention.DEFAULT))
                 .hasMessageContaining("from newer has format " + (DiskFormat.CURRENT + 1));
     }
 }

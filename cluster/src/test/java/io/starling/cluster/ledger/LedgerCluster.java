@@ -16,6 +16,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Border;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.manager.Manager;
 import io.starling.cluster.node.Node;
@@ -99,7 +100,7 @@ final class LedgerCluster {
         var border = new Border(node);
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
-        border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Recorder::new));
+        border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Retention.DEFAULT, Recorder::new));
         border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border, sequencer::log));
     }
 

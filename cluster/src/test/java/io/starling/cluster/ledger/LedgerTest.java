@@ -20,6 +20,7 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.IdBytes;
@@ -611,7 +612,7 @@ class LedgerTest {
         }
         var recovery = new LedgerRecovery(disk, 1, 1 << 20);
 
-        recovery.run();
+        recovery.run(Retention.DEFAULT);
 
         assertThat(recovery.copies.get(0).step).isEqualTo(steps);
         assertThat(recovery.backlog.bytes()).isLessThanOrEqualTo(1 << 20);
@@ -674,7 +675,7 @@ class LedgerTest {
             original.list().forEach(name -> copyWithFlips(original.open(name), disk.open(name), random));
             var recovery = new LedgerRecovery(disk, round, 1 << 20);
             try {
-                recovery.run();
+                recovery.run(Retention.DEFAULT);
             } catch (IllegalStateException stop) {
                 assertThat(stop).hasMessageFindingMatch("has format|Step .* was at|cannot follow");
             }

@@ -14,6 +14,7 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.AdminPort;
@@ -120,7 +121,8 @@ final class TestCluster {
                 zoneOf.apply(node),
                 hosts,
                 roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)),
-                clusterId);
+                clusterId,
+                Retention.DEFAULT);
         nodes.put(name(node), operator.start(settings, world.node(name(node)).boot()));
     }
 

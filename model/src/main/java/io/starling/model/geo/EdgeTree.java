@@ -135,6 +135,22 @@ final class EdgeTree {
         return false;
     }
 
+    /** The box is the line's. */
+    boolean hasEdgeAcross(int node, long from, long to, Box box) {
+        if (!mayMeet(node, box)) {
+            return false;
+        }
+        if (secondChild(node) != NONE) {
+            return hasEdgeAcross(node + WORDS, from, to, box) || hasEdgeAcross(secondChild(node), from, to, box);
+        }
+        for (int corner = firstCorner(node); corner < lastCorner(node); corner++) {
+            if (Edges.meet(corners[corner], corners[corner + 1], from, to)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void addPolygons(int node, List<Box> boxes, List<List<long[]>> polygons) {
         if (!mayMeetAny(node, boxes)) {
             return;

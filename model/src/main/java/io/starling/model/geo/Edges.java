@@ -73,6 +73,13 @@ public final class Edges {
         return (int) (~firstTurns >>> 63 | ~secondTurns >>> 63 << 1);
     }
 
+    /** Whether two edges have a point in common. */
+    static boolean meet(long from, long to, long otherFrom, long otherTo) {
+        return Long.signum(turn(from, to, otherFrom)) * Long.signum(turn(from, to, otherTo)) <= 0
+                && Long.signum(turn(otherFrom, otherTo, from)) * Long.signum(turn(otherFrom, otherTo, to)) <= 0
+                && Box.around(new long[] {from, to}).overlaps(Box.around(new long[] {otherFrom, otherTo}));
+    }
+
     private static long turn(long from, long to, long place) {
         return ((long) Place.lon(from) - Place.lon(place)) * ((long) Place.lat(to) - Place.lat(place))
                 - ((long) Place.lat(from) - Place.lat(place)) * ((long) Place.lon(to) - Place.lon(place));

@@ -94,6 +94,16 @@ public final class Polygons {
                 || (Math.abs(lonE7) == Box.GLOBE.east() && edges.contains(Place.of(-lonE7, latE7), effort));
     }
 
+    /** Returns boxes that hold every place that is inside, under any of its longitudes. */
+    public List<Box> boxes() {
+        return isInland() ? List.of(bounds()) : bounds().widenedBy(0);
+    }
+
+    /** Whether an edge has a point on the straight line between two {@link Place}s. */
+    public boolean hasEdgeAcross(long from, long to) {
+        return !edges.isEmpty() && edges.hasEdgeAcross(0, from, to, Box.around(new long[] {from, to}));
+    }
+
     public Overlap overlap(Box box) {
         return overlap(box, new Effort());
     }

@@ -55,6 +55,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public long capacityBytes() {
+        return folder.toFile().getTotalSpace();
+    }
+
+    @Override
     public List<String> list() {
         return get("list", folder, () -> {
             try (Stream<Path> files = Files.list(folder)) {

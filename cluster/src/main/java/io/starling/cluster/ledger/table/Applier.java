@@ -19,7 +19,8 @@ public final class Applier {
     private static final int GROUP_ROWS = 256;
     private static final int KEPT_BUFFER_BYTES = 64 << 10;
 
-    private final @Nullable ShardWatcher watcher;
+    public final @Nullable ShardWatcher watcher;
+
     private final Effects effects;
     private final Row row = new Row();
     private final RowDictionary.Expander expander = new RowDictionary.Expander();

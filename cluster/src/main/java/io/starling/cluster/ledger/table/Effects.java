@@ -4,6 +4,7 @@ import io.starling.api.v1.Forget;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -40,6 +41,13 @@ final class Effects {
                     && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
                 table.keys.clock.skipOutages();
             }
+            if (row.op == Write.Op.UPDATE_VALUE
+                    && !table.fences.allowsPlace(slot, row.lonE7, row.latE7)
+                    && ReportEffects.isNewer(table, slot, row)) {
+                exceptions.refuse();
+                return;
+            }
+            table.fences.beforeChange(slot);
             switch (row.op) {
                 case Write.Op.UPDATE_VALUE -> reports.update(table, slot, row, bytes);
                 case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
@@ -48,8 +56,23 @@ final class Effects {
                 case Write.Op.FORGET_VALUE -> forget(table, row.payload(bytes, Forget.parser()));
                 default -> throw new Malformed("the op is unknown");
             }
+            if (table.fences.isActive()) {
+                judge(
+                        table,
+                        slot != IdIndex.ABSENT ? slot : table.index.find(bytes, row.idOffset, row.idLength),
+                        row,
+                        bytes);
+            }
         } catch (Malformed e) {
             exceptions.invalid(RowResult.Fault.UNREADABLE);
+        }
+    }
+
+    private static void judge(Table table, int slot, Row row, byte[] bytes) {
+        if (row.op == Write.Op.RESTORE_VALUE) {
+            table.fences.afterRestore(slot, BackupTimes.translate(EarlierRows.stored(row, bytes), table));
+        } else {
+            table.fences.afterChange(slot, row.fixTime);
         }
     }
 

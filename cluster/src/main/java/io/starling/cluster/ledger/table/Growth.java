@@ -81,6 +81,12 @@ final class Growth {
         return fits(table, row, keyWeight + GrowthLimit.ceilingBytes(row.limit) / OVERDRAFT_PARTS / 2, true);
     }
 
+    /** Whether it has used up its overdraft too. */
+    static boolean isOverweight(Table table, int limit) {
+        long ceiling = GrowthLimit.ceilingBytes(limit);
+        return table.weight() - ceiling / OVERDRAFT_PARTS > ceiling;
+    }
+
     private static boolean fits(Table table, Row row, long added, boolean mayOverdraw) {
         long ceiling = GrowthLimit.ceilingBytes(row.limit);
         long weight = table.weight() - (weighsCopies(row) ? 0 : table.labelSets.copiesWeight());

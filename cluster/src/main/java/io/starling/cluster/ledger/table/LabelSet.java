@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
+import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.LabelRecord;
@@ -101,6 +102,10 @@ final class LabelSet {
     /** Has the reader step through the tags and marks. */
     void openShown(Fields reader) {
         reader.open(bytes, HEAD, head(MARKS_END));
+    }
+
+    boolean matches(LabelFilter filter, Fields reader) {
+        return filter.matches(bytes, HEAD, head(MARKS_END), reader);
     }
 
     boolean showsTheSameAs(LabelSet other) {

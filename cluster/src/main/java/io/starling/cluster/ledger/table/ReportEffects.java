@@ -43,13 +43,16 @@ final class ReportEffects {
         long expires = expiry(row, snapshot);
         if (!ObjectRecord.isMovedBy(page, at, row, bytes, snapshot)
                 || expires <= snapshot
-                || changesTags(table, ObjectRecord.labels(page, at), row, bytes)) {
+                || changesTags(table, ObjectRecord.labels(page, at), row, bytes)
+                || table.fences.isCrowded()) {
             return false;
         }
+        table.fences.beforeChange(slot);
         deriveSpeed(page, at, row, snapshot);
         int oldLonE7 = ObjectRecord.lonE7(page, at);
         int oldLatE7 = ObjectRecord.latE7(page, at);
         store(table, slot, page, at, row, snapshot, expires);
+        table.fences.afterChange(slot, row.fixTime);
         if (watcher != null) {
             watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
         }

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.fences.TableFences;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.shards.Shards;
@@ -30,6 +31,7 @@ public final class Table implements ShardWatcher.Contents {
     private static final int SWEPT_SLOTS_PER_NEW_ID = 4;
 
     public final FollowedIds followed = new FollowedIds(this);
+    public final TableFences fences = new TableFences(new TableFleet(this));
 
     /** The node whose copy this one stems from, until a comparison has confirmed it. No row depends on it. */
     public String clonedFrom = "";
@@ -68,9 +70,9 @@ public final class Table implements ShardWatcher.Contents {
         return applied;
     }
 
-    /** The last snapshot that applied an entry, or expired or prolonged a mark, or 0. */
+    /** The last snapshot that applied an entry, made an event, or expired or prolonged a mark, or 0. */
     public long snapshot() {
-        return snapshot;
+        return Math.max(snapshot, fences.lastEvent());
     }
 
     public int ids() {
@@ -79,7 +81,12 @@ public final class Table implements ShardWatcher.Contents {
 
     /** Roughly what an image holds. */
     public long bytes() {
-        return usedPageBytes() + labelSets.heldBytes() + keys.bytes() + versions.bytes() + horizon.bytes();
+        return usedPageBytes()
+                + labelSets.heldBytes()
+                + keys.bytes()
+                + versions.bytes()
+                + horizon.bytes()
+                + fences.bytes();
     }
 
     public TableSize size() {
@@ -100,8 +107,13 @@ public final class Table implements ShardWatcher.Contents {
         if (slot == IdIndex.ABSENT || !pages.record(slot).isPresent(atSnapshot)) {
             return Optional.empty();
         }
+        return Optional.of(stored(slot, atSnapshot));
+    }
+
+    /** The same by its slot, present or not. */
+    public StoredObject stored(int slot, long atSnapshot) {
         LabelSet set = labels(slot).at(markClock.timeAt(atSnapshot));
-        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), markClock));
+        return new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), markClock);
     }
 
     /**
@@ -122,6 +134,7 @@ public final class Table implements ShardWatcher.Contents {
             snapshot = markExpiry.isEmpty() ? snapshot : next.getSnapshot();
         }
         markClock = markClock.after(next);
+        fences.onStep(last, next.getSnapshot(), markClock.timeAt(next.getSnapshot()), markClock.downMicros());
         keys.clock.onStep(last, next.getSnapshot());
         clockGapMicros = next.getClockGapMicros();
     }
@@ -173,7 +186,11 @@ public final class Table implements ShardWatcher.Contents {
 
     /** What a row's {@link GrowthLimit} limits. See {@link Growth}. */
     long weight() {
-        return (long) ids * Growth.ID_WEIGHT + labelSets.weight() + labelSets.copiesWeight() + keys.weight();
+        return (long) ids * Growth.ID_WEIGHT
+                + labelSets.weight()
+                + labelSets.copiesWeight()
+                + keys.weight()
+                + fences.weight();
     }
 
     /** Gives the row's id the lowest free slot, if none was found for it. */
@@ -280,6 +297,7 @@ public final class Table implements ShardWatcher.Contents {
         ObjectRecord record = pages.recordOrBlank(slot);
         if (record.goneSince() >= goneBefore
                 || labels(slot).hasMarks()
+                || fences.isVisiting(slot)
                 || labels(slot).keptFrom() >= goneBefore) {
             return;
         }

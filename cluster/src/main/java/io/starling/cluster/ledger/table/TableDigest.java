@@ -1,6 +1,8 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.protobuf.MessageLite;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.fences.FenceImage;
 import io.starling.cluster.ledger.rows.IdBytes;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
@@ -21,12 +23,16 @@ public final class TableDigest implements AutoCloseable {
     public TableDigest(Table table) {
         image = table.image();
         clock = table.markClock;
+        digest = image.fences.head.getSerializedSize() == 0 ? 0 : hash(image.fences.head);
     }
 
     /** Takes in so many slots at most, and returns how many it took. */
     public int advance(int mostSlots) {
         int count = Math.min(mostSlots, image.slots() - slot);
         for (int end = slot + count; slot < end; slot++) {
+            if (slot % FenceImage.PAGE_SLOTS == 0 && image.fences.pageCount() > 0) {
+                digest += hash(image.fences.page(slot / FenceImage.PAGE_SLOTS));
+            }
             ObjectRecord record = image.record(slot);
             if (record.state() != ObjectRecord.FREE) {
                 long labels = ofLabels.computeIfAbsent(record.labels(), this::hashLabels);
@@ -50,9 +56,11 @@ public final class TableDigest implements AutoCloseable {
     }
 
     private long hashLabels(int number) {
-        byte[] bytes = new LabelDraft(image.labelSet(number))
-                .addTo(StoredObject.newBuilder(), clock)
-                .toByteArray();
+        return hash(new LabelDraft(image.labelSet(number)).addTo(StoredObject.newBuilder(), clock));
+    }
+
+    private static long hash(MessageLite part) {
+        byte[] bytes = part.toByteArray();
         return IdBytes.longHash(bytes, 0, bytes.length, 0);
     }
 }

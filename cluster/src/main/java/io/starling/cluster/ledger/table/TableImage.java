@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.fences.FenceImage;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageForgotten;
@@ -31,6 +32,7 @@ public final class TableImage implements AutoCloseable {
     private final List<ByteString> keys;
     private final Versions versions;
     private final List<ImageForgotten> forgotten;
+    final FenceImage fences;
     private final int labelParts;
     private final int pageParts;
 
@@ -41,6 +43,7 @@ public final class TableImage implements AutoCloseable {
         keys = table.keys.runs();
         versions = table.versions.frozen(records::record);
         forgotten = table.horizon.save();
+        fences = table.fences.image();
         labelParts = (labels.length + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = table.markClock
@@ -51,7 +54,8 @@ public final class TableImage implements AutoCloseable {
                 .setSlots(table.slots)
                 .setSweepSlot(table.sweepSlot)
                 .setKeyTime(table.keys.clock.save())
-                .setParts(labelParts + pageParts + keys.size() + forgotten.size())
+                .setParts(labelParts + pageParts + keys.size() + forgotten.size() + fences.pageCount())
+                .setFences(fences.head)
                 .setFormat(DiskFormat.CURRENT)
                 .setUntracedUntil(table.horizon.untracedUntil())
                 .build();
@@ -79,7 +83,7 @@ public final class TableImage implements AutoCloseable {
         }
         var clock = MarkClock.of(head);
         LabelSet set = new LabelSet(labels[record.labels()]).at(clock.timeAt(snapshot));
-        return Optional.of(new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), clock));
+        return Optional.of(new LabelDraft(set).addTo(fences.addTo(versions.stored(slot, set.hasMarks()), slot), clock));
     }
 
     ObjectRecord record(int slot) {
@@ -110,6 +114,8 @@ public final class TableImage implements AutoCloseable {
         int page = number - 1 - labelParts;
         if (number == 0) {
             part.setHead(head);
+        } else if (number >= partCount() - fences.pageCount()) {
+            part.setVisits(fences.page(number - (partCount() - fences.pageCount())));
         } else if (page < 0) {
             for (int set = (number - 1) * LABELS_PER_PART;
                     set < Math.min(labels.length, number * LABELS_PER_PART);
@@ -185,6 +191,13 @@ public final class TableImage implements AutoCloseable {
                 throw new Malformed("a record lies beyond the last slot");
             }
         }
+        table.fences.load(
+                head.getFences(),
+                head.getDownMicros(),
+                parts.stream()
+                        .filter(ImagePart::hasVisits)
+                        .map(ImagePart::getVisits)
+                        .toList());
         return table;
     }
 

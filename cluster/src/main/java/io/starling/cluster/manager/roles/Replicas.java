@@ -8,7 +8,6 @@ import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Places;
-import io.starling.cluster.wire.CopyReport;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Format1End;
 import io.starling.cluster.wire.NodeRecord;
@@ -70,7 +69,7 @@ public final class Replicas {
         loneCopies = new LoneCopies(configuration, roll);
     }
 
-    /** The members whose copies of the shard can stand in for another: they are up to date, and no mere clones. */
+    /** The members whose copies of the shard can stand in for another: they are up to date, have their events, and are no mere clones. */
     public List<NodeRecord> sound(int shard) {
         return upToDate(shard).stream().filter(node -> isSound(node, shard)).toList();
     }
@@ -327,7 +326,7 @@ public final class Replicas {
         return isUpToDate(node, shard)
                 && roll.of(node)
                         .flatMap(contact -> contact.copy(shard))
-                        .filter(CopyReport::getUnconfirmed)
+                        .filter(copy -> copy.getUnconfirmed() || copy.getLacksEvents())
                         .isEmpty();
     }
 

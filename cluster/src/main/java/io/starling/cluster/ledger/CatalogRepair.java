@@ -1,0 +1,172 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.catalog.Catalog;
+import io.starling.cluster.ledger.catalog.Edition;
+import io.starling.cluster.ledger.files.CatalogFile;
+import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.wire.CatalogHead;
+import io.starling.cluster.wire.CatalogPart;
+import io.starling.cluster.wire.EditionsAsk;
+import io.starling.cluster.wire.EditionsChunk;
+import io.starling.cluster.wire.FenceRepair;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.StoredEdition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches a peer's catalog for an image that this node's does not cover, and serves its own, a chunk for each ask. */
+final class CatalogRepair {
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(16);
+    private static final int MOST_TRANSFERS = 16;
+
+    private final Env env;
+    private final Env.Lane lane;
+    private final FenceStore store;
+    private final List<Waiting> waiting = new ArrayList<>();
+    private final Map<String, Transfer> transfers = new HashMap<>();
+    private @Nullable Fetch fetch;
+    /** It doubles with each fetch that is given up, in case the link is just slow. */
+    private long patienceNanos = LEAST_PATIENCE_NANOS;
+    /** A copy was found wrong, and the catalog may be why. */
+    private boolean suspect;
+
+    private record Waiting(ShardCopy copy, Table table, String source, Consumer<Boolean> then) {}
+
+    private record Transfer(long token, CatalogHead head, List<Edition> editions, long askedNanos) {}
+
+    private static final class Fetch {
+        final List<Waiting> served;
+        final long token;
+        final List<StoredEdition> editions = new ArrayList<>();
+        long askedNanos;
+        boolean whole;
+        Catalog catalog = new Catalog();
+
+        Fetch(List<Waiting> served, long token) {
+            this.served = served;
+            this.token = token;
+        }
+    }
+
+    CatalogRepair(Env env, Env.Lane lane, FenceStore store) {
+        this.env = env;
+        this.lane = lane;
+        this.store = store;
+    }
+
+    /** Tells the task whether the catalog has come to cover a table from this source. If so, it stays so until the install. */
+    void cover(ShardCopy copy, Table table, String source, Consumer<Boolean> then) {
+        var image = new Waiting(copy, table, source, then);
+        if (table.fences.isCoveredBy(store.catalog) && !suspect) {
+            finish(image);
+        } else {
+            waiting.add(image);
+            start();
+        }
+    }
+
+    void distrust() {
+        suspect = store.catalog.step() > 0;
+    }
+
+    void tick() {
+        transfers.values().removeIf(transfer -> env.nanos() - transfer.askedNanos > KEPT_NANOS);
+        if (fetch != null && !fetch.whole && env.nanos() - fetch.askedNanos > patienceNanos) {
+            patienceNanos = Math.min(KEPT_NANOS, 2 * patienceNanos);
+            end(fetch);
+        }
+    }
+
+    void onAsk(Address from, EditionsAsk ask) {
+        Transfer transfer = transfers.remove(from.node());
+        if (ask.getAfter() == 0 && transfers.size() < MOST_TRANSFERS) {
+            transfer = new Transfer(ask.getToken(), store.catalog.head(), store.catalog.editions.all(), 0);
+        }
+        if (transfer == null || transfer.token != ask.getToken()) {
+            return;
+        }
+        CatalogPart part = CatalogFile.part(transfer.head, transfer.editions, ask.getAfter());
+        if (!part.hasHead()) {
+            transfers.put(from.node(), new Transfer(transfer.token, transfer.head, transfer.editions, env.nanos()));
+        }
+        var chunk = EditionsChunk.newBuilder().setAsk(ask).setPart(part);
+        Mail.send(
+                env,
+                from,
+                LedgerMessage.newBuilder()
+                        .setFenceRepair(FenceRepair.newBuilder().setEditionsChunk(chunk)));
+    }
+
+    void onChunk(EditionsChunk chunk) {
+        Fetch own = fetch;
+        if (own == null || own.whole || !chunk.getAsk().equals(askOf(own))) {
+            return;
+        }
+        own.editions.addAll(chunk.getPart().getEditionsList());
+        own.whole = chunk.getPart().hasHead();
+        if (own.whole) {
+            patienceNanos = LEAST_PATIENCE_NANOS;
+            lane.submit(() -> own.catalog = new Catalog(chunk.getPart().getHead(), own.editions), () -> {
+                merge(own.catalog);
+                end(own);
+            });
+        } else {
+            ask(own);
+        }
+    }
+
+    /** Copies that still take steps may need older editions than the peer has. */
+    private void merge(Catalog peers) {
+        if (peers.editions.floor() <= store.neededFloor() && peers.catchUpWith(store.catalog)) {
+            store.replace(peers);
+            suspect = false;
+        } else {
+            store.catalog.catchUpWith(peers);
+        }
+    }
+
+    private void start() {
+        if (fetch == null && !waiting.isEmpty()) {
+            var next = new Fetch(List.copyOf(waiting), env.random().nextLong());
+            fetch = next;
+            waiting.clear();
+            ask(next);
+        }
+    }
+
+    private void end(Fetch ended) {
+        fetch = null;
+        List<Waiting> later = List.copyOf(waiting);
+        waiting.clear();
+        ended.served.forEach(this::finish);
+        later.forEach(image -> cover(image.copy, image.table, image.source, image.then));
+    }
+
+    private void finish(Waiting image) {
+        boolean covered = image.table.fences.isCoveredBy(store.catalog);
+        image.copy.imageMet = covered ? image.table.fences.met() : Long.MAX_VALUE;
+        image.then.accept(covered);
+    }
+
+    private void ask(Fetch own) {
+        own.askedNanos = env.nanos();
+        var message = LedgerMessage.newBuilder()
+                .setFenceRepair(FenceRepair.newBuilder().setEditionsAsk(askOf(own)));
+        Mail.toLedger(env, own.served.get(own.served.size() - 1).source, message);
+    }
+
+    private static EditionsAsk askOf(Fetch own) {
+        return EditionsAsk.newBuilder()
+                .setToken(own.token)
+                .setAfter(own.editions.size())
+                .build();
+    }
+}

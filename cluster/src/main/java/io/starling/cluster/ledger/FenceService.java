@@ -1,0 +1,206 @@
+package io.starling.cluster.ledger;
+
+import io.starling.api.v1.Fence;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.catalog.Edition;
+import io.starling.cluster.ledger.events.EventCopy;
+import io.starling.cluster.ledger.events.EventRepair;
+import io.starling.cluster.ledger.events.EventServer;
+import io.starling.cluster.wire.CatalogAsk;
+import io.starling.cluster.wire.CatalogResult;
+import io.starling.cluster.wire.CopyReport;
+import io.starling.cluster.wire.EventsAsk;
+import io.starling.cluster.wire.EventsFrom;
+import io.starling.cluster.wire.FenceMessage;
+import io.starling.cluster.wire.FenceRepair;
+import io.starling.cluster.wire.FenceReport;
+import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.LedgerReport;
+import io.starling.cluster.wire.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What a running ledger does for fences besides taking steps: it answers their readers, and drives their repair. */
+final class FenceService {
+    private static final int MOST_WAITING_ASKS = 10_000;
+    private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final int PAGE_BYTES = 256 << 10;
+
+    final FenceStore store;
+    final CatalogRepair catalogRepair;
+    final MemberReads members;
+
+    private final Env env;
+    private final ShardCopies copies;
+    private final StepBacklog backlog;
+    private final EventServer server;
+    private final EventRepair repair;
+    private final long startNanos;
+    private final List<Waiting> waiting = new ArrayList<>();
+
+    private record Waiting(Address from, FenceMessage ask, long nanos) {}
+
+    FenceService(Env env, Env.Lane lane, FenceStore store, ShardCopies copies, StepBacklog backlog) {
+        this.env = env;
+        this.store = store;
+        this.copies = copies;
+        this.backlog = backlog;
+        store.events.useLane(lane);
+        catalogRepair = new CatalogRepair(env, lane, store);
+        members = new MemberReads(env, copies);
+        server = new EventServer(store.events, this::eventCopy);
+        repair = new EventRepair(
+                store.events,
+                this::eventCopy,
+                env::nanos,
+                (peer, ask) -> Mail.toLedger(
+                        env,
+                        peer,
+                        LedgerMessage.newBuilder()
+                                .setFenceRepair(FenceRepair.newBuilder().setRecordsAsk(ask))));
+        startNanos = env.nanos();
+    }
+
+    void onAsk(Address from, FenceMessage ask) {
+        if (ask.hasMembersAsk()) {
+            members.onAsk(from, ask.getMembersAsk());
+        } else if (!answer(from, ask, waiting.size() >= MOST_WAITING_ASKS)) {
+            waiting.add(new Waiting(from, ask, env.nanos()));
+        }
+    }
+
+    void onRepair(Address from, FenceRepair message) {
+        switch (message.getOfCase()) {
+            case EDITIONS_ASK -> catalogRepair.onAsk(from, message.getEditionsAsk());
+            case EDITIONS_CHUNK -> catalogRepair.onChunk(message.getEditionsChunk());
+            case RECORDS_ASK ->
+                server.read(
+                        message.getRecordsAsk(),
+                        chunk -> Mail.send(
+                                env,
+                                from,
+                                LedgerMessage.newBuilder()
+                                        .setFenceRepair(FenceRepair.newBuilder().setRecordsChunk(chunk))));
+            case RECORDS_CHUNK -> repair.onChunk(from.node(), message.getRecordsChunk());
+            case OF_NOT_SET -> {}
+        }
+    }
+
+    /** The copy is new to this process, or has a new table. */
+    void onOpened(ShardCopy copy) {
+        copy.table.fences.use(store.catalog);
+        store.prune();
+        repair.onOpened(copy.shard, storedTwice());
+        noteLack(copy);
+    }
+
+    /** Answers the asks whose copies have caught up. */
+    void flush() {
+        waiting.removeIf(each -> answer(each.from, each.ask, env.nanos() - each.nanos > WAIT_NANOS));
+        members.flush();
+    }
+
+    void tick() {
+        flush();
+        members.tick();
+        catalogRepair.tick();
+        store.prune();
+        store.events.trim(backlog.head().getSnapshot(), TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos));
+        repair.tick(storedTwice());
+        copies.forEach(this::noteLack);
+    }
+
+    /** Takes a report that has its copies. They share the catalog's memory. */
+    void describe(LedgerReport.Builder report) {
+        for (CopyReport.Builder copy : report.getCopiesBuilderList()) {
+            copy.setLacksEvents(repair.lackOf(copy.getShard()) != EventRepair.Lack.NOTHING);
+            copy.getSizeBuilder().setHeld(copy.getSize().getHeld() + store.catalog.editions.weight() / copies.count());
+        }
+        if (store.catalog.step() > 0 && copies.count() > 0) {
+            FenceReport.Builder fences = store.events
+                    .describe(report.getFencesBuilder())
+                    .setFences(store.catalog.fenceCount())
+                    .setKeptAfter(repair.goneThrough())
+                    .addAllForwarders(store.catalog.forwarders());
+            copies.forEach(copy -> fences.setVisits(fences.getVisits() + copy.table.fences.visitCount()));
+        }
+    }
+
+    private void noteLack(ShardCopy copy) {
+        copy.lacksEvents = repair.lackOf(copy.shard) == EventRepair.Lack.RECENT_EVENTS;
+    }
+
+    private long storedTwice() {
+        Step next = backlog.step(backlog.head().getKept() + 1);
+        return next != null ? next.getSnapshot() - 1 : backlog.base().getSnapshot();
+    }
+
+    /** Returns whether it is done with the ask. */
+    private boolean answer(Address to, FenceMessage ask, boolean overdue) {
+        if (ask.hasEventsAsk()) {
+            boolean due = overdue || haveReached(ask.getEventsAsk());
+            if (due) {
+                server.read(
+                        ask.getEventsAsk(),
+                        result -> send(to, FenceMessage.newBuilder().setEventsResult(result)));
+            }
+            return due;
+        }
+        long snapshot = -1;
+        for (ShardCopy copy : copies) {
+            snapshot = store.covers(copy) ? Math.max(snapshot, copy.snapshot) : snapshot;
+        }
+        if (snapshot >= ask.getCatalogAsk().getFloor()) {
+            send(
+                    to,
+                    FenceMessage.newBuilder()
+                            .setCatalogResult(page(ask.getCatalogAsk()).setSnapshot(snapshot)));
+            return true;
+        }
+        return overdue;
+    }
+
+    private boolean haveReached(EventsAsk ask) {
+        for (EventsFrom from : ask.getShardsList()) {
+            ShardCopy copy = copies.get(from.getShard());
+            if (copy != null && !copy.stranded && copy.snapshot < ask.getWaitFor()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private CatalogResult.Builder page(CatalogAsk ask) {
+        var result = CatalogResult.newBuilder().setToken(ask.getToken());
+        if (ask.getForwarders()) {
+            return result.addAllForwarders(store.catalog.forwarders());
+        } else if (!ask.getOnly().isEmpty()) {
+            Edition only = store.catalog.named(ask.getOnly(), Long.MAX_VALUE);
+            return only == null
+                    ? result
+                    : result.addFences(only.stored().getRow().getPut());
+        }
+        int bytes = 0;
+        for (Edition edition : store.catalog.fencesAfter(ask.getAfter())) {
+            if (bytes >= PAGE_BYTES) {
+                return result.setMore(true);
+            }
+            Fence fence = edition.stored().getRow().getPut();
+            result.addFences(fence);
+            bytes += fence.getSerializedSize();
+        }
+        return result;
+    }
+
+    private @Nullable EventCopy eventCopy(int shard) {
+        ShardCopy copy = copies.get(shard);
+        return copy == null ? null : new EventCopy(copy.snapshot, copy.table.fences.lastEvent(), copy.peers);
+    }
+
+    private void send(Address to, FenceMessage.Builder result) {
+        Mail.send(env, to, LedgerMessage.newBuilder().setFences(result));
+    }
+}

@@ -1,0 +1,236 @@
+package io.starling.cluster.ledger.catalog;
+
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.CatalogHead;
+import io.starling.cluster.wire.CommonRow;
+import io.starling.cluster.wire.ForwarderCursor;
+import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.StoredEdition;
+import io.starling.model.FenceRules;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's fences and forwarders, which the common rows of batches change. The highest version wins, so a repeat or a late
+ * copy changes nothing. The outcome of a row follows from the log alone.
+ *
+ * <p>It has no step of its own. The first table that comes to a step with common rows applies them here, and each table
+ * knows the last such step that it has passed. So a catalog that does not change needs no checkpoint and no repair.
+ */
+public final class Catalog {
+    private static final long DELETION_MICROS = TimeUnit.DAYS.toMicros(30);
+    /** The fences may weigh as much as so many tables may. */
+    private static final int TABLES_OF_WEIGHT = Shards.COUNT / 2;
+
+    public final Editions editions;
+
+    private final NavigableMap<String, Edition> fences = new TreeMap<>(Catalog::byUtf8);
+    /** Oldest first. */
+    private final Map<String, Edition> deletions = new LinkedHashMap<>();
+    /** Deletions that no longer count, but that a table may have yet to meet. */
+    private final ArrayDeque<Edition> lapsed = new ArrayDeque<>();
+
+    private final Map<String, ForwarderCursor> forwarders = new TreeMap<>();
+    private long step;
+    private long snapshot;
+    /** Of the fences and deletions that count. */
+    private long weight;
+
+    public Catalog() {
+        editions = new Editions(0);
+    }
+
+    /**
+     * Takes the editions in any order, with repeats and with some that are no longer needed.
+     *
+     * @throws Malformed if one is missing
+     */
+    public Catalog(CatalogHead head, Iterable<StoredEdition> stored) {
+        editions = new Editions(head.getFloor());
+        var bySerial = new TreeMap<Long, StoredEdition>();
+        stored.forEach(edition -> bySerial.putIfAbsent(edition.getSerial(), edition));
+        bySerial.headMap(head.getEditions(), true).values().forEach(edition -> add(new Edition(edition)));
+        Malformed.unless(editions.count() == head.getEditions(), "the last editions of fences are missing");
+        reach(head);
+    }
+
+    /** The last that had common rows, or 0. */
+    public long step() {
+        return step;
+    }
+
+    public int fenceCount() {
+        return fences.size();
+    }
+
+    /** The fence of this name once so many editions had been made, unless there was none. */
+    public @Nullable Edition named(String name, long count) {
+        Edition last = fences.getOrDefault(name, deletions.get(name));
+        Edition edition = last == null ? null : editions.of(last.fence, count);
+        return edition == null || edition.shape == null ? null : edition;
+    }
+
+    /** By name. */
+    public Collection<Edition> fencesAfter(String name) {
+        return fences.tailMap(name, false).values();
+    }
+
+    public Collection<ForwarderCursor> forwarders() {
+        return forwarders.values();
+    }
+
+    public CatalogHead head() {
+        return CatalogHead.newBuilder()
+                .setFormat(DiskFormat.CURRENT)
+                .setStep(step)
+                .setSnapshot(snapshot)
+                .setEditions(editions.count())
+                .setFloor(editions.floor())
+                .addAllForwarders(forwarders.values())
+                .build();
+    }
+
+    /** Takes on all that the other catalog has beyond it. Returns false if that one has already forgotten some of it. */
+    public boolean catchUpWith(Catalog other) {
+        if (other.step <= step || other.editions.floor() > editions.count()) {
+            return other.step <= step;
+        }
+        while (editions.count() < other.editions.count()) {
+            add(new Edition(other.editions.numbered(editions.count() + 1).stored()));
+        }
+        reach(other.head());
+        return true;
+    }
+
+    private void reach(CatalogHead head) {
+        step = head.getStep();
+        snapshot = head.getSnapshot();
+        forwarders.clear();
+        head.getForwardersList().forEach(cursor -> forwarders.put(cursor.getName(), cursor));
+        lapse();
+    }
+
+    /** Comes before the rows of each step that has any. */
+    public void begin(Step next) {
+        step = next.getNumber();
+        snapshot = next.getSnapshot();
+        lapse();
+    }
+
+    /** Takes the {@link GrowthLimit} of the row's batch. */
+    public FenceResult apply(CommonRow row, int limit) {
+        return switch (row.getOfCase()) {
+            case PUT, DELETE -> edit(row, limit).build();
+            case FORWARDER -> move(row.getForwarder()).build();
+            case OF_NOT_SET -> invalid("The cluster cannot read this write.").build();
+        };
+    }
+
+    private FenceResult.Builder edit(CommonRow row, int limit) {
+        String name = Edition.nameOf(row);
+        Edition known = fences.getOrDefault(name, deletions.get(name));
+        if (known != null && Long.compareUnsigned(Edition.versionOf(row), known.version) <= 0) {
+            return known.stored().getRow().equals(row)
+                    ? outcome(Outcome.DUPLICATE, known.snapshot)
+                    : outcome(Outcome.SUPERSEDED, snapshot).setVersion(known.version);
+        }
+        if (row.hasPut() && fences.size() >= FenceRules.FENCES && !fences.containsKey(name)) {
+            return invalid("A cluster has at most " + FenceRules.FENCES + " fences. Delete some first.");
+        }
+        long serial = editions.count() + 1;
+        var edition = new Edition(StoredEdition.newBuilder()
+                .setSerial(serial)
+                .setFence(known == null ? serial : known.fence)
+                .setStep(step)
+                .setSnapshot(snapshot)
+                .setRow(row)
+                .build());
+        long added = edition.weight() - (known == null ? 0 : known.weight());
+        if (added > 0
+                && (!GrowthLimit.allowsNewIds(limit)
+                        || (weight + added) / TABLES_OF_WEIGHT > GrowthLimit.ceilingBytes(limit))) {
+            return outcome(Outcome.REFUSED, 0)
+                    .setError(
+                            "The cluster has no memory for this fence. Delete some fences, or give its nodes more memory.");
+        }
+        add(edition);
+        return outcome(Outcome.APPLIED, snapshot);
+    }
+
+    private FenceResult.Builder move(ForwarderCursor cursor) {
+        ForwarderCursor known = forwarders.get(cursor.getName());
+        if (known == null
+                && forwarders.size() >= FenceRules.FORWARDERS
+                && !forwarders.values().removeIf(ForwarderCursor::getRetired)) {
+            return invalid("A cluster has at most " + FenceRules.FORWARDERS
+                    + " forwarders. Retire one that is no longer used.");
+        }
+        Comparator<ForwarderCursor> order = Comparator.comparingLong(ForwarderCursor::getVersion)
+                .thenComparing(ForwarderCursor::getRetired)
+                .thenComparingLong(ForwarderCursor::getSnapshot)
+                .thenComparingInt(ForwarderCursor::getShard)
+                .thenComparingInt(ForwarderCursor::getOrdinal);
+        if (known != null && order.compare(cursor, known) <= 0) {
+            return outcome(known.equals(cursor) ? Outcome.DUPLICATE : Outcome.SUPERSEDED, snapshot)
+                    .setVersion(known.getVersion());
+        }
+        forwarders.put(cursor.getName(), cursor);
+        return outcome(Outcome.APPLIED, snapshot);
+    }
+
+    private void add(Edition edition) {
+        Edition known = fences.containsKey(edition.name) ? fences.remove(edition.name) : deletions.remove(edition.name);
+        (edition.shape == null ? deletions : fences).put(edition.name, edition);
+        weight += edition.weight() - (known == null ? 0 : known.weight());
+        editions.add(edition);
+        if (known != null && known.fence != edition.fence) {
+            lapsed.add(known);
+        }
+    }
+
+    private void lapse() {
+        for (Iterator<Edition> oldest = deletions.values().iterator(); oldest.hasNext(); ) {
+            Edition deletion = oldest.next();
+            if (snapshot - deletion.snapshot < DELETION_MICROS) {
+                break;
+            }
+            oldest.remove();
+            weight -= deletion.weight();
+            lapsed.add(deletion);
+        }
+        while (!lapsed.isEmpty() && lapsed.getFirst().serial <= editions.floor()) {
+            editions.forget(lapsed.removeFirst());
+        }
+    }
+
+    /** UTF-8 puts the surrogates after all other characters. */
+    private static int byUtf8(String one, String other) {
+        for (int i = 0; i < Math.min(one.length(), other.length()); i++) {
+            if (one.charAt(i) != other.charAt(i)) {
+                return Integer.compare(one.codePointAt(i), other.codePointAt(i));
+            }
+        }
+        return one.length() - other.length();
+    }
+
+    private static FenceResult.Builder invalid(String error) {
+        return outcome(Outcome.INVALID, 0).setError(error);
+    }
+
+    private static FenceResult.Builder outcome(Outcome outcome, long snapshot) {
+        return FenceResult.newBuilder().setOutcome(outcome).setSnapshot(snapshot);
+    }
+}

@@ -1,0 +1,110 @@
+package io.starling.cluster.ledger.catalog;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.v1.Fence;
+import io.starling.cluster.wire.CommonRow;
+import io.starling.cluster.wire.StoredEdition;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import org.jspecify.annotations.Nullable;
+
+/** What one accepted put or delete made of a fence. Editions are counted without gaps, and the count is each one's serial. */
+public final class Edition {
+    /** It holds no place, and adds nothing to a box that it is joined with. */
+    public static final Box NOWHERE =
+            new Box(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, Integer.MIN_VALUE);
+
+    // With the encoded row's length, about the bytes that it takes. Refusals rest on them, so they are part of the
+    // format.
+    private static final int WEIGHT = 300;
+    private static final int SHAPE_WEIGHT = 700;
+    private static final int WEIGHT_PER_BYTE = 3;
+
+    public final long serial;
+    /** The same in all editions of a fence, and never used for another. */
+    public final long fence;
+
+    public final long snapshot;
+    public final String name;
+    /** Null if the fence is deleted. */
+    public final @Nullable Shape shape;
+
+    public final @Nullable LabelFilter filter;
+    public final String channel;
+    public final long leaveAfterMicros;
+    /** Or {@link ObjectState#NEVER}. */
+    public final long dwellMicros;
+
+    public final boolean cross;
+
+    final long step;
+    final long version;
+    private final byte[] row;
+    private final Box bounds;
+    /** The serial of its successor. */
+    long until = Long.MAX_VALUE;
+    /** As long as the catalog keeps that. */
+    @Nullable
+    Edition previous;
+    /** Its place in the catalog's list of all. */
+    int index;
+
+    Edition(StoredEdition stored) {
+        serial = stored.getSerial();
+        fence = stored.getFence();
+        step = stored.getStep();
+        snapshot = stored.getSnapshot();
+        row = stored.getRow().toByteArray();
+        name = nameOf(stored.getRow());
+        version = versionOf(stored.getRow());
+        Fence put = stored.getRow().getPut();
+        shape = stored.getRow().hasPut() ? Shape.of(put) : null;
+        bounds = shape == null ? NOWHERE : shape.boxes().stream().reduce(NOWHERE, Box::joinedWith);
+        filter = put.getFilter().getSerializedSize() == 0 ? null : new LabelFilter(put.getFilter());
+        channel = put.getChannel().intern();
+        leaveAfterMicros = Math.round(put.getLeaveAfterSeconds() * 1e6);
+        dwellMicros = put.hasDwellSeconds() ? Math.round(put.getDwellSeconds() * 1e6) : ObjectState.NEVER;
+        cross = put.getCross();
+    }
+
+    static String nameOf(CommonRow row) {
+        return row.hasPut() ? row.getPut().getName() : row.getDelete().getName();
+    }
+
+    static long versionOf(CommonRow row) {
+        return row.hasPut() ? row.getPut().getVersion() : row.getDelete().getVersion();
+    }
+
+    /** Whether it is the fence's edition once so many have been made. */
+    public boolean holdsAt(long count) {
+        return serial <= count && count < until;
+    }
+
+    public @Nullable Edition previous() {
+        return previous;
+    }
+
+    /** Where it can begin or end a visit. */
+    public Box changed() {
+        return previous == null ? bounds : bounds.joinedWith(previous.bounds);
+    }
+
+    public long weight() {
+        return WEIGHT + (shape == null ? 0 : SHAPE_WEIGHT) + (long) WEIGHT_PER_BYTE * row.length;
+    }
+
+    /** Any thread may call it. */
+    public StoredEdition stored() {
+        try {
+            return StoredEdition.newBuilder()
+                    .setSerial(serial)
+                    .setFence(fence)
+                    .setStep(step)
+                    .setSnapshot(snapshot)
+                    .setRow(CommonRow.parseFrom(row))
+                    .build();
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The fence " + name + " has been damaged in memory", e);
+        }
+    }
+}

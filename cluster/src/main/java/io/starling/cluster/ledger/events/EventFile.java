@@ -1,0 +1,146 @@
+package io.starling.cluster.ledger.events;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.EventRecord;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records with all of one shard's events between two snapshots. Its name has the first, and the last too once it is closed, so
+ * a start reads only the files that were open. The methods that take the disk run on one lane.
+ */
+final class EventFile {
+    private static final Pattern NAME = Pattern.compile("events-([0-9]{2})-([0-9]{18})(?:-([0-9]{18}))?");
+
+    final int shard;
+    final long after;
+    // They include what still waits for the lane.
+    long through;
+    long bytes;
+
+    // For the lane alone.
+    private String name;
+    private long size;
+    /** Where its first records begin, and after which snapshot. */
+    private final LongArrayList offsets = new LongArrayList(new long[] {0});
+
+    private final LongArrayList starts;
+
+    EventFile(int shard, long after) {
+        this.shard = shard;
+        this.after = after;
+        through = after;
+        name = String.format(Locale.ROOT, "events-%02d-%018d", shard, after);
+        starts = new LongArrayList(new long[] {after});
+    }
+
+    /** The file of this name if it is one of events and has any. One that was open is closed. */
+    static Optional<EventFile> recover(Disk disk, String name) {
+        Matcher parts = NAME.matcher(name);
+        if (!parts.matches() || !Shards.isValid(Integer.parseInt(parts.group(1)))) {
+            return Optional.empty();
+        }
+        var file = new EventFile(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)));
+        file.name = name;
+        try (Disk.File open = disk.open(name)) {
+            file.bytes = open.size();
+        }
+        if (parts.group(3) != null) {
+            file.through = Long.parseLong(parts.group(3));
+        } else {
+            file.through =
+                    file.read(disk, file.after, Long.MAX_VALUE, record -> true).orElseThrow();
+            file.close(disk, file.through);
+        }
+        return Optional.of(file).filter(found -> found.through > found.after);
+    }
+
+    boolean covers(long snapshot) {
+        return after <= snapshot && snapshot < through;
+    }
+
+    void append(Disk disk, EventRecord record) {
+        try (Disk.File open = disk.open(name)) {
+            size = Records.append(open, size, ByteBuffer.wrap(record.toByteArray()));
+        }
+        note(record.getThrough(), size);
+    }
+
+    void sync(Disk disk) {
+        try (Disk.File open = disk.open(name)) {
+            open.sync();
+        }
+    }
+
+    /** Ends it at this snapshot. If that leaves nothing, it is deleted. */
+    void close(Disk disk, long last) {
+        String closed = String.format(Locale.ROOT, "events-%02d-%018d-%018d", shard, after, last);
+        if (last == after) {
+            disk.delete(name);
+        } else {
+            sync(disk);
+            disk.rename(name, closed);
+            name = closed;
+        }
+    }
+
+    /**
+     * Hands the reader the records between these snapshots, for as long as it returns true.
+     *
+     * @return the snapshot at which the file breaks off, if the reading came to that
+     */
+    OptionalLong read(Disk disk, long from, long to, Predicate<EventRecord> reader) {
+        int found = Arrays.binarySearch(starts.elements(), 0, starts.size(), from);
+        int first = found < 0 ? ~found - 1 : found;
+        long reached = starts.getLong(first);
+        try (Disk.File open = disk.open(name)) {
+            for (var records = new Records.Reader(open, offsets.getLong(first)); reached < to; ) {
+                EventRecord record = parse(records.next());
+                if (record.getAfter() > reached || record.getThrough() <= reached) {
+                    return OptionalLong.of(reached);
+                }
+                LedgerFiles.checkFormat(name, record.getFormat());
+                reached = record.getThrough();
+                note(reached, records.offset());
+                if (reached > from && !reader.test(record)) {
+                    break;
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private void note(long start, long offset) {
+        if (start > starts.topLong()) {
+            starts.add(start);
+            offsets.add(offset);
+        }
+    }
+
+    /** It is empty if it is missing or damaged. */
+    private static EventRecord parse(@Nullable ByteBuffer bytes) {
+        try {
+            CodedInputStream in =
+                    (bytes == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes)).newCodedInput();
+            in.enableAliasing(true);
+            return EventRecord.parser().parseFrom(in);
+        } catch (InvalidProtocolBufferException e) {
+            return EventRecord.getDefaultInstance();
+        }
+    }
+}

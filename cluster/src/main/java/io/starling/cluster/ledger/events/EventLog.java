@@ -1,0 +1,237 @@
+package io.starling.cluster.ledger.events;
+
+import com.google.common.collect.Iterables;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.EventRecord;
+import io.starling.cluster.wire.EventRecordOrBuilder;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What this node has of one shard's events. All copies make the same ones, so whatever it has is true, wherever it came from.
+ * Each record names the event before it, which shows any gap.
+ *
+ * <p>The newest events are in memory alone, since the ledger's log can make them again until the next checkpoint.
+ */
+public final class EventLog {
+    private static final int RECORD_BYTES = 64 << 10;
+    /** Readers that keep up need no disk. */
+    private static final int RECENT_BYTES = 2 * RECORD_BYTES;
+
+    final int shard;
+    /** By their first snapshot. They may overlap. */
+    final List<EventFile> files = new ArrayList<>();
+    /** Whether a gap may have opened since somebody last looked. */
+    boolean unchecked = true;
+
+    private final EventStore store;
+    private final ArrayDeque<EventRecord> recent = new ArrayDeque<>();
+    private final EventRecord.Builder unwritten = EventRecord.newBuilder().setFormat(DiskFormat.CURRENT);
+    private int recentBytes;
+    private int unwrittenBytes;
+    /** The open files: that for its own events, and that for a peer's. */
+    private @Nullable EventFile own;
+
+    private @Nullable EventFile fetched;
+    private long ownSince;
+    private boolean unsynced;
+    private int closingFetched;
+
+    EventLog(EventStore store, int shard) {
+        this.store = store;
+        this.shard = shard;
+    }
+
+    /** Takes the events of the copy's next step that had any. A replay makes some that are here already. */
+    public void add(EventRecord step) {
+        if (unwritten.getRunsCount() == 0 || unwritten.getThrough() != step.getAfter()) {
+            write();
+            if (fileAt(step.getAfter()) != null) {
+                return;
+            }
+            unwritten.setAfter(step.getAfter());
+        }
+        unwritten.setThrough(step.getThrough()).addAllRuns(step.getRunsList());
+        unwrittenBytes += step.getSerializedSize();
+        if (unwrittenBytes >= RECORD_BYTES) {
+            write();
+        }
+    }
+
+    /** Whatever the lane does next finds all of the copy's own events on disk. */
+    public void sync() {
+        write();
+        EventFile file = own;
+        if (file != null && unsynced) {
+            store.onLane(0, file::sync, () -> {});
+        }
+        unsynced = false;
+    }
+
+    /** Deletes all. */
+    public void clear() {
+        unwritten.clearRuns();
+        unwrittenBytes = 0;
+        List.copyOf(files).forEach(this::delete);
+    }
+
+    private void write() {
+        if (unwritten.getRunsCount() == 0) {
+            return;
+        }
+        EventRecord record = unwritten.build();
+        unwritten.clearRuns();
+        unwrittenBytes = 0;
+        if (own != null && (own.through != record.getAfter() || store.isFull(own, record.getThrough() - ownSince))) {
+            close(own);
+        }
+        if (own == null) {
+            own = open(record.getAfter());
+            ownSince = record.getThrough();
+        }
+        append(own, record);
+        unsynced = true;
+        recent.add(record);
+        recentBytes += record.getSerializedSize();
+        while (recent.size() > 1 && recentBytes - recent.getFirst().getSerializedSize() >= RECENT_BYTES) {
+            recentBytes -= recent.removeFirst().getSerializedSize();
+        }
+    }
+
+    /** Takes a peer's records, of which the first covers this snapshot. */
+    void fill(long after, List<EventRecord> records) {
+        if (fetched != null && (fetched.through != after || store.isFull(fetched, after - fetched.after))) {
+            endFill();
+        }
+        EventFile file = fetched == null ? open(after) : fetched;
+        fetched = file;
+        records.forEach(record -> append(file, record));
+    }
+
+    void endFill() {
+        if (fetched != null) {
+            close(fetched);
+        }
+    }
+
+    /** Whether some of a peer's records would not yet survive a power cut. */
+    boolean isFilling() {
+        return fetched != null || closingFetched > 0;
+    }
+
+    /** The first snapshot from this one on after which it lacks the next event, or there is none yet. */
+    long firstGap(long from) {
+        long reached = from;
+        for (EventFile file : files) {
+            reached = file.covers(reached) ? file.through : reached;
+        }
+        return unwritten.getRunsCount() > 0 && covers(unwritten, reached) ? unwritten.getThrough() : reached;
+    }
+
+    /** The first snapshot after this one from which it has events again, or else the given end. */
+    long endOfGap(long gap, long end) {
+        long next =
+                unwritten.getRunsCount() > 0 && unwritten.getAfter() > gap ? Math.min(end, unwritten.getAfter()) : end;
+        return files.stream()
+                .mapToLong(file -> file.after)
+                .filter(after -> after > gap)
+                .reduce(next, Math::min);
+    }
+
+    /**
+     * Hands the reader the records from this snapshot on, until it returns false or a file ends. That may be on the lane.
+     *
+     * @return false if it lacks the next event. Otherwise the task follows, even if there was no time to read anything.
+     */
+    boolean read(long after, Predicate<EventRecord> reader, Runnable then) {
+        long reached = after;
+        for (EventRecord record : Iterables.concat(recent, List.of(unwritten.build()))) {
+            if (record.getRunsCount() > 0 && covers(record, reached)) {
+                reached = reader.test(record) ? record.getThrough() : Long.MAX_VALUE;
+            }
+        }
+        EventFile file = reached > after ? null : fileAt(after);
+        if (file != null && store.hasRoomToRead()) {
+            read(file, after, reader, then);
+        } else if (file != null || reached > after) {
+            then.run();
+        }
+        return file != null || reached > after;
+    }
+
+    private void read(EventFile file, long after, Predicate<EventRecord> reader, Runnable then) {
+        long through = file.through;
+        long[] whole = {through};
+        store.onLaneReading(
+                disk -> whole[0] = file.read(disk, after, through, reader).orElse(through), () -> {
+                    if (whole[0] < Math.min(through, file.through)) {
+                        LoggerFactory.getLogger(EventLog.class)
+                                .error(
+                                        "The events of shard {} are damaged after snapshot {}, and must come from another node.",
+                                        shard,
+                                        whole[0]);
+                        cut(file, whole[0]);
+                    }
+                    then.run();
+                });
+    }
+
+    void delete(EventFile file) {
+        cut(file, file.after);
+    }
+
+    private void cut(EventFile file, long last) {
+        recent.removeIf(record -> file.covers(record.getAfter()));
+        recentBytes = recent.stream().mapToInt(EventRecord::getSerializedSize).sum();
+        file.through = last;
+        unchecked = true;
+        close(file);
+        if (last == file.after) {
+            files.remove(file);
+            store.bytes -= file.bytes;
+        }
+    }
+
+    void list(EventFile file) {
+        files.add(file);
+        files.sort(Comparator.comparingLong(each -> each.after));
+        store.bytes += file.bytes;
+    }
+
+    private EventFile open(long after) {
+        var file = new EventFile(shard, after);
+        list(file);
+        return file;
+    }
+
+    private void append(EventFile file, EventRecord record) {
+        int bytes = Records.HEADER_BYTES + record.getSerializedSize();
+        file.through = record.getThrough();
+        file.bytes += bytes;
+        store.bytes += bytes;
+        store.onLane(bytes, disk -> file.append(disk, record), () -> {});
+    }
+
+    private void close(EventFile file) {
+        int wasFetched = file == fetched ? 1 : 0;
+        own = file == own ? null : own;
+        fetched = file == fetched ? null : fetched;
+        closingFetched += wasFetched;
+        long last = file.through;
+        store.onLane(0, disk -> file.close(disk, last), () -> closingFetched -= wasFetched);
+    }
+
+    private @Nullable EventFile fileAt(long snapshot) {
+        return files.stream().filter(file -> file.covers(snapshot)).findFirst().orElse(null);
+    }
+
+    private static boolean covers(EventRecordOrBuilder record, long snapshot) {
+        return record.getAfter() <= snapshot && snapshot < record.getThrough();
+    }
+}

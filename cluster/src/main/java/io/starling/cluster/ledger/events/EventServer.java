@@ -1,0 +1,77 @@
+package io.starling.cluster.ledger.events;
+
+import io.starling.cluster.wire.EventRecord;
+import io.starling.cluster.wire.EventsAsk;
+import io.starling.cluster.wire.EventsFrom;
+import io.starling.cluster.wire.EventsResult;
+import io.starling.cluster.wire.RecordsAsk;
+import io.starling.cluster.wire.RecordsChunk;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/** Reads events for gateways, and for peers that lack some. It never passes over a gap without saying so. */
+public final class EventServer {
+    private static final int MOST_ANSWER_BYTES = 4 << 20;
+    private static final int CHUNK_BYTES = 256 << 10;
+
+    private final EventStore store;
+    private final EventCopy.All copies;
+
+    public EventServer(EventStore store, EventCopy.All copies) {
+        this.store = store;
+        this.copies = copies;
+    }
+
+    public void read(EventsAsk ask, Consumer<EventsResult> reply) {
+        var result = EventsResult.newBuilder().setToken(ask.getToken());
+        int[] open = {1};
+        Runnable onPart = () -> {
+            if (--open[0] == 0) {
+                reply.accept(result.build());
+            }
+        };
+        for (EventsFrom from : ask.getShardsList()) {
+            EventCopy copy = copies.get(from.getShard());
+            if (copy != null) {
+                open[0]++;
+                int mostBytes = Math.min(ask.getMostBytes(), MOST_ANSWER_BYTES) / ask.getShardsCount();
+                var reader = new ChannelReader(ask.getChannel(), from, mostBytes);
+                read(from.getShard(), copy, from.getAfter(), reader, keptAfter -> {
+                    result.addShards(reader.result(copy).setKeptAfter(keptAfter));
+                    onPart.run();
+                });
+            }
+        }
+        onPart.run();
+    }
+
+    public void read(RecordsAsk ask, Consumer<RecordsChunk> reply) {
+        EventCopy copy = copies.get(ask.getShard());
+        if (copy == null) {
+            return;
+        }
+        var chunk = RecordsChunk.newBuilder().setAsk(ask);
+        int[] bytes = {0};
+        Predicate<EventRecord> reader = record -> {
+            chunk.addRecords(record);
+            bytes[0] += record.getSerializedSize();
+            return bytes[0] < CHUNK_BYTES && record.getThrough() < ask.getThrough();
+        };
+        read(
+                ask.getShard(),
+                copy,
+                ask.getAfter(),
+                reader,
+                keptAfter -> reply.accept(chunk.setKeptAfter(keptAfter).build()));
+    }
+
+    /** The task gets the end of the gap that the snapshot lies in, or else 0. */
+    private void read(int shard, EventCopy copy, long after, Predicate<EventRecord> reader, LongConsumer then) {
+        if (after >= copy.lastEvent() && copy.snapshot() >= after) {
+            then.accept(0);
+        } else if (!store.log(shard).read(after, reader, () -> then.accept(0))) {
+            then.accept(after < copy.lastEvent() ? store.log(shard).endOfGap(after, copy.lastEvent()) : 0);
+        }
+    }
+}

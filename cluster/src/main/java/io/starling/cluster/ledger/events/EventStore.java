@@ -1,0 +1,132 @@
+package io.starling.cluster.ledger.events;
+
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Retention;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.FenceReport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The events of all a node's shards. It deletes the oldest files, by their age and by the room that they take. */
+public final class EventStore {
+    /** A shard's share of the retention is about so many files, since only whole ones go. */
+    private static final int FILES_PER_SHARD = 16;
+
+    private static final long MOST_FILE_BYTES = 16 << 20;
+    private static final long MOST_WAITING_BYTES = 32 << 20;
+    private static final int MOST_READS = 2 * Shards.COUNT;
+    /** After a start nothing goes for its age for so long, since an outage or a wrong clock may have made all events old. */
+    private static final long GRACE_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    /** Of all files. */
+    long bytes;
+
+    private final Disk disk;
+    private final long keptMicros;
+    private final long mostBytes;
+    private final List<EventLog> logs;
+    /** Until the actor takes over, the store is on the lane itself. */
+    private Env.Lane lane = (job, then) -> {
+        job.run();
+        then.run();
+    };
+
+    private long waitingBytes;
+    private int reads;
+    private long floor;
+
+    /** Reads the disk. */
+    public EventStore(Disk disk, Retention retention) {
+        this.disk = disk;
+        keptMicros = retention.micros();
+        mostBytes = retention.bytesOf(disk.capacityBytes());
+        logs = IntStream.range(0, Shards.COUNT)
+                .mapToObj(shard -> new EventLog(this, shard))
+                .toList();
+        for (String name : disk.list()) {
+            EventFile.recover(disk, name).ifPresent(file -> log(file.shard).list(file));
+        }
+    }
+
+    public void useLane(Env.Lane next) {
+        lane = next;
+    }
+
+    public EventLog log(int shard) {
+        return logs.get(shard);
+    }
+
+    /** Whether so much waits for the disk that no more events should be made. */
+    public boolean isBehind() {
+        return waitingBytes > MOST_WAITING_BYTES;
+    }
+
+    /** Takes the newest snapshot, and for how long this node has run. */
+    public void trim(long snapshot, long upMicros) {
+        long oldest = upMicros < Math.min(GRACE_MICROS, keptMicros) ? 0 : snapshot - keptMicros;
+        for (EventFile file = oldestFile();
+                file != null && (bytes > mostBytes || file.through < oldest);
+                file = oldestFile()) {
+            floor = Math.max(floor, file.through);
+            log(file.shard).delete(file);
+        }
+    }
+
+    public FenceReport.Builder describe(FenceReport.Builder report) {
+        EventFile oldest = oldestFile();
+        return report.setEventBytes(bytes)
+                .setMostEventBytes(mostBytes)
+                .setRetentionMicros(keptMicros)
+                .setOldestEvent(oldest == null ? 0 : oldest.through);
+    }
+
+    /** The node has no use for events up to this snapshot. */
+    long floor() {
+        return floor;
+    }
+
+    /** Takes for how long the file has got events. */
+    boolean isFull(EventFile file, long micros) {
+        return file.bytes >= Math.min(MOST_FILE_BYTES, mostBytes / Shards.COUNT / FILES_PER_SHARD)
+                || micros >= keptMicros / FILES_PER_SHARD;
+    }
+
+    boolean hasRoomToRead() {
+        return reads < MOST_READS;
+    }
+
+    /** Fetched events leave most of the room to the node's own. */
+    boolean hasRoomToFetch() {
+        return waitingBytes < MOST_WAITING_BYTES / 8;
+    }
+
+    void onLane(int jobBytes, Consumer<Disk> job, Runnable then) {
+        waitingBytes += jobBytes;
+        lane.submit(() -> job.accept(disk), () -> {
+            waitingBytes -= jobBytes;
+            then.run();
+        });
+    }
+
+    void onLaneReading(Consumer<Disk> job, Runnable then) {
+        reads++;
+        onLane(0, job, () -> {
+            reads--;
+            then.run();
+        });
+    }
+
+    private @Nullable EventFile oldestFile() {
+        EventFile oldest = null;
+        for (EventLog log : logs) {
+            if (!log.files.isEmpty() && (oldest == null || log.files.get(0).through < oldest.through)) {
+                oldest = log.files.get(0);
+            }
+        }
+        return oldest;
+    }
+}

@@ -1,0 +1,23 @@
+package io.starling.cluster.ledger.fences;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.catalog.LabelFilter;
+import io.starling.model.ObjectState;
+
+/** What fences need to know of a table's objects. */
+public interface Fleet {
+    int slots();
+
+    /** Fills in the slot's last report or removal, and returns whether that gave a place, expired or not. */
+    boolean read(int slot, ObjectState into);
+
+    /** Whether the slot has had a report or a removal. */
+    boolean hasReported(int slot);
+
+    ByteString id(int slot);
+
+    boolean matches(int slot, LabelFilter filter);
+
+    /** Whether the table weighs more than this {@code GrowthLimit} allows for anything. */
+    boolean isOverweight(int limit);
+}

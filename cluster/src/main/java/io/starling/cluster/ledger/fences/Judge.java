@@ -1,0 +1,435 @@
+package io.starling.cluster.ledger.fences;
+
+import com.google.common.math.LongMath;
+import io.starling.api.v1.FenceEvent;
+import io.starling.api.v1.FenceEvent.Kind;
+import io.starling.api.v1.FenceEvent.Reason;
+import io.starling.api.v1.StoredVisit;
+import io.starling.cluster.ledger.catalog.Catalog;
+import io.starling.cluster.ledger.catalog.Edition;
+import io.starling.cluster.ledger.catalog.Editions;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import io.starling.model.geo.Effort;
+import io.starling.model.geo.Place;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Compares one object's visits with the fences that hold it, and writes an event for each difference, by rising fence. The
+ * object is first read, and then meets new editions, has its timers fired or is changed, in that order.
+ */
+final class Judge {
+    Visits visits = new Visits();
+    final StepEvents events = new StepEvents();
+    /** A timer may be early, since a report that puts an expiry off leaves it alone. */
+    final SlotTimers leaves = new SlotTimers();
+
+    final SlotTimers dwells = new SlotTimers();
+
+    Editions editions = new Catalog().editions;
+    /** How many editions the table's steps have made. */
+    long seen;
+
+    long snapshot;
+    /** The time by which leaves are due, which stands while the cluster does not serve. Dwells go by the snapshot. */
+    long served;
+
+    long downMicros;
+    /** The end of the last downtime. */
+    long upSince;
+
+    private final Fleet fleet;
+    private final IntArrayList found = new IntArrayList();
+    private final List<Edition> candidates = new ArrayList<>();
+    private final Effort effort = new Effort();
+
+    // The object that was last read.
+    private int slot;
+    private long met;
+    private ObjectState state = new ObjectState();
+    private boolean placed;
+    // What it was before its change.
+    private ObjectState before = new ObjectState();
+    private boolean wasPlaced;
+    private boolean hadReported;
+    /** Whether its timers may now be too late. */
+    private boolean unarmed;
+
+    private static final Comparator<Edition> IN_ORDER = (one, other) ->
+            one.fence != other.fence ? Long.compare(one.fence, other.fence) : Long.compare(one.serial, other.serial);
+
+    Judge(Fleet fleet) {
+        this.fleet = fleet;
+    }
+
+    /** A negative slot stands for an id that the table lacks. Takes how many editions the object has met. */
+    void read(int next, long editionsMet) {
+        slot = next;
+        met = editionsMet;
+        placed = slot >= 0 && fleet.read(slot, state);
+        hadReported = placed || (slot >= 0 && fleet.hasReported(slot));
+    }
+
+    boolean isVisitor() {
+        return slot >= 0 && visits.first(slot) != Visits.NONE;
+    }
+
+    /** Whether no fence within the box can matter to the object. One that is leaving has a visit away from its place. */
+    private boolean isClearOf(Box box) {
+        return !placed
+                || (!box.contains(state.lonE7, state.latE7)
+                        && !(visits.hasDepartures() && visits.first(slot) != Visits.NONE));
+    }
+
+    /** Whether it would be in more fences than it has visits, at its own place. */
+    boolean wouldGain() {
+        return placed && state.expires > snapshot && wouldGainAt(state.lonE7, state.latE7);
+    }
+
+    boolean wouldGainAt(int lonE7, int latE7) {
+        findHolding(lonE7, latE7);
+        return candidates.size() > visits.countOf(slot);
+    }
+
+    /** Has the object meet the further editions up to this count, which the box holds. It has not changed since they came. */
+    void meet(long to, Box box) {
+        long from = met;
+        met = Math.max(from, to);
+        if (from >= to || isClearOf(box)) {
+            return;
+        }
+        candidates.clear();
+        for (int visit = visits.first(slot); visit != Visits.NONE; visit = visits.next(visit)) {
+            addEditions(visits.fence(visit), from, to);
+        }
+        found.clear();
+        editions.find(state.lonE7, state.latE7, found);
+        for (int i = 0; i < found.size(); i++) {
+            Edition edition = editions.found(found.getInt(i));
+            if (edition.serial > from && edition.serial <= to) {
+                candidates.add(edition);
+                if (!edition.holdsAt(to)) {
+                    candidates.add(editions.after(edition));
+                }
+            }
+        }
+        sortCandidates();
+        for (int i = 0; i < candidates.size(); i++) {
+            meet(candidates.get(i));
+        }
+        arm();
+    }
+
+    private void addEditions(long fence, long from, long to) {
+        for (Edition each = editions.of(fence, to); each != null && each.serial > from; each = each.previous()) {
+            candidates.add(each);
+        }
+    }
+
+    private void meet(Edition edition) {
+        int visit = visits.find(slot, edition.fence);
+        boolean matches = edition.shape != null && matches(edition);
+        boolean holds = matches && contains(edition, state.lonE7, state.latE7);
+        unarmed |= visit != Visits.NONE;
+        if (visit == Visits.NONE) {
+            if (holds && state.expires > edition.snapshot) {
+                enter(edition, Reason.FENCE, snapshot / 1000, Visits.FOUND_INSIDE);
+            }
+            return;
+        }
+        visits.setFlags(visit, visits.flags(visit) | flagsOf(edition));
+        if (holds) {
+            visits.setDeparture(visit, null);
+        } else if (!matches || !visits.has(visit, Visits.LEAVING)) {
+            Edition last = edition.shape != null ? edition : Objects.requireNonNull(edition.previous());
+            leave(visit, last, Reason.FENCE, new Sighting(state, snapshot / 1000));
+        }
+    }
+
+    /** By {@link #served}. */
+    private long leaveDue(int visit, Edition edition) {
+        return LongMath.saturatedAdd(awaySince(visit), edition.leaveAfterMicros);
+    }
+
+    private long dwellDue(int visit, Edition edition) {
+        return edition.dwellMicros == ObjectState.NEVER || visits.has(visit, Visits.DWELT)
+                ? ObjectState.NEVER
+                : visits.snapshot(visit) + edition.dwellMicros;
+    }
+
+    private long awaySince(int visit) {
+        Visits.Departure departure = visits.departure(visit);
+        return departure != null ? departure.since() : expiry(state);
+    }
+
+    private long expiry(ObjectState of) {
+        return of.expires == ObjectState.NEVER ? of.expires : of.expires - visits.downMicros(slot);
+    }
+
+    /** Writes the object's dwells and leaves that are due. */
+    void fire() {
+        for (int visit = visits.first(slot), next; visit != Visits.NONE; visit = next) {
+            next = visits.next(visit);
+            Edition edition = editionOf(visit);
+            long end = leaveDue(visit, edition);
+            if (dwellDue(visit, edition) <= (end <= served ? Math.min(snapshot, end + downMicros) : snapshot)) {
+                visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
+                var seenNow = new Sighting(state, snapshot / 1000);
+                events.add(
+                        edition,
+                        event(edition, Kind.DWELL, Reason.MOVED, seenNow).setEntered(visits.enteredMillis(visit)));
+            }
+            if (end <= served) {
+                Visits.Departure departure = visits.departure(visit);
+                if (departure != null) {
+                    leave(visit, edition, Reason.MOVED, departure.sighting());
+                } else {
+                    leave(visit, edition, Reason.EXPIRED, new Sighting(state, snapshot / 1000));
+                }
+            }
+        }
+    }
+
+    /** Reads the object again after a write or the expiry of a mark. Returns whether it has a new report or removal. */
+    boolean reread(int slotNow) {
+        ObjectState reused = before;
+        before = state;
+        state = reused;
+        wasPlaced = placed;
+        slot = slotNow;
+        placed = fleet.read(slot, state);
+        return placed != wasPlaced || state.seq != before.seq || state.epoch != before.epoch;
+    }
+
+    /** Judges what was read again. The events get this time. */
+    void judge(boolean reported, long millis) {
+        int visit = visits.first(slot);
+        long awaySince = visit != Visits.NONE ? Math.min(served, expiry(before)) : served;
+        if (visit != Visits.NONE && reported) {
+            // A fix that has waited out a downtime keeps the credit for it.
+            boolean credited = visits.downMicros(slot) != downMicros;
+            if (credited && state.reported >= upSince) {
+                visits.setDownMicros(slot, downMicros);
+            }
+            unarmed |= credited || state.expires < before.expires;
+        }
+        candidates.clear();
+        if (placed) {
+            findHolding(state.lonE7, state.latE7);
+        }
+        for (int i = 0; i < candidates.size() || visit != Visits.NONE; ) {
+            long holding = i < candidates.size() ? candidates.get(i).fence : Long.MAX_VALUE;
+            if (visit == Visits.NONE || holding < visits.fence(visit)) {
+                arrive(candidates.get(i++), millis);
+                continue;
+            }
+            int next = visits.next(visit);
+            if (holding == visits.fence(visit)) {
+                unarmed |= visits.has(visit, Visits.LEAVING);
+                visits.setDeparture(visit, null);
+                i++;
+            } else {
+                depart(visit, awaySince, millis);
+            }
+            visit = next;
+        }
+        if (reported && editions.hasCrossable() && wasPlaced && state.reported < before.expires && isPresent()) {
+            cross(millis);
+        }
+        arm();
+    }
+
+    private void arrive(Edition edition, long millis) {
+        if (isPresent()) {
+            boolean wasThere = edition.filter != null
+                    && wasPlaced
+                    && before.expires > snapshot
+                    && contains(edition, before.lonE7, before.latE7);
+            enter(edition, wasThere ? Reason.FILTER : Reason.MOVED, millis, hadReported ? 0 : Visits.FOUND_INSIDE);
+        }
+    }
+
+    private void depart(int visit, long awaySince, long millis) {
+        Edition edition = editionOf(visit);
+        var sighting = new Sighting(state, millis);
+        if (!placed) {
+            leave(visit, edition, Reason.REMOVED, sighting);
+        } else if (!matches(edition) && (edition.leaveAfterMicros > 0 || contains(edition, state.lonE7, state.latE7))) {
+            leave(visit, edition, Reason.FILTER, sighting);
+        } else if (edition.leaveAfterMicros == 0) {
+            leave(visit, edition, Reason.MOVED, sighting);
+        } else if (!visits.has(visit, Visits.LEAVING)) {
+            visits.setDeparture(visit, new Visits.Departure(awaySince, sighting));
+            unarmed = true;
+        }
+    }
+
+    /** The line takes the short way, so over the 180th meridian it is two. */
+    private void cross(long millis) {
+        candidates.clear();
+        long from = Place.of(before.lonE7, before.latE7);
+        long to = Place.of(state.lonE7, state.latE7);
+        int edge = Integer.signum(before.lonE7) * Box.GLOBE.east();
+        if (Math.abs((long) state.lonE7 - before.lonE7) <= Box.GLOBE.east()) {
+            findCrossed(from, to);
+        } else {
+            long whole = 2L * edge + state.lonE7 - before.lonE7;
+            long north = whole == 0 ? 0 : ((long) edge - before.lonE7) * ((long) state.latE7 - before.latE7) / whole;
+            findCrossed(from, Place.of(edge, (int) (before.latE7 + north)));
+            findCrossed(Place.of(-edge, (int) (before.latE7 + north)), to);
+        }
+        sortCandidates();
+        for (int i = 0; i < candidates.size(); i++) {
+            events.add(
+                    candidates.get(i), event(candidates.get(i), Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
+        }
+    }
+
+    private void findCrossed(long from, long to) {
+        found.clear();
+        editions.findAlong(from, to, found);
+        for (int i = 0; i < found.size(); i++) {
+            Edition edition = editions.found(found.getInt(i));
+            if (edition.holdsAt(seen)
+                    && !contains(edition, state.lonE7, state.latE7)
+                    && !contains(edition, before.lonE7, before.latE7)
+                    && Objects.requireNonNull(edition.shape).isCrossedBy(from, to)
+                    && matches(edition)) {
+                candidates.add(edition);
+            }
+        }
+    }
+
+    /**
+     * Gives the object that was read again a visit from a backup, without an event.
+     *
+     * @param restored whether its report is the backup's
+     * @param exported the backup's snapshot
+     */
+    void restore(Edition edition, StoredVisit stored, boolean restored, long exported) {
+        int visit = visits.find(slot, edition.fence);
+        if (visit == Visits.NONE && restored && placed) {
+            if (visits.first(slot) == Visits.NONE) {
+                // One that has expired since the backup gets the rest of its time, as after any outage.
+                visits.setDownMicros(slot, downMicros - (isPresent() ? 0 : snapshot - Math.min(snapshot, exported)));
+                before.expires = ObjectState.NEVER;
+            }
+            visit = visits.add(slot, edition.fence);
+        } else if (visit == Visits.NONE
+                || !visits.has(visit, Visits.FOUND_INSIDE)
+                || visits.snapshot(visit) <= stored.getSnapshot()) {
+            return;
+        }
+        int flags = (visits.flags(visit) & ~Visits.FOUND_INSIDE) | (stored.getDwelt() ? Visits.DWELT : 0);
+        visits.setArrival(
+                visit,
+                Math.min(stored.getSnapshot(), snapshot),
+                stored.getOrdinal(),
+                stored.getEntered(),
+                flags | flagsOf(edition));
+        unarmed = true;
+    }
+
+    /** Sets the object's timers to when they are due. */
+    void rearm() {
+        unarmed = false;
+        long leave = ObjectState.NEVER;
+        long dwell = ObjectState.NEVER;
+        for (int visit = visits.first(slot); visit != Visits.NONE; visit = visits.next(visit)) {
+            Edition edition = editionOf(visit);
+            leave = Math.min(leave, leaveDue(visit, edition));
+            dwell = Math.min(dwell, dwellDue(visit, edition));
+        }
+        leaves.set(slot, leave);
+        dwells.set(slot, dwell);
+    }
+
+    /** The same without a look at the catalog, so they may be early. */
+    void armEarly() {
+        unarmed = false;
+        long leave = ObjectState.NEVER;
+        long dwell = ObjectState.NEVER;
+        for (int visit = visits.first(slot); visit != Visits.NONE; visit = visits.next(visit)) {
+            leave = Math.min(leave, awaySince(visit));
+            if (visits.has(visit, Visits.DWELLS) && !visits.has(visit, Visits.DWELT)) {
+                dwell = Math.min(dwell, visits.snapshot(visit));
+            }
+        }
+        leaves.set(slot, leave);
+        dwells.set(slot, dwell);
+    }
+
+    private void arm() {
+        if (unarmed) {
+            rearm();
+        }
+    }
+
+    private void enter(Edition edition, Reason reason, long millis, int flags) {
+        if (visits.first(slot) == Visits.NONE) {
+            visits.setDownMicros(slot, downMicros);
+        }
+        visits.setArrival(visits.add(slot, edition.fence), snapshot, events.count(), millis, flags | flagsOf(edition));
+        events.add(edition, event(edition, Kind.ENTER, reason, new Sighting(state, millis)));
+        unarmed = true;
+    }
+
+    private static int flagsOf(Edition edition) {
+        return edition.dwellMicros == ObjectState.NEVER ? 0 : Visits.DWELLS;
+    }
+
+    private void leave(int visit, Edition edition, Reason reason, Sighting sighting) {
+        events.add(edition, event(edition, Kind.LEAVE, reason, sighting).setEntered(visits.enteredMillis(visit)));
+        visits.remove(visit);
+        unarmed |= visits.first(slot) == Visits.NONE;
+    }
+
+    private FenceEvent.Builder event(Edition edition, Kind kind, Reason reason, Sighting sighting) {
+        return StepEvents.event(snapshot, edition, fleet.id(slot), kind, reason, sighting);
+    }
+
+    private void findHolding(int lonE7, int latE7) {
+        candidates.clear();
+        found.clear();
+        editions.find(lonE7, latE7, found);
+        for (int i = 0; i < found.size(); i++) {
+            Edition edition = editions.found(found.getInt(i));
+            if (edition.holdsAt(seen) && contains(edition, lonE7, latE7) && matches(edition)) {
+                candidates.add(edition);
+            }
+        }
+        sortCandidates();
+    }
+
+    /** Also drops repeats. */
+    private void sortCandidates() {
+        if (candidates.size() > 1) {
+            candidates.sort(IN_ORDER);
+            for (int i = candidates.size() - 1; i > 0; i--) {
+                if (candidates.get(i) == candidates.get(i - 1)) {
+                    candidates.remove(i);
+                }
+            }
+        }
+    }
+
+    private Edition editionOf(int visit) {
+        return Objects.requireNonNull(editions.of(visits.fence(visit), met));
+    }
+
+    private boolean isPresent() {
+        return placed && state.expires > snapshot;
+    }
+
+    private boolean contains(Edition edition, int lonE7, int latE7) {
+        return edition.shape != null && edition.shape.contains(lonE7, latE7, effort);
+    }
+
+    private boolean matches(Edition edition) {
+        return edition.filter == null || fleet.matches(slot, edition.filter);
+    }
+}

@@ -1,0 +1,271 @@
+package io.starling.cluster.ledger.fences;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which objects of one table are inside which fences. A visit is in two linked lists: its object's, by rising fence, and its
+ * fence's. Its own number means nothing outside this copy.
+ */
+final class Visits {
+    static final int NONE = 0;
+
+    // A visit's flags.
+    static final int DWELT = 1;
+    /** The object may have been inside before this cluster knew it or the fence, so a backup may know better. */
+    static final int FOUND_INSIDE = 2;
+    /** It has a {@link Departure}. */
+    static final int LEAVING = 4;
+    /** Its fence has a dwell. So a table that is loaded can set its timers without the catalog. */
+    static final int DWELLS = 8;
+
+    static final int FLAG_BITS = 4;
+    private static final int SLOT_BITS = 25;
+
+    // The words of a slot.
+    private static final int FIRST = 0;
+    private static final int DOWNTIME = 1;
+    private static final int SLOT_WORDS = 2;
+
+    // The words of a visit.
+    private static final int FENCE_AND_SLOT = 0;
+    private static final int ORDINAL_FLAGS_AND_NEXT = 1;
+    private static final int SNAPSHOT = 2;
+    private static final int ENTERED = 3;
+    private static final int FENCE_LINKS = 4;
+    private static final int WORDS = 5;
+
+    /** The first report outside, and since when the object has been away by the timers' clock. */
+    record Departure(long since, Sighting sighting) {}
+
+    private Words bySlot = new Words();
+    private Words words = new Words();
+    private Int2ObjectOpenHashMap<Departure> departures = new Int2ObjectOpenHashMap<>();
+    /** Small enough to stay in the cache. */
+    private BitSet visitors = new BitSet();
+    /** Each fence's number of visits, and the first. */
+    private final Long2LongOpenHashMap byFence = new Long2LongOpenHashMap();
+
+    private int count;
+    private int highest;
+    private int free = NONE;
+
+    /** As they are now, but for the fences' lists, whose first visits the caller must note. */
+    Visits frozen() {
+        var copy = new Visits();
+        copy.bySlot = bySlot.frozen();
+        copy.words = words.frozen();
+        copy.departures = departures.clone();
+        copy.visitors = (BitSet) visitors.clone();
+        copy.count = count;
+        return copy;
+    }
+
+    int count() {
+        return count;
+    }
+
+    long bytes() {
+        return bySlot.bytes() + words.bytes() + 32L * byFence.size() + 96L * departures.size();
+    }
+
+    int first(int slot) {
+        return visitors.get(slot) ? (int) bySlot.get(slot * SLOT_WORDS + FIRST) : NONE;
+    }
+
+    int next(int visit) {
+        return (int) word(visit, ORDINAL_FLAGS_AND_NEXT);
+    }
+
+    int find(int slot, long fence) {
+        int visit = first(slot);
+        while (visit != NONE && fence(visit) != fence) {
+            visit = next(visit);
+        }
+        return visit;
+    }
+
+    int countOf(int slot) {
+        int own = 0;
+        for (int visit = first(slot); visit != NONE; visit = next(visit)) {
+            own++;
+        }
+        return own;
+    }
+
+    int countIn(long fence) {
+        return high(byFence.get(fence));
+    }
+
+    int firstIn(long fence) {
+        return (int) byFence.get(fence);
+    }
+
+    int nextInFence(int visit) {
+        return (int) word(visit, FENCE_LINKS);
+    }
+
+    long fence(int visit) {
+        return word(visit, FENCE_AND_SLOT) >>> SLOT_BITS;
+    }
+
+    int slot(int visit) {
+        return (int) word(visit, FENCE_AND_SLOT) & ((1 << SLOT_BITS) - 1);
+    }
+
+    /** That of its {@code enter}. */
+    long snapshot(int visit) {
+        return word(visit, SNAPSHOT);
+    }
+
+    /** How many events of that snapshot and table came before. */
+    int ordinal(int visit) {
+        return high(word(visit, ORDINAL_FLAGS_AND_NEXT)) >>> FLAG_BITS;
+    }
+
+    long enteredMillis(int visit) {
+        return word(visit, ENTERED);
+    }
+
+    int flags(int visit) {
+        return high(word(visit, ORDINAL_FLAGS_AND_NEXT)) & ((1 << FLAG_BITS) - 1);
+    }
+
+    boolean has(int visit, int flag) {
+        return (flags(visit) & flag) != 0;
+    }
+
+    void setFlags(int visit, int flags) {
+        setWord(visit, ORDINAL_FLAGS_AND_NEXT, pair(ordinal(visit) << FLAG_BITS | flags, next(visit)));
+    }
+
+    /** The cluster's downtime up to a visitor's last report. What came later does not count towards its expiry. */
+    long downMicros(int slot) {
+        return bySlot.get(slot * SLOT_WORDS + DOWNTIME);
+    }
+
+    void setDownMicros(int slot, long micros) {
+        bySlot.set(slot * SLOT_WORDS + DOWNTIME, micros);
+    }
+
+    boolean hasDepartures() {
+        return !departures.isEmpty();
+    }
+
+    @Nullable
+    Departure departure(int visit) {
+        return has(visit, LEAVING) ? departures.get(visit) : null;
+    }
+
+    void setDeparture(int visit, @Nullable Departure departure) {
+        if (departure != null) {
+            departures.put(visit, departure);
+            setFlags(visit, flags(visit) | LEAVING);
+        } else if (has(visit, LEAVING)) {
+            departures.remove(visit);
+            setFlags(visit, flags(visit) & ~LEAVING);
+        }
+    }
+
+    void setArrival(int visit, long snapshot, int ordinal, long enteredMillis, int flags) {
+        setWord(visit, ORDINAL_FLAGS_AND_NEXT, pair(ordinal << FLAG_BITS | flags, next(visit)));
+        setWord(visit, SNAPSHOT, snapshot);
+        setWord(visit, ENTERED, enteredMillis);
+    }
+
+    /** The caller then sets its arrival. */
+    int add(int slot, long fence) {
+        int visit = free == NONE ? ++highest : free;
+        free = next(visit);
+        int earlier = before(slot, fence);
+        setWord(visit, FENCE_AND_SLOT, fence << SLOT_BITS | slot);
+        setWord(visit, ORDINAL_FLAGS_AND_NEXT, earlier == NONE ? first(slot) : next(earlier));
+        link(slot, earlier, visit);
+
+        int follower = firstIn(fence);
+        byFence.put(fence, pair(countIn(fence) + 1, visit));
+        setWord(visit, FENCE_LINKS, pair(NONE, follower));
+        if (follower != NONE) {
+            setWord(follower, FENCE_LINKS, pair(visit, nextInFence(follower)));
+        }
+        count++;
+        return visit;
+    }
+
+    void remove(int visit) {
+        long fence = fence(visit);
+        setDeparture(visit, null);
+        link(slot(visit), before(slot(visit), fence), next(visit));
+
+        int leader = high(word(visit, FENCE_LINKS));
+        int follower = nextInFence(visit);
+        if (leader != NONE) {
+            setWord(leader, FENCE_LINKS, pair(high(word(leader, FENCE_LINKS)), follower));
+        }
+        if (follower != NONE) {
+            setWord(follower, FENCE_LINKS, pair(leader, nextInFence(follower)));
+        }
+        if (leader == NONE && follower == NONE) {
+            byFence.remove(fence);
+        } else {
+            byFence.put(fence, pair(countIn(fence) - 1, leader == NONE ? follower : firstIn(fence)));
+        }
+
+        setWord(visit, ORDINAL_FLAGS_AND_NEXT, free);
+        free = visit;
+        count--;
+    }
+
+    /** Gives the memory back if most visits have ended, which gives the others new numbers. */
+    Visits compacted() {
+        if (count >= highest / 4 - 100) {
+            return this;
+        }
+        var compact = new Visits();
+        visitors.stream().forEach(slot -> {
+            compact.setDownMicros(slot, downMicros(slot));
+            for (int visit = first(slot); visit != NONE; visit = next(visit)) {
+                int moved = compact.add(slot, fence(visit));
+                compact.setArrival(moved, snapshot(visit), ordinal(visit), enteredMillis(visit), flags(visit));
+                compact.setDeparture(moved, departure(visit));
+            }
+        });
+        return compact;
+    }
+
+    /** The object's last visit of an earlier fence. */
+    private int before(int slot, long fence) {
+        int earlier = NONE;
+        for (int visit = first(slot); visit != NONE && fence(visit) < fence; visit = next(visit)) {
+            earlier = visit;
+        }
+        return earlier;
+    }
+
+    private void link(int slot, int earlier, int visit) {
+        if (earlier == NONE) {
+            bySlot.set(slot * SLOT_WORDS + FIRST, visit);
+            visitors.set(slot, visit != NONE);
+        } else {
+            setWord(earlier, ORDINAL_FLAGS_AND_NEXT, pair(high(word(earlier, ORDINAL_FLAGS_AND_NEXT)), visit));
+        }
+    }
+
+    private long word(int visit, int word) {
+        return words.get(visit * WORDS + word);
+    }
+
+    private void setWord(int visit, int word, long value) {
+        words.set(visit * WORDS + word, value);
+    }
+
+    private static long pair(int high, int low) {
+        return (long) high << Integer.SIZE | low;
+    }
+
+    private static int high(long pair) {
+        return (int) (pair >>> Integer.SIZE);
+    }
+}

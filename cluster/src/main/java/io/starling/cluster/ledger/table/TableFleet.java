@@ -1,0 +1,51 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.Fields;
+import io.starling.cluster.ledger.catalog.LabelFilter;
+import io.starling.cluster.ledger.fences.Fleet;
+import io.starling.model.ObjectState;
+
+/** A table's objects, as its fences see them. */
+final class TableFleet implements Fleet {
+    private final Table table;
+    private final Fields reader = new Fields();
+
+    TableFleet(Table table) {
+        this.table = table;
+    }
+
+    @Override
+    public int slots() {
+        return table.slots;
+    }
+
+    @Override
+    public boolean read(int slot, ObjectState into) {
+        if (!table.pages.takesMemory(slot)) {
+            return false;
+        }
+        table.readReport(slot, into);
+        return table.pages.record(slot).state() == ObjectRecord.PLACED;
+    }
+
+    @Override
+    public boolean hasReported(int slot) {
+        return table.pages.recordOrBlank(slot).state() >= ObjectRecord.REMOVED;
+    }
+
+    @Override
+    public ByteString id(int slot) {
+        return ByteString.copyFrom(table.pages.idBytes(slot), table.pages.idOffset(slot), table.pages.idLength(slot));
+    }
+
+    @Override
+    public boolean matches(int slot, LabelFilter filter) {
+        return table.labels(slot).matches(filter, reader);
+    }
+
+    @Override
+    public boolean isOverweight(int limit) {
+        return Growth.isOverweight(table, limit);
+    }
+}

@@ -1,0 +1,120 @@
+package io.starling.cluster.ledger.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.FenceEvent;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Write;
+import io.starling.cluster.simulation.FenceInputs;
+import io.starling.cluster.simulation.FenceOracle;
+import io.starling.cluster.wire.Step;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RandomFencesTest {
+    private final FencedTable steady = new FencedTable();
+    private final FencedTable reloaded = new FencedTable();
+    private final FenceOracle oracle = new FenceOracle();
+
+    static LongStream seeds() {
+        return LongStream.range(0, 5);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aSmallTableMakesTheOraclesEventsInTheirSteps(long seed) {
+        run(seed, 6, 3000, 3, true);
+
+        assertThat(steady.events)
+                .extracting(FenceEvent::getKind)
+                .contains(FenceEvent.Kind.DWELL, FenceEvent.Kind.CROSS);
+        assertSamePairs(steady.events, oracle.events);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aScanInSlicesMakesTheSameEventsLater(long seed) {
+        run(seed, 600, 150, 100, false);
+
+        assertThat(steady.events.stream().mapToLong(FenceEvent::getTime).sum())
+                .isGreaterThan(
+                        oracle.events.stream().mapToLong(FenceEvent::getTime).sum());
+        assertSamePairs(withoutTimes(steady.events), withoutTimes(oracle.events));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void copiesAgreeWhileTimersAndScansAreBehind(long seed) {
+        run(seed, 1500, 100, 400, true);
+
+        for (List<FenceEvent> pair : FenceOracle.byPair(steady.events).values()) {
+            assertThat(pair.stream()
+                            .map(event -> event.getKind().name().substring(0, 1))
+                            .collect(Collectors.joining())
+                            .replace("C", ""))
+                    .matches("(ED?L)*(ED?)?");
+        }
+    }
+
+    private void run(long seed, int objects, int steps, int mostWrites, boolean timed) {
+        var random = new SplittableRandom(seed);
+        var inputs = new FenceInputs(random, timed);
+        long doubted = 0;
+        for (int left = steps; left > 0 || steady.rows.table.fences.chores() > 0; left--) {
+            List<FenceOp> ops = Stream.generate(() -> inputs.change("f" + random.nextInt(6), "all"))
+                    .limit(left > 0 && random.nextInt(8) == 0 ? random.nextInt(1, 4) : 0)
+                    .toList();
+            List<Write> writes = Stream.generate(
+                            () -> inputs.write("o" + random.nextInt(objects), steady.rows.snapshot))
+                    .limit(left > 0 ? random.nextInt(mostWrites) : 0)
+                    .toList();
+            long micros = random.nextLong(1, timed && random.nextBoolean() ? 200_000 : 5_000);
+            Step.Builder next = steady.after(micros);
+            if (random.nextInt(30) == 0) {
+                next.setDownMicros(doubted + micros);
+            } else if (ops.isEmpty() && writes.isEmpty() && random.nextInt(4) == 0) {
+                next.setDoubtedMicros(doubted + micros);
+            }
+            Step step = next.build();
+            doubted = step.getDoubtedMicros();
+
+            oracle.step(step);
+            oracle.change(ops);
+            writes.forEach(oracle::apply);
+            assertThat(reloaded.take(step, ops, writes)).isEqualTo(steady.take(step, ops, writes));
+            if (random.nextInt(5) == 0) {
+                reloaded.reload();
+                assertThat(reloaded.digest()).isEqualTo(steady.digest());
+            }
+        }
+    }
+
+    private static void assertSamePairs(List<FenceEvent> made, List<FenceEvent> expected) {
+        Map<String, List<FenceEvent>> byPair = FenceOracle.byPair(made);
+        FenceOracle.byPair(expected).forEach((pair, events) -> {
+            List<FenceEvent> own = byPair.getOrDefault(pair, List.of());
+            for (int i = 0; i < Math.min(own.size(), events.size()); i++) {
+                assertThat(own.get(i)).as("event %d of %s", i, pair).isEqualTo(events.get(i));
+            }
+            assertThat(own).as(pair).hasSameSizeAs(events);
+        });
+        assertThat(made).hasSameSizeAs(expected);
+    }
+
+    private static List<FenceEvent> withoutTimes(List<FenceEvent> events) {
+        return events.stream()
+                .map(event -> event.toBuilder()
+                        .clearSnapshot()
+                        .clearTime()
+                        .clearEntered()
+                        .build())
+                .toList();
+    }
+}
