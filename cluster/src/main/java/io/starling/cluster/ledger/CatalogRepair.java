@@ -98,7 +98,7 @@ final class CatalogRepair {
             transfers.put(from.node(), new Transfer(transfer.token, transfer.head, transfer.editions, env.nanos()));
         }
         var chunk = EditionsChunk.newBuilder().setAsk(ask).setPart(part);
-        Mail.send(
+        Mail.sendRepair(
                 env,
                 from,
                 LedgerMessage.newBuilder()

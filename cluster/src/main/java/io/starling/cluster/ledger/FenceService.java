@@ -79,7 +79,7 @@ final class FenceService {
             case RECORDS_ASK ->
                 server.read(
                         message.getRecordsAsk(),
-                        chunk -> Mail.send(
+                        chunk -> Mail.sendRepair(
                                 env,
                                 from,
                                 LedgerMessage.newBuilder()

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 
@@ -14,6 +15,10 @@ public final class Mail {
 
     public static void send(Env env, Address to, LedgerMessage.Builder message) {
         env.send(to, Envelope.newBuilder().setLedger(message).build());
+    }
+
+    static void sendRepair(Env env, Address to, LedgerMessage.Builder message) {
+        env.send(to, Envelope.newBuilder().setLedger(message).build(), Traffic.REPAIR);
     }
 
     public static void toLedger(Env env, String node, LedgerMessage.Builder message) {

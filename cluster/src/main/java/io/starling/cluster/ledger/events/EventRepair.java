@@ -30,7 +30,8 @@ public final class EventRepair {
     }
 
     private static final int MOST_OLD_FETCHES = 4;
-    private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     private final EventStore store;
     private final EventCopy.All copies;
@@ -39,6 +40,8 @@ public final class EventRepair {
     private final List<Repair> repairs =
             Stream.generate(Repair::new).limit(Shards.COUNT).toList();
     private long storedTwice;
+    /** Before it asks the next peer. On a slow link, repeats would crowd out the chunks that are awaited. */
+    private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     private static final class Repair {
         Lack lack = Lack.NOTHING;
@@ -93,9 +96,11 @@ public final class EventRepair {
         Repair repair = repairs.get(ask.getShard());
         EventLog log = store.log(ask.getShard());
         if (!ask.equals(repair.ask) || log.firstGap(ask.getAfter()) > ask.getAfter() || copies.get(log.shard) == null) {
+            patienceNanos = Math.min(MOST_PATIENCE_NANOS, patienceNanos + patienceNanos / 4);
             return;
         }
         if (chunk.getRecordsCount() > 0) {
+            patienceNanos = Math.max(LEAST_PATIENCE_NANOS, patienceNanos - patienceNanos / 32);
             log.fill(ask.getAfter(), chunk.getRecordsList());
         } else if (chunk.getKeptAfter() > ask.getAfter()) {
             repair.lacking.put(peer, chunk.getKeptAfter());
@@ -163,7 +168,7 @@ public final class EventRepair {
     }
 
     private void ask(Repair repair, RecordsAsk ask) {
-        if (repair.awaited && clock.getAsLong() - repair.askedNanos < PATIENCE_NANOS) {
+        if (repair.awaited && clock.getAsLong() - repair.askedNanos < patienceNanos) {
             return;
         }
         repair.peer += repair.awaited ? 1 : 0;
