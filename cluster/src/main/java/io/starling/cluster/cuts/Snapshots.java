@@ -31,6 +31,11 @@ public final class Snapshots {
         return isAnchor(snapshot) && snapshot / ANCHOR_GAP_MICROS % stride == 0;
     }
 
+    /** The higher an anchor's rank, the wider the gaps whose anchor it is. Any other snapshot has -1. */
+    public static int anchorRank(long snapshot) {
+        return isAnchor(snapshot) ? Long.numberOfTrailingZeros(snapshot / ANCHOR_GAP_MICROS) : -1;
+    }
+
     /** The least that a span, which may be negative, can come to when it is taken from true time to snapshot time or back. */
     public static long atLeast(long spanMicros) {
         return spanMicros - (long) Math.ceil(Math.abs(spanMicros) * MOST_SLEW / (1 - MOST_SLEW));

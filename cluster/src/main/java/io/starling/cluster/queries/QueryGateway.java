@@ -130,9 +130,15 @@ public final class QueryGateway implements Actor, QueryPort {
     }
 
     @Override
+    public void onRoom(Address to) {
+        hosts.onRoom(to);
+    }
+
+    @Override
     public void onIdle() {
         mailbox.empty();
         publish();
+        plans.renewBudget();
         if (cutArrived || env.nanos() - reviewedNanos >= TICK_NANOS) {
             reviewedNanos = env.nanos();
             ordersDue = true;

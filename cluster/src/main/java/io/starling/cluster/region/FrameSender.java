@@ -1,27 +1,54 @@
 package io.starling.cluster.region;
 
+import com.google.protobuf.ByteString;
 import io.starling.cluster.wire.EntryBatch;
 import io.starling.cluster.wire.PartialFrame;
 import io.starling.cluster.wire.RegionMessage;
-import java.util.function.BooleanSupplier;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The frame that a host is filling for one gateway. */
+/** The frames from a host to one gateway. One for which the session has no room is merged with those after it. */
 final class FrameSender {
     private static final int MESSAGE_BYTES = 1 << 20;
+    /** So small that even a gateway behind a full link keeps hearing from the host. */
+    private static final int LATE_MESSAGE_BYTES = 32 << 10;
+
+    /** The parts that the frames speak of. */
+    interface Parts {
+        @Nullable
+        HostedPart find(long id);
+
+        /** Whether they are not those that the gateway has ordered. */
+        boolean differ();
+
+        /** The gateway is now sure to hear of the present snapshot. Entries may still be added to it. */
+        void onFrameEnding();
+    }
 
     /** Entries that hold at the present snapshot. */
     final PartialEntries.Writer entries = new PartialEntries.Writer();
 
     private final Session session;
-    private final BooleanSupplier partsDiffer;
-    private PartialFrame.Builder frame = PartialFrame.newBuilder();
+    private final Parts parts;
+    private final long windowBytes;
+    private final LateEntries late;
+    private final PartialEntries.Writer lateEntries = new PartialEntries.Writer();
+    private final List<EntryBatch> batches = new ArrayList<>();
+    private final LongLinkedOpenHashSet closedRegions = new LongLinkedOpenHashSet();
     private long snapshot;
+    private float load;
+    /** Some of the present frame has left, so the rest must follow as it is. */
     private boolean begun;
 
-    FrameSender(Session session, BooleanSupplier partsDiffer, long snapshot) {
+    /** @param windowBytes how much the gateway may leave unconfirmed before frames wait */
+    FrameSender(Session session, Parts parts, long windowBytes, long snapshot) {
         this.session = session;
-        this.partsDiffer = partsDiffer;
+        this.parts = parts;
+        this.windowBytes = windowBytes;
         this.snapshot = snapshot;
+        late = new LateEntries(parts::find);
     }
 
     void moveTo(long next) {
@@ -30,49 +57,110 @@ final class FrameSender {
     }
 
     void onRegionClosed(long region) {
-        if (!frame.getClosedRegionsList().contains(region)) {
-            frame.addClosedRegions(region);
-        }
+        closedRegions.add(region);
     }
 
     boolean hasClosedRegions() {
-        return frame.getClosedRegionsCount() > 0;
+        return !closedRegions.isEmpty();
     }
 
     boolean hasNews() {
-        return begun || entries.size() > 0 || hasClosedRegions();
+        return begun || !batches.isEmpty() || entries.size() > 0 || hasClosedRegions();
+    }
+
+    /** Whether some entries or snapshots wait for room. */
+    boolean isLate() {
+        return !late.isEmpty() || session.isBackedUp();
+    }
+
+    /** What it keeps for the gateway. */
+    long bytes() {
+        return session.unheardBytes() + late.bytes();
     }
 
     void reuseIfHeard() {
-        if (session.unheardBytes() == 0 && frame.getBatchesCount() == 0) {
+        if (session.unheardBytes() == 0 && batches.isEmpty()) {
             entries.buffer.reuse();
+            lateEntries.buffer.reuse();
         }
     }
 
     void sendIfFull() {
-        if (entries.size() >= MESSAGE_BYTES) {
-            frame.setContinued(true);
-            post();
+        if (entries.size() < MESSAGE_BYTES) {
+            return;
+        }
+        if (mayPost()) {
+            post(true);
+        } else {
+            setAside();
         }
     }
 
-    void send(float load) {
-        frame.setLoad(load);
-        post();
-        begun = false;
+    void send(float hostLoad) {
+        load = hostLoad;
+        if (mayPost()) {
+            parts.onFrameEnding();
+            post(false);
+        } else {
+            setAside();
+            catchUp();
+        }
     }
 
-    private void post() {
+    /** Sends what has waited, as far as there is room. All parts have settled the present snapshot. */
+    void catchUp() {
+        session.flush();
+        while (!late.isEmpty() && hasRoom()) {
+            if (!late.hasSealed()) {
+                parts.onFrameEnding();
+                setAside();
+                late.seal();
+            }
+            long at = late.nextSnapshot();
+            PartialFrame.Builder frame =
+                    PartialFrame.newBuilder().setSnapshot(at).setLate(true);
+            frame.setContinued(!late.writeSome(lateEntries, LATE_MESSAGE_BYTES));
+            post(frame.addBatches(EntryBatch.newBuilder().setSnapshot(at).setEntries(lateEntries.buffer.take())));
+        }
+    }
+
+    private boolean mayPost() {
+        return Boolean.getBoolean("queue") || begun || (late.isEmpty() && hasRoom());
+    }
+
+    private boolean hasRoom() {
+        return session.unheardBytes() < windowBytes && session.hasRoom();
+    }
+
+    private void setAside() {
         endBatch();
-        frame.setSnapshot(snapshot).setPartsDiffer(partsDiffer.getAsBoolean());
+        batches.forEach(batch -> late.add(batch.getSnapshot(), batch.getEntries()));
+        batches.clear();
+        late.add(snapshot, ByteString.EMPTY);
+    }
+
+    private void post(boolean continued) {
+        endBatch();
+        post(PartialFrame.newBuilder()
+                .setSnapshot(snapshot)
+                .addAllBatches(batches)
+                .setContinued(continued));
+        batches.clear();
+        begun = continued;
+    }
+
+    private void post(PartialFrame.Builder frame) {
+        frame.setLoad(load).addAllClosedRegions(closedRegions).setPartsDiffer(parts.differ());
+        closedRegions.clear();
         session.send(RegionMessage.newBuilder().setFrame(frame));
-        frame = PartialFrame.newBuilder();
     }
 
     private void endBatch() {
         if (entries.size() > 0) {
-            frame.addBatches(EntryBatch.newBuilder().setSnapshot(snapshot).setEntries(entries.buffer.take()));
-            begun = true;
+            batches.add(EntryBatch.newBuilder()
+                    .setSnapshot(snapshot)
+                    .setEntries(entries.buffer.take())
+                    .build());
         }
     }
 }

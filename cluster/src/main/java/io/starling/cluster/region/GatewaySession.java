@@ -8,7 +8,6 @@ import io.starling.cluster.wire.RegionMessage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * One gateway's parts at a host, and its orders that wait for their turn. A part that the host ends keeps its slot
  * until the gateway drops it, so both have the same parts after each order.
  */
-final class GatewaySession {
+final class GatewaySession implements FrameSender.Parts {
     /** An index's tag holds the session's number at the host, whether the part is wanted once, and the part's id. */
     private static final long ONCE = 1L << PartIds.BITS;
 
@@ -25,15 +24,13 @@ final class GatewaySession {
     /** A long query takes as long to start as one short one for each of these that it is charged. */
     private static final int BYTES_PER_START = 6000;
 
-    /** If the gateway goes on giving orders for this long and does not drop an ended part, it still relies on it. */
-    private static final long LONGEST_ENDED_NANOS = TimeUnit.SECONDS.toNanos(2);
-
     final Peer gateway;
     final Session session;
     final FrameSender frame;
     final int number;
 
-    long heardNanos;
+    /** Counted in the host's own ticks, so that its pauses are not held against the gateway. */
+    int silentTicks;
 
     private final QueryRoom room;
 
@@ -50,35 +47,33 @@ final class GatewaySession {
     private final WaitingInstalls[] queues = {urgent, patient, large};
 
     private final Install install = new Install();
-    private final LongArrayList finished = new LongArrayList();
+    private final LongArrayList refused = new LongArrayList();
     private final PartCensus census = new PartCensus();
     private long orderedCensus;
 
-    /** The parts that the host has ended since {@link #sweptNanos}, and in the period before. */
-    private LongArrayList ended = new LongArrayList();
+    /** The parts that were wanted once and have been whole. They stay exact until a frame is sure to name the snapshot. */
+    private final LongArrayList answered = new LongArrayList();
+    /** Results come before new parts, so a late session starts some only once for each frame that it gets out. */
+    private boolean mayStart;
 
-    private LongArrayList endedBefore = new LongArrayList();
-    private long sweptNanos;
     private boolean owesFrame;
     private boolean owesFrameNow;
 
-    GatewaySession(
-            Peer gateway, Session session, int number, QueryRoom room, long windowBytes, long snapshot, long nowNanos) {
+    GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long windowBytes, long snapshot) {
         this.windowBytes = windowBytes;
         this.gateway = gateway;
         this.session = session;
         this.number = number;
         this.room = room;
-        frame = new FrameSender(session, () -> census.digest() != orderedCensus, snapshot);
-        sweptNanos = nowNanos;
+        frame = new FrameSender(session, this, windowBytes, snapshot);
     }
 
     static int numberOf(long tag) {
         return (int) (tag >>> NUMBER_SHIFT);
     }
 
-    void onMessage(RegionMessage message, long nowNanos) {
-        heardNanos = nowNanos;
+    void onMessage(RegionMessage message) {
+        silentTicks = 0;
         Orders orders = message.getOrders();
         owesFrame = true;
         owesFrameNow |= orders.getOverdue();
@@ -98,12 +93,6 @@ final class GatewaySession {
             }
         }
         orderedCensus = orders.getCensus();
-        if (nowNanos - sweptNanos >= LONGEST_ENDED_NANOS) {
-            sweptNanos = nowNanos;
-            endedBefore.forEach(this::drop);
-            endedBefore = ended;
-            ended = new LongArrayList();
-        }
     }
 
     boolean hasDueParts(long snapshot) {
@@ -121,6 +110,7 @@ final class GatewaySession {
                 left -= 1 + part.bytes / BYTES_PER_START;
             }
         }
+        mayStart &= left == most;
     }
 
     void onResult(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
@@ -131,7 +121,7 @@ final class GatewaySession {
             await(part, 0);
         }
         if (complete && (tag & ONCE) != 0) {
-            finished.add(id);
+            answered.add(id);
         }
         frame.sendIfFull();
     }
@@ -145,7 +135,7 @@ final class GatewaySession {
         note(tag, Kind.UNFINISHED, 0);
         note(tag, Kind.PUT_OFF, 0);
         note(tag, Kind.REFUSED, 0);
-        finished.add(tag & PartIds.MASK);
+        refused.add(tag & PartIds.MASK);
     }
 
     /** Ends a part between two settles. */
@@ -157,27 +147,40 @@ final class GatewaySession {
 
     /** The index may not be called while it settles. */
     void afterSettling() {
-        for (int i = 0; i < finished.size(); i++) {
-            end(finished.getLong(i));
+        for (int i = 0; i < refused.size(); i++) {
+            end(refused.getLong(i));
         }
-        finished.clear();
+        refused.clear();
     }
 
     /** A new snapshot is news by itself, to a gateway that has parts here. */
     void sendAfterSnapshot(float load) {
         if (owesFrame || !parts.isEmpty() || frame.hasNews()) {
-            frame.send(load);
+            send(load);
             owesFrame = false;
-            owesFrameNow = false;
         }
     }
 
     /** Between snapshots only what cannot wait is sent, since the next may be long in coming. */
     void sendIfPressing(float load) {
+        frame.catchUp();
         if (owesFrameNow || frame.hasClosedRegions()) {
-            frame.send(load);
-            owesFrameNow = false;
+            send(load);
         }
+    }
+
+    @Override
+    public boolean differ() {
+        return census.digest() != orderedCensus;
+    }
+
+    @Override
+    public void onFrameEnding() {
+        for (int i = 0; i < answered.size(); i++) {
+            evict(answered.getLong(i), Kind.ENDED, 0);
+        }
+        answered.clear();
+        mayStart = true;
     }
 
     void onRegionClosed(HostedRegion region) {
@@ -194,7 +197,19 @@ final class GatewaySession {
         parts.values().forEach(this::release);
     }
 
+    /** A gateway that asks must learn that the host is only late, and one whose orders were lost must learn that. */
+    private void send(float load) {
+        frame.send(load);
+        if (frame.isLate() && (owesFrameNow || (owesFrame && session.hasMissed()))) {
+            session.signal(RegionMessage.newBuilder());
+        }
+        owesFrameNow = false;
+    }
+
     private @Nullable WaitingInstalls dueQueue(long snapshot) {
+        if (frame.isLate() && !mayStart) {
+            return null;
+        }
         for (WaitingInstalls queue : queues) {
             if (queue.isDue(snapshot)) {
                 return session.unheardBytes() + awaitedBytes < windowBytes ? queue : null;
@@ -225,6 +240,7 @@ final class GatewaySession {
             census.remove(part.id);
         }
         part.id = install.part;
+        part.moves = install.moves || install.nearest;
         census.add(part.id);
         if (!room.fits(install.chargedBytes - part.bytes)) {
             end(part.id);
@@ -265,7 +281,6 @@ final class GatewaySession {
         HostedPart part = find(id);
         if (part != null) {
             release(part);
-            ended.add(id);
         }
         return part != null;
     }
@@ -287,7 +302,8 @@ final class GatewaySession {
         part.waiting = false;
     }
 
-    private @Nullable HostedPart find(long id) {
+    @Override
+    public @Nullable HostedPart find(long id) {
         HostedPart part = parts.get(PartIds.slot(id));
         return part != null && part.id == id ? part : null;
     }

@@ -64,20 +64,20 @@ final class GatewaySessions implements PartialSink {
         closeIf(each -> !members.contains(each.gateway));
     }
 
-    /** Ends the sessions whose gateway has stopped reading, or has forgotten them. */
+    /** Called at each of the host's reports. Ends the sessions that their gateway has forgotten. */
     void closeAbandoned() {
-        closeIf(each ->
-                each.session.unheardBytes() > MOST_UNHEARD_BYTES || env.nanos() - each.heardNanos > MOST_SILENT_NANOS);
+        all().forEach(each -> each.silentTicks++);
+        closeIf(each -> each.silentTicks * RegionHost.REPORT_NANOS > MOST_SILENT_NANOS);
     }
 
     /** Ends the session that is furthest behind if all together keep too much. */
     void closeIfBacklogged() {
         long bytes = 0;
         for (GatewaySession each : all()) {
-            bytes += each.session.unheardBytes();
+            bytes += each.frame.bytes();
         }
         if (bytes > mostUnheardInAllBytes) {
-            closeIf(Collections.max(all(), Comparator.comparingLong(each -> each.session.unheardBytes()))::equals);
+            closeIf(Collections.max(all(), Comparator.comparingLong(each -> each.frame.bytes()))::equals);
         }
     }
 
@@ -90,7 +90,7 @@ final class GatewaySessions implements PartialSink {
             known = open(from, message, snapshot);
         }
         if (known != null) {
-            known.onMessage(message, env.nanos());
+            known.onMessage(message);
         }
     }
 
@@ -134,8 +134,7 @@ final class GatewaySessions implements PartialSink {
             byNumber.add(null);
         }
         var session = new Session(env, from, gateway.getIncarnation(), message.getSession());
-        var fresh =
-                new GatewaySession(gateway, session, byNumber.indexOf(null), room, windowBytes, snapshot, env.nanos());
+        var fresh = new GatewaySession(gateway, session, byNumber.indexOf(null), room, windowBytes, snapshot);
         byNumber.set(fresh.number, fresh);
         byNode.put(from.node(), fresh);
         return fresh;

@@ -20,6 +20,8 @@ final class HostedPart {
     /** The most that its first result can take, if that is much and has not come yet. */
     long awaitedBytes;
 
+    /** Whether its changes name the members that stay. */
+    boolean moves;
     /** That install has not started yet. */
     boolean waiting;
 

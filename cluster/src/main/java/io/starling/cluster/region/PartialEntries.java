@@ -2,7 +2,7 @@ package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
-import io.starling.api.v1.Change;
+import io.starling.cluster.changes.NetChange;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,9 +14,6 @@ import java.nio.ByteOrder;
 @SuppressWarnings("EnumOrdinal") // The kind travels as one.
 public final class PartialEntries {
     public static final int HEADER_BYTES = 24;
-
-    /** A change that is a reset begins with that field. */
-    public static final int RESET_BYTES = 2;
 
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -37,14 +34,12 @@ public final class PartialEntries {
         /** The host is short of time, and has ended the part. The measure is the same. */
         EVICTED,
         /** The host has no memory for the part, and has ended it. */
-        REFUSED
+        REFUSED,
+        /** The part was wanted only once, and ends with this frame. */
+        ENDED
     }
 
     private PartialEntries() {}
-
-    public static boolean isReset(byte[] change, int offset, int length) {
-        return length > 0 && change[offset] == Change.RESET_FIELD_NUMBER << 3;
-    }
 
     static final class Writer {
         final SessionBuffer buffer = new SessionBuffer();
@@ -144,7 +139,7 @@ public final class PartialEntries {
         }
 
         public boolean isReset() {
-            return PartialEntries.isReset(bytes, changeOffset(), changeLength());
+            return NetChange.isReset(bytes, changeOffset(), changeLength());
         }
 
         public int changeOffset() {

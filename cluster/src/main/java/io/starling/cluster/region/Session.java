@@ -2,41 +2,37 @@ package io.starling.cluster.region;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.RegionMessage;
 import java.util.ArrayDeque;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Either end of a session between a gateway and a host. It numbers the messages and keeps them until the other end has
- * heard them, so that each arrives once and in order. A loss shows only with the next message.
+ * heard them, so that each arrives once and in order. They leave as the link has room. Only a gap that the other end has
+ * seen makes any leave again, once for each gap, so a loss shows only with the next message or signal.
  */
 public final class Session {
-    /** The other end goes on saying that it has missed some until the repeats have reached it. */
-    private static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
-
-    private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private record Sent(RegionMessage message, long nanos) {}
+    private record Kept(RegionMessage message, long nanos) {}
 
     private final Env env;
     private final Address peer;
     private final long gatewayIncarnation;
     private final long id;
-    private final ArrayDeque<Sent> unheard = new ArrayDeque<>();
+    private final ArrayDeque<Kept> underWay = new ArrayDeque<>();
+    private final ArrayDeque<Kept> waiting = new ArrayDeque<>();
     private long unheardBytes;
-    private long sent;
+    private long numbered;
+    private long posted;
+    private int attempt = 1;
     private long received;
-    private boolean missed;
-    private long missedNanos;
-    private long repeatedNanos;
+    private int missedAttempt;
 
     public Session(Env env, Address peer, long gatewayIncarnation, long id) {
         this.env = env;
         this.peer = peer;
         this.gatewayIncarnation = gatewayIncarnation;
         this.id = id;
-        repeatedNanos = env.nanos() - REPEAT_NANOS;
     }
 
     public long id() {
@@ -47,57 +43,89 @@ public final class Session {
         return message.getSession() == id && message.getGatewayIncarnation() == gatewayIncarnation;
     }
 
-    public void send(RegionMessage.Builder message) {
-        message.setGatewayIncarnation(gatewayIncarnation).setSession(id).setNumber(++sent);
-        RegionMessage built = post(message);
-        unheard.add(new Sent(built, env.nanos()));
-        unheardBytes += built.getSerializedSize();
+    /** Whether a message would leave at once. If not, the actor gets a turn when that has changed. */
+    public boolean hasRoom() {
+        return waiting.isEmpty() && env.hasRoom(peer, Traffic.LIVE);
     }
 
-    /** Returns whether the message is the next one. If not, its body must be ignored. */
+    /** Whether some messages wait for room. */
+    public boolean isBackedUp() {
+        return !waiting.isEmpty();
+    }
+
+    public void send(RegionMessage.Builder message) {
+        RegionMessage built = message.setNumber(++numbered).build();
+        waiting.add(new Kept(built, env.nanos()));
+        unheardBytes += built.getSerializedSize();
+        flush();
+    }
+
+    /** Says that this end is alive, and what it has heard. On a full link it passes what waits, and so can show no gap. */
+    public void signal(RegionMessage.Builder message) {
+        boolean inOrder = env.hasRoom(peer, Traffic.LIVE);
+        message.setSignal(true).setNumber(inOrder ? numbered - waiting.size() : 0);
+        post(message, inOrder ? Traffic.LIVE : Traffic.URGENT);
+    }
+
+    /** Sends the messages that have waited, as far as there is room. */
+    public void flush() {
+        while (!waiting.isEmpty() && env.hasRoom(peer, Traffic.LIVE)) {
+            RegionMessage message = waiting.getFirst().message;
+            underWay.add(waiting.removeFirst());
+            post(message.toBuilder(), message.getNumber() > posted ? Traffic.LIVE : Traffic.REPEAT);
+            posted = Math.max(posted, message.getNumber());
+        }
+    }
+
+    /** Returns whether the message is the next one. If not, it must change no part. */
     public boolean receive(RegionMessage message) {
-        while (!unheard.isEmpty() && unheard.getFirst().message.getNumber() <= message.getHeard()) {
-            unheardBytes -= unheard.removeFirst().message.getSerializedSize();
+        forget(underWay, message.getHeard());
+        forget(waiting, message.getHeard());
+        boolean next = !message.getSignal() && message.getNumber() == received + 1;
+        if (next) {
+            received++;
+            missedAttempt = 0;
+        } else if (message.getNumber() > received) {
+            missedAttempt = Math.max(missedAttempt, message.getAttempt());
         }
-        boolean next = message.getNumber() == received + 1;
-        if (message.getNumber() > received) {
-            missedNanos = missed ? missedNanos : env.nanos();
-            missed = !next;
-            received += next ? 1 : 0;
+        if (message.getMissed() == attempt) {
+            attempt++;
+            while (!underWay.isEmpty()) {
+                waiting.addFirst(underWay.removeLast());
+            }
         }
-        if (message.getMissed() && env.nanos() - repeatedNanos >= REPEAT_NANOS) {
-            repeatedNanos = env.nanos();
-            unheard.forEach(each -> post(each.message.toBuilder()));
-        }
+        flush();
         return next;
     }
 
     /** Whether the other end should be told soon that a message was lost. */
     public boolean hasMissed() {
-        return missed;
-    }
-
-    /** Whether sending again does not help. The messages that are kept would grow without bound. */
-    public boolean isStuck(long nowNanos) {
-        return unheardNanos(nowNanos) > STUCK_NANOS || (missed && nowNanos - missedNanos > STUCK_NANOS);
+        return missedAttempt != 0;
     }
 
     public boolean isUnused() {
-        return sent == 0;
+        return numbered == 0;
     }
 
-    /** How long ago the oldest message that the other end has not confirmed was sent, or -1 if there is none. */
+    /** How old the oldest message is that the other end has not confirmed, or -1 if there is none. */
     public long unheardNanos(long nowNanos) {
-        return unheard.isEmpty() ? -1 : nowNanos - unheard.getFirst().nanos;
+        Kept oldest = underWay.isEmpty() ? waiting.peekFirst() : underWay.getFirst();
+        return oldest == null ? -1 : nowNanos - oldest.nanos;
     }
 
     public long unheardBytes() {
         return unheardBytes;
     }
 
-    private RegionMessage post(RegionMessage.Builder message) {
-        RegionMessage built = message.setHeard(received).setMissed(missed).build();
-        env.send(peer, Envelope.newBuilder().setRegion(built).build());
-        return built;
+    private void forget(ArrayDeque<Kept> messages, long heard) {
+        while (!messages.isEmpty() && messages.getFirst().message.getNumber() <= heard) {
+            unheardBytes -= messages.removeFirst().message.getSerializedSize();
+        }
+    }
+
+    private void post(RegionMessage.Builder message, Traffic traffic) {
+        message.setGatewayIncarnation(gatewayIncarnation).setSession(id).setAttempt(attempt);
+        message.setHeard(received).setMissed(missedAttempt);
+        env.send(peer, Envelope.newBuilder().setRegion(message).build(), traffic);
     }
 }

@@ -3,7 +3,8 @@
  * keeps them in the index. One actor does all of it, and borrows more threads for a round that needs them.
  *
  * <p>Limits: a region is worked on by one thread at a time. Queries may take a quarter of the heap, and rows that wait
- * for a lagging shard another. A gateway that leaves 32 MB unconfirmed loses its session.
+ * for a lagging shard another. Results that wait for gateways may take an eighth, beyond which the latest
+ * loses its session.
  */
 @NullMarked
 package io.starling.cluster.region;

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries;
 
+import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Reads a stream as a client would, and checks each result and each claim of no change against a full scan. */
@@ -46,6 +48,9 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
 
     final QueryPort.Stream stream;
     final List<String> errors = new ArrayList<>();
+    /** Unless 0, only one in so many results is checked. */
+    int checksOneIn;
+
     int withoutRoom;
     Progress progress = Progress.getDefaultInstance();
     long backlogBytes;
@@ -66,6 +71,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     private final boolean eager;
     private final ArrayDeque<Watched> unreceipted = new ArrayDeque<>();
     private final Map<Integer, Watched> byNumber = new LinkedHashMap<>();
+    private boolean throttled;
     private long snapshot;
     private long bytesAtSnapshot;
     private long progressNanos;
@@ -109,6 +115,15 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
         return rig.snapshot - named(name).exactAt;
     }
 
+    /** The same for the furthest of those that have had a result. */
+    long behindMicros() {
+        return byNumber.values().stream()
+                .filter(watched -> watched.answered && !watched.dropped)
+                .mapToLong(watched -> rig.snapshot - watched.exactAt)
+                .max()
+                .orElse(0);
+    }
+
     boolean isStale(String name) {
         return progress.getStale() || named(name).stale;
     }
@@ -118,6 +133,15 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
                 .filter(watched -> !watched.dropped && watched.watch.getName().equals(name))
                 .findAny()
                 .orElseThrow();
+    }
+
+    /** From now on its frames form a backlog, which shrinks at a rate that may change. */
+    void throttle(LongSupplier bytesPerSecond) {
+        throttled = true;
+        rig.world.after(millis(10), () -> {
+            backlogBytes = Math.max(0, backlogBytes - bytesPerSecond.getAsLong() / 100);
+            throttle(bytesPerSecond);
+        });
     }
 
     void unwatch(String name) {
@@ -148,6 +172,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
             throw new AssertionError(e);
         }
         frames++;
+        backlogBytes += throttled ? encoded.size() : 0;
         bytes += encoded.size();
         bytesAtSnapshot = encoded.size() + (frame.getSnapshot() == snapshot ? bytesAtSnapshot : 0);
         mostBytesAtOneSnapshot = Math.max(mostBytesAtOneSnapshot, bytesAtSnapshot);
@@ -242,6 +267,9 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     }
 
     private void check(Watched watched) {
+        if (checksOneIn > 0 && rig.random.nextInt(checksOneIn) > 0) {
+            return;
+        }
         Query query = watched.watch.getQuery();
         boolean withReports = query.hasNearest() || watched.watch.getMoves();
         List<Member> members = watched.members.ranked();

@@ -92,9 +92,7 @@ final class LostPartsTest {
         // Nobody ever comes here, so the result stays right meanwhile.
         subscriber.watch("desert", square(-Town.STEPS * Town.STEP_E7, -Town.STEPS * Town.STEP_E7, 1), true, 0);
         rig.world.runFor(millis(500));
-        assertThat(rig.parts()).containsOnly(0);
 
-        rig.world.runFor(millis(6000));
         assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
     }
 

@@ -7,6 +7,7 @@ import io.starling.api.v1.WatchOp;
 import io.starling.cluster.env.Address;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +45,25 @@ class PongsTest {
             assertThat(subscriber.progress.getStale()).isFalse();
             assertThat(freshUntil(subscriber)).isGreaterThan(now());
         }
+    }
+
+    @Test
+    void progressSaysWhetherAnotherGatewayWouldBeStaleToo() {
+        var subscriber = new CheckingSubscriber(rig);
+        rig.shedding = true;
+        rig.world.runFor(millis(200));
+        assertThat(subscriber.progress.getEverywhere()).isTrue();
+
+        rig.cutsReachGateway = false;
+        rig.world.runFor(millis(600));
+        assertThat(subscriber.progress.getStale()).isTrue();
+        assertThat(subscriber.progress.getEverywhere()).isFalse();
+
+        rig.cutsReachGateway = true;
+        rig.shedding = false;
+        rig.watermarkNanos = now -> now - millis(2000);
+        rig.world.runFor(millis(200));
+        assertThat(subscriber.progress.getEverywhere()).isTrue();
     }
 
     private void pingFor(CheckingSubscriber subscriber, int pings) {

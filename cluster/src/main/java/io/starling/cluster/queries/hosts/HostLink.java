@@ -29,6 +29,7 @@ public final class HostLink {
 
     private static final int MESSAGE_BYTES = 1 << 20;
 
+    private static final long MOST_UNHEARD_BYTES = 4L * MESSAGE_BYTES;
     /** A host keeps its frames until they are confirmed. */
     private static final long UNCONFIRMED_BYTES = 256 << 10;
 
@@ -74,6 +75,7 @@ public final class HostLink {
 
     private boolean saidOverdue;
     private float hostLoad;
+    private boolean framesWait;
     private double promised;
     private long promisedNanos;
 
@@ -134,14 +136,20 @@ public final class HostLink {
         return conduct.isTrusted(nowNanos);
     }
 
+    /** While it does not, plans wait at the gateway, where one that changes again costs nothing more. */
+    public boolean takesOrders() {
+        return !session.isBackedUp() && session.unheardBytes() < MOST_UNHEARD_BYTES;
+    }
+
+    /** Whether it would soon start another part. */
     public boolean hasRoom() {
-        return starting < MOST_STARTING;
+        return starting < MOST_STARTING && takesOrders();
     }
 
     /** Whether it can be given a part that could also stay where it is. If that is not known, it is asked. */
     public boolean isAtEase(long nowNanos) {
         ask();
-        return hasRoom() && delay.lateNanos(nowNanos) == 0;
+        return hasRoom() && !framesWait && delay.lateNanos(nowNanos) == 0;
     }
 
     /**
@@ -164,8 +172,8 @@ public final class HostLink {
         return installs.size() + orders.getPullsCount() > 0;
     }
 
-    boolean isStuck(long nowNanos) {
-        return session.isStuck(nowNanos);
+    void onRoom() {
+        session.flush();
     }
 
     boolean hasParts() {
@@ -189,17 +197,24 @@ public final class HostLink {
         boolean overdue =
                 expected && (hasParts() ? delay.silentNanos(nowNanos) : delay.unheardNanos(nowNanos)) > graceNanos;
         boolean inquiring = overdue || (expected && !hasParts()) || unansweredNanos > graceNanos;
-        // A host that does not answer is asked ever less often.
-        boolean mayInquire = unansweredNanos < 0 || sinceSentNanos >= Math.max(graceNanos / 2, unansweredNanos / 4);
-        if (hasInstallsToSend()
-                || (orders.getDropsCount() > 0 && sinceSentNanos >= graceNanos)
-                || (inquiring && mayInquire)
+        // A host that does not answer is asked less and less often.
+        long pauseNanos = Math.max(graceNanos / 2, Math.min(unansweredNanos, KEEP_ALIVE_NANOS) / 4);
+        boolean ordering = hasInstallsToSend() || (orders.getDropsCount() > 0 && sinceSentNanos >= graceNanos);
+        boolean speaking = (inquiring && (unansweredNanos < 0 || sinceSentNanos >= pauseNanos))
                 || (overdue && !saidOverdue)
                 || session.hasMissed()
                 || unconfirmedBytes >= UNCONFIRMED_BYTES
-                || (hasParts() && sinceSentNanos >= KEEP_ALIVE_NANOS)) {
+                || (hasParts() && sinceSentNanos >= KEEP_ALIVE_NANOS);
+        // Empty orders show whether the host hears, and one of them that it has not confirmed is enough for that.
+        boolean numbered = ordering || orders.getDropsCount() > 0 || unansweredNanos < 0;
+        if ((ordering || speaking) && numbered && session.hasRoom()) {
             orders.setOverdue(overdue);
             send();
+        } else if (speaking) {
+            session.signal(RegionMessage.newBuilder()
+                    .setOrders(
+                            Orders.newBuilder().setHostIncarnation(incarnation).setOverdue(overdue)));
+            onSent(overdue);
         }
     }
 
@@ -223,7 +238,8 @@ public final class HostLink {
         }
         if (next) {
             PartialFrame frame = message.getFrame();
-            hostLoad = frame.getContinued() ? hostLoad : frame.getLoad();
+            hostLoad = frame.getLoad();
+            framesWait = frame.getLate();
             for (EntryBatch batch : frame.getBatchesList()) {
                 batches.add(batch);
                 unconfirmedBytes += batch.getEntries().size();
@@ -266,11 +282,15 @@ public final class HostLink {
 
     /** No result of a query has a later snapshot than the newest, so its new parts cannot take it back in time. */
     private void send() {
-        saidOverdue = orders.getOverdue();
         orders.setInstalls(installs.take()).setHostIncarnation(incarnation).setNotBefore(timeline.newest());
         orders.setCensus(installed.digest());
         session.send(RegionMessage.newBuilder().setOrders(orders));
+        onSent(orders.getOverdue());
         orders = Orders.newBuilder();
+    }
+
+    private void onSent(boolean overdue) {
+        saidOverdue = overdue;
         unconfirmedBytes = 0;
         sentNanos = env.nanos();
     }

@@ -114,7 +114,7 @@ public final class Hosts {
         if (link == null || !link.owns(message)) {
             return 0;
         }
-        if (!message.hasFrame()) {
+        if (message.hasRefusal()) {
             endSession(link, message.getRefusal(), listener);
             return 0;
         }
@@ -146,6 +146,13 @@ public final class Hosts {
         return frame.getSnapshot();
     }
 
+    public void onRoom(Address to) {
+        HostLink link = links.get(to);
+        if (link != null) {
+            link.onRoom();
+        }
+    }
+
     /** Judges the hosts, which is done at each cut, and as often while the cuts pause. */
     public void review(Listener listener) {
         if (failover.review(links.values(), map(), env.nanos())) {
@@ -157,9 +164,6 @@ public final class Hosts {
     public void sendOrders(Listener listener) {
         long now = env.nanos();
         for (HostLink link : links.values()) {
-            if (link.isStuck(now)) {
-                endSession(link, "messages do not get through", listener);
-            }
             link.sendIfDue(now);
             if (link.hasLapsed(now)) {
                 renewSession(link, listener);

@@ -31,6 +31,9 @@ public final class Timeline {
     private final LongArrayList doubtNanos = new LongArrayList();
 
     private long newestReported;
+    /** The newest cut was made after this time. */
+    private long askedNanos;
+
     private boolean shedding;
 
     /** Earlier snapshots may lack writes that were overdue, even once those have applied. */
@@ -46,6 +49,7 @@ public final class Timeline {
     public void onCut(Cut cut) {
         lease.onCut(cut);
         shedding = cut.getShedding();
+        askedNanos = cut.getFloor() != 0 ? cut.getAskedNanos() : env.nanos() - UNKNOWN_AGE_NANOS;
         lastShedding = shedding ? cut.getSnapshot() : lastShedding;
         if (snapshots.size() == KEPT_CUTS) {
             snapshots.removeElements(0, KEPT_CUTS / 2);
@@ -117,6 +121,14 @@ public final class Timeline {
         return shedding
                 || !isFresh(cutsThrough(snapshot) - 1, nowNanos)
                 || lease.refusal(nowNanos).isPresent();
+    }
+
+    /** Whether cuts come in time, and say that even their own snapshot is stale. All gateways get the same cuts. */
+    public boolean isStaleEverywhere(long nowNanos) {
+        return !snapshots.isEmpty()
+                && nowNanos - askedNanos < STALE_NANOS
+                && (shedding || !isFresh(snapshots.size() - 1, askedNanos))
+                && lease.refusal(nowNanos).isEmpty();
     }
 
     /** Snapshots before this one are too old to be fresh. */

@@ -1,10 +1,10 @@
 package io.starling.cluster.queries.oneshots;
 
+import io.starling.cluster.changes.NetChange;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.queries.plans.Request;
-import io.starling.cluster.region.PartialEntries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +57,7 @@ final class OneShot extends Plan {
 
     @Override
     protected void onCatchingUp(long at, byte[] change, int offset, int length, boolean more) {
-        if (PartialEntries.isReset(change, offset, length)) {
+        if (NetChange.isReset(change, offset, length)) {
             clear();
         }
         if (length > 0) {

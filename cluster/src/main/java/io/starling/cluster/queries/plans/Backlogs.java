@@ -1,6 +1,7 @@
 package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.region.PartialEntries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
@@ -24,8 +25,7 @@ final class Backlogs {
     private static final int USUAL_LOG_BYTES = 1 << 20;
 
     private static final int SMALL_BYTES = 4096;
-    private static final long LONGEST_MICROS = 1_500_000;
-    private static final int TIMES_LONGER_IF_SMALL = 7;
+    private static final int TIMES_THE_MEMBERS = 2;
 
     /** The log is up to twice as long as what it holds, and one array. */
     private static final int HEAP_PARTS = 32;
@@ -71,8 +71,9 @@ final class Backlogs {
         boolean small = rows[plan.backlog + BYTES] <= SMALL_BYTES;
         // A nearest query's k members must come together, whatever they take. An area can start again in pieces.
         boolean alone = plan.search.isNearest() && liveBytes == rows[plan.backlog + BYTES];
-        return snapshot - oldest(plan) > LONGEST_MICROS * (small ? TIMES_LONGER_IF_SMALL : 1)
-                || (!small && liveBytes > mostBytes && !alone);
+        boolean resetIsLess = plan.merge != null && rows[plan.backlog + BYTES] > TIMES_THE_MEMBERS * plan.merge.bytes();
+        return snapshot - oldest(plan) > OwedChange.LONGEST_MICROS
+                || (!small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes && !alone)));
     }
 
     void add(Plan plan, long snapshot, PartialEntries.Reader entry) {

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.api.v1.Change;
+import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.model.Invariant;
 import java.util.function.Predicate;

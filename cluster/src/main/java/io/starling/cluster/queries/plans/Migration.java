@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * pace, and a late one is given nothing.
  *
  * <p>Parts on a host that is avoided are <em>rescued</em> as fast as its twins start them, and only for as long as those
- * outrun it. All other moves can wait, and share one budget: off retiring regions, to new shares, back to a host that is
+ * outrun it. All other moves can wait, and go at one slow pace: off retiring regions, to new shares, back to a host that is
  * well again, and to a narrower reach.
  */
 final class Migration {
@@ -28,9 +28,6 @@ final class Migration {
     private static final int TURNS_TO_MOVE_ALL = 100;
 
     private static final int LOOKS_PER_MOVE = 5;
-
-    /** A few milliseconds' work. */
-    private static final int MOST_RESCUES_PER_CUT = 4000;
 
     private final Env env;
     private final Hosts hosts;
@@ -80,7 +77,7 @@ final class Migration {
     }
 
     private void rescue(Publisher publisher, long nowNanos) {
-        for (int looks = table.slots(), left = MOST_RESCUES_PER_CUT; looks > 0 && left > 0; looks--) {
+        for (int looks = table.slots(); looks > 0 && placer.queue.hasBudget(); looks--) {
             rescueSlot = rescueSlot + 1 < table.slots() ? rescueSlot + 1 : 0;
             Route route = table.routeAt(rescueSlot);
             if (route == null || !route.fleeing) {
@@ -92,8 +89,8 @@ final class Migration {
                     || (refuge != null
                             && refuge.link.hasRoom()
                             && refuge.link.delay.outruns(route.link.delay, nowNanos));
-            if (route.fleeing && plan.isPlaced()) {
-                left -= move(plan, refuge, Upset.RESCUED, publisher);
+            if (route.fleeing && (plan.isPlaced() || !plan.queuedToPlace)) {
+                move(plan, refuge, Upset.RESCUED, publisher);
             }
         }
     }
@@ -107,7 +104,7 @@ final class Migration {
                     .forEach(settled::add);
         }
         for (int looks = 0, most = LOOKS_PER_MOVE * budget;
-                slot < table.slots() && budget > 0 && looks < most;
+                slot < table.slots() && budget > 0 && placer.queue.hasBudget() && looks < most;
                 slot++) {
             Route route = table.routeAt(slot);
             if (route == null || settled.contains(route) || table.plan(slot).once) {

@@ -2,6 +2,7 @@ package io.starling.cluster.queries.plans;
 
 import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
+import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.model.Invariant;
 import java.util.Arrays;
 

@@ -10,13 +10,10 @@ import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.hosts.Twins;
 import io.starling.cluster.region.PartIds;
-import java.util.ArrayDeque;
 import java.util.EnumMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
@@ -29,6 +26,7 @@ final class Placer {
 
     final PartTable table = new PartTable();
     final PartSnapshots snapshots = new PartSnapshots(table);
+    final PlacingQueue queue = new PlacingQueue();
     final Backlogs backlogs;
     final Parts parts;
     final FirstResults firstResults;
@@ -39,8 +37,6 @@ final class Placer {
     private final DoubleConsumer replans;
     private final Map<Upset, DoubleConsumer> upsets = new EnumMap<>(Upset.class);
     private final Parts.Router router = this::routeFor;
-    private final ArrayDeque<Plan> waiting = new ArrayDeque<>();
-    private final Set<Plan> awaitingMap = new LinkedHashSet<>();
 
     Placer(Env env, Hosts hosts, Timeline timeline, long heapBytes) {
         backlogs = new Backlogs(heapBytes);
@@ -87,14 +83,7 @@ final class Placer {
 
     void enqueue(Plan plan) {
         plan.enter(Plan.State.WAITING);
-        if (!plan.queuedToPlace) {
-            plan.queuedToPlace = true;
-            if (plan.once) {
-                waiting.addFirst(plan);
-            } else {
-                waiting.addLast(plan);
-            }
-        }
+        queue.add(plan);
     }
 
     /** Takes away all its parts. It is not live. */
@@ -106,32 +95,19 @@ final class Placer {
         plan.charge();
     }
 
-    void onMapChanged() {
-        awaitingMap.stream().filter(plan -> plan.state() == Plan.State.WAITING).forEach(this::enqueue);
-        awaitingMap.clear();
-    }
-
-    /** Forgets plans that have ended while a hole in the map stayed open, and frees idle memory. */
+    /** Forgets plans that have ended while they waited, and frees idle memory. */
     void tidy() {
         backlogs.tidy();
         firstResults.tidy();
-        awaitingMap.removeIf(plan -> plan.state() != Plan.State.WAITING);
+        queue.tidy();
     }
 
-    boolean hasWaiting() {
-        return !waiting.isEmpty();
-    }
-
-    /** Places plans with about this many parts in all. */
-    void placeSome(int mostParts, Consumer<Plan> onPlaced) {
-        for (int left = mostParts; left > 0 && !waiting.isEmpty(); left--) {
-            Plan plan = waiting.remove();
-            plan.queuedToPlace = false;
-            if (plan.state() == Plan.State.WAITING) {
-                place(plan, router);
-                left -= Math.max(0, plan.parts - 1);
-                onPlaced.accept(plan);
-            }
+    /** Places as many plans as the turn's budget allows. */
+    void placeSome(Consumer<Plan> onPlaced) {
+        queue.reviewHosts();
+        for (Plan plan = queue.next(); plan != null; plan = queue.next()) {
+            place(plan, router);
+            onPlaced.accept(plan);
         }
     }
 
@@ -148,10 +124,19 @@ final class Placer {
                 plan.search.isNearest() ? surround(plan) : hosts.map().tile(plan.boxesNeeded());
         if (boxes.isEmpty() || table.size() + boxes.size() > PartIds.SLOTS) {
             clear(plan, Plan.State.WAITING);
-            awaitingMap.add(plan);
+            queue.onPlaced(plan);
+            queue.awaitMap(plan);
             return;
         }
         parts.fit(plan, boxes, routes);
+        queue.onPlaced(plan);
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            if (!table.route(part).link.takesOrders()) {
+                queue.await(table.route(part).link, plan);
+                plan.charge();
+                return;
+            }
+        }
         plan.enter(Plan.State.STARTING);
         if (plan.search.isNearest()) {
             startNearest(plan);

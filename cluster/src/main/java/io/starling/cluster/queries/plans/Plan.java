@@ -148,6 +148,11 @@ public abstract class Plan {
         return search.weight();
     }
 
+    /** Whether its changes name the members that stay. */
+    public final boolean wantsMoves() {
+        return search.moves || search.isNearest() || search.byIds != null;
+    }
+
     /** What it is called in the status. */
     protected abstract String name();
 

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's plans, as their readers and their hosts see them. */
 public final class Plans implements Hosts.Listener {
-    /** A few milliseconds' work. */
-    private static final int PARTS_PER_TURN = 3000;
-
     /** A search that takes more is charged for all its parts before it is let in. */
     private static final long LONG_SEARCH_BYTES = 4096;
 
@@ -175,8 +172,13 @@ public final class Plans implements Hosts.Listener {
 
     @Override
     public void onMapChanged() {
-        placer.onMapChanged();
+        placer.queue.onMapChanged();
         migration.onMapChanged();
+    }
+
+    /** Called in each turn, once its results have been delivered. */
+    public void renewBudget() {
+        placer.queue.renewBudget();
     }
 
     /** Called after the hosts have been judged. */
@@ -186,8 +188,8 @@ public final class Plans implements Hosts.Listener {
 
     /** Places some of the plans that wait, and returns whether more do. */
     public boolean placeSome() {
-        placer.placeSome(PARTS_PER_TURN, publisher::onPlaced);
-        return placer.hasWaiting();
+        placer.placeSome(publisher::onPlaced);
+        return placer.queue.hasDue();
     }
 
     /** Adds to the orders that are about to leave. Returns whether first results will need more cuts. */
@@ -256,9 +258,15 @@ public final class Plans implements Hosts.Listener {
 
     private void loseParts(IntPredicate lost) {
         for (int slot = 0; slot < table.slots(); slot++) {
-            if (table.routeAt(slot) != null && lost.test(slot) && publisher.interrupt(table.plan(slot), Upset.LOST)) {
-                placer.parts.end(slot);
+            if (table.routeAt(slot) != null && lost.test(slot)) {
+                lose(slot);
             }
+        }
+    }
+
+    private void lose(int part) {
+        if (publisher.interrupt(table.plan(part), Upset.LOST)) {
+            placer.parts.end(part);
         }
     }
 
@@ -275,7 +283,7 @@ public final class Plans implements Hosts.Listener {
             }
             case AWAITING_PULL -> placer.firstResults.wantPull(part);
             case PUT_OFF -> publisher.onPutOff(part);
-            case DEAR, EVICTED, REFUSED -> notices.add(new Notice(entry.part(), entry.kind(), entry.measure()));
+            case DEAR, EVICTED, REFUSED, ENDED -> notices.add(new Notice(entry.part(), entry.kind(), entry.measure()));
         }
     }
 
@@ -288,6 +296,7 @@ public final class Plans implements Hosts.Listener {
             case DEAR -> dear.note(table.plan(part), notice.load, env.nanos());
             case EVICTED -> giveWay(part, Resting.Cause.HOST_TIME, notice.load);
             case REFUSED -> giveWay(part, Resting.Cause.HOST_MEMORY, 0);
+            case ENDED -> lose(part);
             case WHOLE, UNFINISHED, AWAITING_PULL, PUT_OFF ->
                 giveWay(placer.snapshots.lastPart(table.plan(part)), Resting.Cause.HOST_LATE, 0);
         }

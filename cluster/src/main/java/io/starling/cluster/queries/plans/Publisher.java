@@ -4,6 +4,8 @@ import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
+import io.starling.cluster.changes.NetChange;
+import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.region.PartialEntries;
@@ -267,7 +269,7 @@ final class Publisher {
             table.apply(part, held);
             usual &= table.isWhole(part) && !table.isDisplaced(part);
             if (merge == null) {
-                netChange.add(held);
+                netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength());
             } else if (!table.isDisplaced(part)) {
                 changeReader.open(held.bytes(), held.changeOffset(), held.changeOffset() + held.changeLength());
                 merge.apply(part, changeReader, Reach.mostMembers(plan.search.k));

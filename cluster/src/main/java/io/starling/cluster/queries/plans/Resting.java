@@ -121,7 +121,9 @@ final class Resting {
     void review(double load, long nowNanos) {
         double given = 0;
         int failures = 0;
-        for (int turns = Math.min(plans.size(), REVIEWS_PER_TURN); turns > 0 && failures < FAILURES_PER_TURN; turns--) {
+        for (int turns = Math.min(plans.size(), REVIEWS_PER_TURN);
+                turns > 0 && failures < FAILURES_PER_TURN && placer.queue.hasBudget();
+                turns--) {
             Plan plan = plans.removeFirst();
             Trouble trouble = plan.trouble;
             if (plan.state() != Plan.State.RESTING || trouble == null) {

@@ -65,6 +65,11 @@ final class Eager implements Progression {
     }
 
     @Override
+    public void setAside(int queries, long nowNanos) {
+        outlet.sendThrough(Long.MAX_VALUE, null, nowNanos);
+    }
+
+    @Override
     public int staleQueries() {
         return toldStale.cardinality();
     }

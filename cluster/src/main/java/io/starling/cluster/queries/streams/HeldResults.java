@@ -6,7 +6,7 @@ import io.starling.api.Fields;
 import io.starling.api.Varints;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.WatchFrame;
-import io.starling.cluster.queries.plans.ProtoBuffer;
+import io.starling.cluster.changes.ProtoBuffer;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class HeldResults {
     /** A frame is about this large at most, and so is a piece of a larger change. */
     private static final int FRAME_BYTES = 512 << 10;
+
+    interface Sink {
+        void add(long snapshot, int number, byte[] change, int offset, int length, boolean more);
+    }
 
     /** Buffers that a gateway's streams share, so that thousands of quiet ones keep none, and a limit on those in use. */
     static final class Spares {
@@ -133,6 +137,28 @@ final class HeldResults {
         Batch batch = batches.remove(0);
         count(-batch.results.size());
         return batch.voidBefore == null ? batch.results : without(batch.results, batch.voidBefore);
+    }
+
+    /** Takes out the results up to a snapshot, oldest first. */
+    void moveThrough(long snapshot, Sink to) {
+        Fields result = new Fields();
+        while (!isEmpty() && oldest() <= snapshot) {
+            long own = oldest();
+            ProtoBuffer frame = take(own);
+            for (Fields field = new Fields(frame.array(), 0, frame.size()); field.next(); ) {
+                field.inside(result).next();
+                int number = (int) result.value();
+                result.next();
+                to.add(
+                        own,
+                        number,
+                        frame.array(),
+                        result.start(),
+                        result.end() - result.start(),
+                        result.end() < field.end());
+            }
+            spares.give(frame);
+        }
     }
 
     private boolean holdsShareOf(long limitBytes) {

@@ -114,6 +114,12 @@ final class InOrder implements Progression {
         return true;
     }
 
+    /** Each of its progresses says all that the earlier ones did. */
+    @Override
+    public void setAside(int queries, long nowNanos) {
+        send(false, queries, nowNanos);
+    }
+
     @Override
     public int staleQueries() {
         return excepted.cardinality();

@@ -1,19 +1,25 @@
 package io.starling.cluster.queries.streams;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.WatchFrame;
+import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.port.QueryPort.Subscriber;
 import io.starling.cluster.queries.hosts.Timeline;
-import io.starling.cluster.queries.plans.ProtoBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The sending side of a stream: its frames, and whether its subscriber keeps up. */
+/**
+ * The sending side of a stream. While its subscriber is slow, results are merged and leave as fast as it reads, so its
+ * queries keep their parts and cost their hosts nothing more.
+ */
 final class Outlet {
-    private static final long BASE_BACKLOG_BYTES = 1 << 20;
+    private static final int BASE_BACKLOG_BYTES = 1 << 20;
     private static final long BACKLOG_BYTES_PER_QUERY = 256;
-    private static final long MOST_ALLOWANCE_BYTES = 256L << 20;
     private static final int RECEIPT_BYTES_PER_FRAME = 512 << 10;
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -23,34 +29,44 @@ final class Outlet {
 
     private final Timeline timeline;
     private final HeldResults.Spares spares;
+    private final LateResults.Shared lateShared;
     private final ProtoBuffer receipts = new ProtoBuffer();
+    /** The progress that a slow subscriber would have been sent in this turn. */
+    private final List<Progress.Builder> withheld = new ArrayList<>(0);
+
+    private @Nullable LateResults late;
     private long limitBytes = BASE_BACKLOG_BYTES;
-
-    /** Whole results since the backlog was last small. Sending them again would not shorten it. */
-    private long allowanceBytes;
-
-    private boolean slow;
     private long readNanos;
     private long lastBacklogBytes;
 
-    Outlet(Subscriber subscriber, Timeline timeline, HeldResults.Spares spares) {
+    Outlet(Subscriber subscriber, Timeline timeline, HeldResults.Spares spares, LateResults.Shared lateShared) {
         this.subscriber = subscriber;
         this.timeline = timeline;
         this.spares = spares;
+        this.lateShared = lateShared;
         results = new HeldResults(spares);
     }
 
-    /** A slow subscriber gets nothing until it has drained. */
     boolean isSlow() {
-        return slow;
+        return late != null;
+    }
+
+    /** Whether there is no memory for more of its results. */
+    boolean isFull() {
+        return results.isFull() || (late != null && late.isFull());
+    }
+
+    /** Whether a progress that is made now will be sent. A slow subscriber gets one for each lap. */
+    boolean takesProgress() {
+        return late == null || (!late.hasSealed() && isDrained());
     }
 
     boolean hasRoomForFirstResults() {
-        return !slow && !results.isHalfFull() && subscriber.backlogBytes() < limitBytes / 4;
+        return hasRoom(limitBytes / 4);
     }
 
     boolean hasRoomForWatches() {
-        return !slow && !results.isHalfFull() && subscriber.backlogBytes() < limitBytes / 2 + allowanceBytes;
+        return receipts.size() < RECEIPT_BYTES_PER_FRAME && hasRoom(limitBytes / 2);
     }
 
     boolean hasNews() {
@@ -61,30 +77,117 @@ final class Outlet {
         return receipts.size() > 0 || results.oldest() <= snapshot;
     }
 
-    void allow(int bytes) {
-        allowanceBytes = Math.min(MOST_ALLOWANCE_BYTES, allowanceBytes + bytes);
-    }
-
     /** It goes with the next frame, whose reader takes the receipts first. */
     void add(Receipt receipt) {
         receipts.beginField(WatchFrame.RECEIPTS_FIELD_NUMBER, receipt.getSerializedSize());
         receipts.append(receipt.toByteString());
-        if (receipts.size() >= RECEIPT_BYTES_PER_FRAME) {
+        if (receipts.size() >= RECEIPT_BYTES_PER_FRAME && late == null) {
             send(spares.take(), WatchFrame.newBuilder());
         }
     }
 
-    /** Sends the results up to a snapshot, each in a frame that names its own, and then any progress at it. */
+    /** Nothing more may be said of the query that has had this number. */
+    void discard(int number) {
+        results.discard(number);
+        if (late != null) {
+            late.discard(number);
+        }
+    }
+
+    void close() {
+        results.clear();
+        if (late != null) {
+            late.close();
+            late = null;
+        }
+    }
+
+    /** Sends the results up to a snapshot, and then any progress at it. */
     void sendThrough(long snapshot, Progress.@Nullable Builder progress, long nowNanos) {
+        if (late == null) {
+            send(results, snapshot, progress, nowNanos);
+            return;
+        }
+        results.moveThrough(snapshot, late);
+        if (progress != null) {
+            withheld.add(progress.setSnapshot(snapshot));
+        }
+    }
+
+    /** Looks at the subscriber's backlog before some frames are sent. */
+    void checkBacklog(int queries, IntPredicate wantsMoves, long nowNanos) {
+        limitBytes = BASE_BACKLOG_BYTES + BACKLOG_BYTES_PER_QUERY * queries;
+        long backlogBytes = subscriber.backlogBytes();
+        boolean reads = backlogBytes < lastBacklogBytes;
+        lastBacklogBytes = backlogBytes;
+        if (late == null || reads || isDrained()) {
+            readNanos = nowNanos;
+        }
+        if (!Boolean.getBoolean("queue") && late == null && backlogBytes > limitBytes) {
+            late = new LateResults(lateShared, receipts, wantsMoves);
+        }
+    }
+
+    /** Ends the turn that {@link #checkBacklog} began. A slow subscriber that has read nearly all gets some more. */
+    void catchUp(long nowNanos) {
+        LateResults owed = late;
+        if (owed != null && isDrained()) {
+            if (!owed.hasSealed()) {
+                owed.seal(withheld);
+            }
+            sendSome(owed, nowNanos);
+            late = owed.isEmpty() ? null : owed;
+        }
+        withheld.clear();
+    }
+
+    boolean hasStoppedReading(long nowNanos) {
+        return isSlow() && nowNanos - readNanos >= STUCK_NANOS;
+    }
+
+    private boolean isDrained() {
+        return lastBacklogBytes < BASE_BACKLOG_BYTES / 4;
+    }
+
+    /** New queries wait behind the results of those that run. A slow stream starts some each time that it has drained. */
+    private boolean hasRoom(long mostBytes) {
+        return !results.isHalfFull() && !isFull() && (isSlow() ? isDrained() : subscriber.backlogBytes() < mostBytes);
+    }
+
+    private void sendSome(LateResults owed, long nowNanos) {
+        ByteString sealedReceipts = owed.takeReceipts();
+        if (!sealedReceipts.isEmpty()) {
+            subscriber.frame(sealedReceipts);
+        }
+        var some = new HeldResults(spares);
+        List<Progress.Builder> progress = owed.takeSome(some, BASE_BACKLOG_BYTES);
+        while (!some.isEmpty()) {
+            send(some, some.oldest(), null, nowNanos);
+        }
+        for (int i = 0; i < progress.size(); i++) {
+            Progress.Builder each = progress.get(i);
+            // One that has turned stale while it waited would say so of all queries.
+            if (timeline.isStale(each.getSnapshot(), nowNanos)
+                    && !timeline.isStale(progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
+                progress.get(i + 1).addAllExcept(each.getExceptList());
+            } else {
+                send(some, each.getSnapshot(), each, nowNanos);
+            }
+        }
+    }
+
+    /** Each result goes in a frame that names its own snapshot. */
+    private void send(HeldResults from, long snapshot, Progress.@Nullable Builder progress, long nowNanos) {
         boolean last = false;
-        while (!last && (progress != null || results.oldest() <= snapshot)) {
-            long own = Math.min(snapshot, results.oldest());
-            ProtoBuffer frame = results.take(own);
+        while (!last && (progress != null || from.oldest() <= snapshot)) {
+            long own = Math.min(snapshot, from.oldest());
+            ProtoBuffer frame = from.take(own);
             WatchFrame.Builder rest =
                     WatchFrame.newBuilder().setSnapshot(own).setStale(timeline.isStale(own, nowNanos));
-            last = own == snapshot && results.oldest() > snapshot;
+            last = own == snapshot && from.oldest() > snapshot;
             if (last && progress != null) {
                 long pong = pings.pong(timeline.answersPingsThrough(snapshot, nowNanos));
+                progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(nowNanos));
                 rest.setProgress(
                         progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pong));
             }
@@ -92,28 +195,11 @@ final class Outlet {
         }
     }
 
-    /** Looks at the subscriber's backlog before some frames are sent. */
-    void checkBacklog(int queries, long nowNanos) {
-        limitBytes = BASE_BACKLOG_BYTES + BACKLOG_BYTES_PER_QUERY * queries;
-        long backlogBytes = subscriber.backlogBytes();
-        if (!slow || backlogBytes < lastBacklogBytes) {
-            readNanos = nowNanos;
-        }
-        lastBacklogBytes = backlogBytes;
-        boolean drained = backlogBytes < BASE_BACKLOG_BYTES / 4;
-        slow = slow ? !drained : backlogBytes > limitBytes + allowanceBytes;
-        if (drained) {
-            allowanceBytes = Math.min(allowanceBytes, results.bytes());
-        }
-    }
-
-    boolean hasStoppedReading(long nowNanos) {
-        return slow && nowNanos - readNanos >= STUCK_NANOS;
-    }
-
     private void send(ProtoBuffer frame, WatchFrame.Builder rest) {
-        frame.append(receipts.array(), 0, receipts.size());
-        receipts.clear((int) Math.min(RECEIPT_BYTES_PER_FRAME, limitBytes - BASE_BACKLOG_BYTES));
+        if (late == null) {
+            frame.append(receipts.array(), 0, receipts.size());
+            receipts.clear((int) Math.min(RECEIPT_BYTES_PER_FRAME, limitBytes - BASE_BACKLOG_BYTES));
+        }
         frame.append(rest.build().toByteString());
         subscriber.frame(frame.view());
         spares.give(frame);

@@ -16,6 +16,9 @@ sealed interface Progression permits InOrder, Eager {
      */
     boolean send(boolean overdue, int queries, long nowNanos);
 
+    /** Hands the outlet what results it can, while no progress would reach the subscriber. */
+    void setAside(int queries, long nowNanos);
+
     /** How many queries the subscriber has been told are stale by themselves. */
     int staleQueries();
 

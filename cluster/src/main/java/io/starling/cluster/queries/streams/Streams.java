@@ -56,6 +56,7 @@ public final class Streams {
     private final Plans plans;
     private final Watches watches;
     private final HeldResults.Spares spares;
+    private final LateResults.Shared lateShared;
 
     /** In the order of their last progress. */
     private final ObjectLinkedOpenHashSet<WatchStream> open = new ObjectLinkedOpenHashSet<>();
@@ -81,6 +82,7 @@ public final class Streams {
         this.barrier = barrier;
         watches = new Watches(plans, new QueryRoom(env.room(), heapBytes / HEAP_PARTS_FOR_QUERIES));
         spares = new HeldResults.Spares(heapBytes / HEAP_PARTS_FOR_HELD_RESULTS);
+        lateShared = new LateResults.Shared(heapBytes / HEAP_PARTS_FOR_HELD_RESULTS);
         mostOperationBytes = heapBytes / HEAP_PARTS_FOR_OPERATIONS;
         freshnessSeconds = env.meters()
                 .histogram(
@@ -222,7 +224,8 @@ public final class Streams {
     }
 
     WatchStream open(QueryPort.Subscriber subscriber, Inbox inbox, long nowNanos) {
-        WatchStream stream = new WatchStream(this, new Outlet(subscriber, timeline, spares), inbox, timeline, nowNanos);
+        WatchStream stream =
+                new WatchStream(this, new Outlet(subscriber, timeline, spares, lateShared), inbox, timeline, nowNanos);
         open.addAndMoveToFirst(stream);
         waiting.add(stream);
         return stream;
@@ -249,7 +252,7 @@ public final class Streams {
             stream.inbox.hold(
                     -stream.operations.stream().mapToLong(CheckedOp::heapBytes).sum());
             stream.operations.clear();
-            stream.outlet.results.clear();
+            stream.outlet.close();
             open.remove(stream);
             waiting.remove(stream);
             closing.add(stream);
@@ -268,22 +271,24 @@ public final class Streams {
         if (stream.closed || !barrier.hasPassed(stream.openedNanos)) {
             return;
         }
-        boolean wasSlow = stream.outlet.isSlow();
-        stream.outlet.checkBacklog(stream.queries(), nowNanos);
-        if (stream.outlet.isSlow()) {
-            if (!wasSlow) {
-                LOG.info("A subscriber with {} queries reads too slowly, and must catch up", stream.queries());
-            }
-            return;
+        Outlet outlet = stream.outlet;
+        boolean wasSlow = outlet.isSlow();
+        outlet.checkBacklog(stream.queries(), stream.wantsMoves, nowNanos);
+        if (outlet.isSlow() && !wasSlow) {
+            LOG.info("A subscriber with {} queries reads too slowly, and gets their changes merged", stream.queries());
         }
         if (!stream.leftBehind.isEmpty()) {
             waiting.add(stream);
         }
-        if (stream.progression.send(nowNanos - stream.progressNanos >= HEARTBEAT_NANOS, stream.queries(), nowNanos)) {
+        boolean overdue = outlet.isSlow() || nowNanos - stream.progressNanos >= HEARTBEAT_NANOS;
+        if (!outlet.takesProgress()) {
+            stream.progression.setAside(stream.queries(), nowNanos);
+        } else if (stream.progression.send(overdue, stream.queries(), nowNanos)) {
             stream.progressNanos = nowNanos;
             open.addAndMoveToLast(stream);
             freshnessSeconds.accept(timeline.ageNanos(stream.progression.snapshot(), nowNanos) / 1e9);
         }
+        outlet.catchUp(nowNanos);
     }
 
     /** Returns how much it did, which is about the share or less. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One subscriber's standing queries. */
@@ -31,8 +32,10 @@ final class WatchStream implements Audience {
     /** Operations that wait for their read barrier, or for their turn. */
     final ArrayDeque<CheckedOp> operations = new ArrayDeque<>(1);
 
-    /** The numbers of queries that lost their plan while the subscriber was slow. */
+    /** The numbers of queries that lost their plan while there was no memory for their results. */
     final IntLinkedOpenHashSet leftBehind = new IntLinkedOpenHashSet(0);
+
+    final IntPredicate wantsMoves = number -> numbered(number).wantsMoves();
 
     Progression progression;
     long progressNanos;
@@ -104,7 +107,7 @@ final class WatchStream implements Audience {
         query.forgetResult();
         coverage.gaps.remove(query.number);
         progression.forget(query.number);
-        outlet.results.discard(query.number);
+        outlet.discard(query.number);
         if (!leftBehind.isEmpty()) {
             leftBehind.remove(query.number);
         }
@@ -131,7 +134,6 @@ final class WatchStream implements Audience {
     }
 
     void onCatchingUp(int number, long snapshot, byte[] change, int offset, int length, boolean more, boolean first) {
-        outlet.allow(length);
         if (more) {
             coverage.gaps.onPiece(number);
         }
@@ -162,7 +164,7 @@ final class WatchStream implements Audience {
 
     @Override
     public boolean isReading() {
-        return !closed && !outlet.isSlow() && !outlet.results.isFull();
+        return !closed && !outlet.isFull();
     }
 
     @Override

@@ -1,4 +1,4 @@
-package io.starling.cluster.queries.plans;
+package io.starling.cluster.changes;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;

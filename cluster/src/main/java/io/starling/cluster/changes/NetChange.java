@@ -1,20 +1,22 @@
-package io.starling.cluster.queries.plans;
+package io.starling.cluster.changes;
 
 import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
-import io.starling.cluster.region.PartIds;
-import io.starling.cluster.region.PartialEntries;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Folds the entries of an area's parts into one change, without knowing its members. The parts stood at one snapshot
- * before the entries and stand at one after them, so an object was in one part at most, and is in one at most. A key
+ * Folds the changes of a result's parts into one, without knowing its members. The parts stood at one snapshot
+ * before the changes and stand at one after them, so an object was in one part at most, and is in one at most. A key
  * names one object throughout, since the ledger uses a key again only long after its object has gone.
  */
-final class NetChange {
+public final class NetChange {
+    /** A change that is a reset begins with that field. */
+    private static final int RESET_BYTES = 2;
+
     private static final int NO_PART = -1;
 
     /** A table left larger than this would cost a cache miss for each key of the many small folds. */
@@ -39,42 +41,50 @@ final class NetChange {
         int end;
     }
 
-    private final PartialEntries.Reader entry = new PartialEntries.Reader();
     private final ChangeReader reader = new ChangeReader();
 
-    /** Each entry's part, then its position, so that they sort part by part in the order in which they came. */
+    /** Each change's part, then its place among the bounds, so that they sort part by part in the order in which they came. */
     private final LongArrayList entries = new LongArrayList();
 
+    private final IntArrayList bounds = new IntArrayList();
     private final Int2IntOpenHashMap fateByKey = new Int2IntOpenHashMap();
     private final List<Fate> fates = new ArrayList<>();
     private int count;
 
-    NetChange() {
+    public NetChange() {
         fateByKey.defaultReturnValue(-1);
     }
 
-    /** All the entries of one fold lie in one array. */
-    void add(PartialEntries.Reader added) {
-        if (added.changeLength() > 0) {
-            entries.add((long) PartIds.slot(added.part()) << Integer.SIZE | added.position());
+    public static boolean isReset(byte[] change, int offset, int length) {
+        return length > 0 && change[offset] == Change.RESET_FIELD_NUMBER << 3;
+    }
+
+    /** All the changes of one fold lie in one array. */
+    public void add(int part, int from, int to) {
+        if (to > from) {
+            entries.add((long) part << Integer.SIZE | bounds.size());
+            bounds.add(from);
+            bounds.add(to);
         }
     }
 
-    /** Leaves out the parts' resets, and writes nothing if the entries cancel out. */
-    void fold(byte[] bytes, boolean moves, ProtoBuffer change) {
+    /** Leaves out the parts' resets, and writes nothing if the changes cancel out. */
+    public void fold(byte[] bytes, boolean moves, ProtoBuffer change) {
         if (entries.size() == 1) {
-            entry.at(bytes, (int) entries.popLong());
-            int skipped = entry.isReset() ? PartialEntries.RESET_BYTES : 0;
-            change.append(bytes, entry.changeOffset() + skipped, entry.changeLength() - skipped);
+            int from = bounds.getInt(0);
+            int to = bounds.getInt(1);
+            from += isReset(bytes, from, to - from) ? RESET_BYTES : 0;
+            change.append(bytes, from, to - from);
+            clear();
             return;
         }
         entries.unstableSort(null);
         for (int i = 0; i < entries.size(); i++) {
-            entry.at(bytes, (int) entries.getLong(i));
-            reader.open(bytes, entry.changeOffset(), entry.changeOffset() + entry.changeLength());
+            int at = (int) entries.getLong(i);
+            reader.open(bytes, bounds.getInt(at), bounds.getInt(at + 1));
             while (reader.next()) {
                 if (reader.step() != ChangeReader.Step.RESET) {
-                    note(PartIds.slot(entry.part()));
+                    note((int) (entries.getLong(i) >>> Integer.SIZE));
                 }
             }
         }
@@ -98,6 +108,7 @@ final class NetChange {
         }
         count = 0;
         entries.clear();
+        bounds.clear();
     }
 
     private void note(int part) {
