@@ -487,5 +487,6 @@ components:
         left: {type: array, items: {$ref: "#/components/schemas/Id"}}
         progress: {$ref: "#/components/schemas/Snapshot"}
         except: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        everywhere: {type: boolean}
         pong: {$ref: "#/components/schemas/Count"}
         error: {type: string}

@@ -67,6 +67,18 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         await until(lambda: small.result)
         self.assertEqual(self.streams, 1)
 
+    async def test_a_stale_node_is_left_only_if_another_may_be_fresh(self):
+        async def on_line(line, socket, _):
+            if line["op"] == "ping":
+                pings.append(self.streams)
+                await socket.send_json({**progress_of(line), "stale": True, "everywhere": len(pings) < 30})
+
+        pings = []
+        starling = await self.connect(on_line, patience=2)
+        starling.watch(SMALL)
+        await until(lambda: self.streams > 1)
+        self.assertGreaterEqual(pings.count(1), 30)
+
     async def lines_of_changes_sat_through(self, *unanswered):
         async def on_line(line, socket, transport):
             if line["op"] == "watch" and "circle" in line and self.streams == 1:

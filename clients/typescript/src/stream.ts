@@ -20,7 +20,7 @@ const LEAST_TRIES_FOR_ROOM = 3;
 /** In search of room for a watch, it goes round the servers once in this time. */
 const SEARCH_MS = 30_000;
 
-type ProgressLine = { progress: number; stale: boolean; except: string[]; pong?: number };
+type ProgressLine = { progress: number; stale: boolean; except: string[]; everywhere?: true; pong?: number };
 type QueryLine = { query: string; version?: number } & (
   SentResult | { error: string; noRoom?: true } | { accepted: true }
 );
@@ -197,7 +197,7 @@ export class Stream {
     this.#send(JSON.stringify({ op: 'ping', token: this.#tokens }));
   }
 
-  /** Returns whether the stream is fresh. */
+  /** Returns whether this node does as well as any could. */
   #onProgress(line: ProgressLine): boolean {
     const sentAt = line.stale ? -Infinity : (this.#pingTimes.get(line.pong ?? 0) ?? -Infinity);
     this.#progress = { snapshot: line.progress, freshUntil: sentAt + FRESH_MS, lagging: new Set(line.except) };
@@ -208,7 +208,7 @@ export class Stream {
       this.#patienceMs = this.#nodes.patienceMs;
       this.#pauseMs = PAUSE_MS;
     }
-    return fresh;
+    return fresh || line.everywhere === true;
   }
 
   #isFirstResult(line: Line): boolean {

@@ -67,6 +67,16 @@ test('a result may take longer than the patience while its bytes come', async (c
   assert.equal(node.streams, 1);
 });
 
+test('a stale node is left only if another may be fresh', async (context) => {
+  let pings = 0;
+  const node = await connect(context, { patienceMs: 2000 }, (line, send) => {
+    if (line.op === 'ping' && node.streams === 1) send({ ...progressOf(line), stale: true, everywhere: ++pings < 30 });
+  });
+  node.starling.watch(SMALL);
+  await until(() => node.streams > 1);
+  assert.ok(pings >= 30, `left after ${pings} pings`);
+});
+
 async function linesOfChangesSatThrough(context, ...unanswered) {
   let end;
   const ended = new Promise((resolve) => (end = resolve));

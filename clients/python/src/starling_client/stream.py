@@ -193,7 +193,7 @@ class Stream:
             pass  # The reader meets the same failure.
 
     def _on_progress(self, line: dict[str, Any]) -> bool:
-        """Returns whether the stream is fresh."""
+        """Returns whether this node does as well as any could."""
         sent_at = -math.inf if line["stale"] else self._ping_times.get(line.get("pong", 0), -math.inf)
         self._progress = Progress(line["progress"], sent_at + FRESH_SECONDS, frozenset(line["except"]))
         for state in self._watches.values():
@@ -203,7 +203,7 @@ class Stream:
             self._no_room_times.clear()
         if fresh and (not self._awaited or time.monotonic() - self._opened_at >= PROVEN_SECONDS):
             self._patience, self._pause = self._nodes.patience, PAUSE_SECONDS
-        return fresh
+        return fresh or line.get("everywhere", False)
 
     def _is_first_result(self, line: dict[str, Any]) -> bool:
         state = self._watches.get(line.get("query", ""))

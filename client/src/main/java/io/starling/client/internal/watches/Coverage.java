@@ -67,6 +67,11 @@ final class Coverage {
         return allMarked;
     }
 
+    /** The newest snapshot at which progress has called any query exact, or 0. */
+    long newest() {
+        return claims.isEmpty() ? 0 : claims.get(0).snapshot;
+    }
+
     boolean isMarked(int number) {
         return allMarked || marked.get(number);
     }

@@ -114,11 +114,16 @@ final class Results {
     }
 
     void tell() {
+        tell(true);
+    }
+
+    /** @param mayBeFresh false if the untold results are sure to be stale, which spares a look at each one's query */
+    void tell(boolean mayBeFresh) {
         for (LazyChanges changes : untold) {
             ShownResult shown = changes.after;
             shown.untold = false;
             if (!shown.closed) {
-                if (shown.toldStale && !shown.query.isStale()) {
+                if (mayBeFresh && shown.toldStale && !shown.query.isStale()) {
                     shown.sawFresh = true;
                     recheck(shown.query);
                 }

@@ -211,13 +211,16 @@ final class WatchStream extends Link {
                 onPong(frame.progress);
             }
         }
+        boolean mayBeFresh = !frame.stale
+                && !coverage.isAllMarked()
+                && Math.max(frame.snapshot, coverage.newest()) >= watcher.freshness.floor(loop.now());
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
             @Nullable ShownResult[] group = prefetcher.fetch(frame, byNumber);
             unreportedResults += group.length;
-            for (int next = 0; next < group.length; results.tell()) {
+            for (int next = 0; next < group.length; results.tell(mayBeFresh)) {
                 synchronized (watcher.resultLock) {
-                    next = apply(group, next);
+                    next = apply(group, next, mayBeFresh);
                 }
             }
         }
@@ -277,7 +280,7 @@ final class WatchStream extends Link {
     }
 
     /** Stops before a query that has an untold result, whose members must stay as they are. Returns where it stopped. */
-    private int apply(@Nullable ShownResult[] group, int first) {
+    private int apply(@Nullable ShownResult[] group, int first, boolean mayBeFresh) {
         for (int index = first; index < group.length; index++) {
             ShownResult shown = group[index];
             if (shown == null) {
@@ -295,7 +298,7 @@ final class WatchStream extends Link {
             if (frame.stale) {
                 coverage.setMarked(frame.numbers[index], true);
             }
-            if (frame.stale || shown.toldStale) {
+            if (shown.toldStale ? mayBeFresh : frame.stale) {
                 results.recheck(shown.query);
             }
         }

@@ -41,6 +41,7 @@ final class WatchLines {
     private static final byte[] PROGRESS = ascii("{\"progress\":");
     private static final byte[] STALE = ascii(",\"stale\":true,\"except\":[");
     private static final byte[] FRESH = ascii(",\"stale\":false,\"except\":[");
+    private static final byte[] EVERYWHERE = ascii(",\"everywhere\":true");
     private static final byte[] PONG = ascii(",\"pong\":");
 
     /** What the reader asked for, in its order. The gateway answers only watches, and the rest wait behind them. */
@@ -272,6 +273,9 @@ final class WatchLines {
             }
         }
         ByteBuilder line = output.next().add(']');
+        if (progress.getEverywhere()) {
+            line.add(EVERYWHERE);
+        }
         Long pong = pings.pong(progress.getPong());
         if (pong != null) {
             line.add(PONG).whole(pong);
