@@ -125,7 +125,7 @@ final class FrameSender {
     }
 
     private boolean mayPost() {
-        return Boolean.getBoolean("queue") || begun || (late.isEmpty() && hasRoom());
+        return begun || (late.isEmpty() && hasRoom());
     }
 
     private boolean hasRoom() {

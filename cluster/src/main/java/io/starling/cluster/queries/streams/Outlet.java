@@ -123,7 +123,7 @@ final class Outlet {
         if (late == null || reads || isDrained()) {
             readNanos = nowNanos;
         }
-        if (!Boolean.getBoolean("queue") && late == null && backlogBytes > limitBytes) {
+        if (late == null && backlogBytes > limitBytes) {
             late = new LateResults(lateShared, receipts, wantsMoves);
         }
     }
