@@ -1,4 +1,5 @@
 import com.google.protobuf.ByteString;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -69,9 +70,8 @@ final class MadeUpResults {
 
     private ByteString finish(WatchFrame.Builder frame) {
         snapshot += 8000;
-        return frame.setSnapshot(snapshot)
-                .setProgress(Progress.newBuilder().setSnapshot(snapshot))
-                .build()
+        return PackedResults.pack(frame.setSnapshot(snapshot)
+                .setProgress(Progress.newBuilder().setSnapshot(snapshot)))
                 .toByteString();
     }
 

@@ -11,16 +11,19 @@ import java.util.Arrays;
  *
  * <p>A header is followed by each slot's key, and then by the slots. A member takes the first free slot from its key's
  * home on, and never moves. A change says whether its key is a member, so a search needs no free slot to stop at, and a
- * leaver only clears its key. A slot has a column for the id and one for the other fields, each led by its length.
+ * leaver only clears its key. A slot holds the kept report, a byte for the length of the state, the id and the state.
  */
 final class Block {
     static final int MOST_SLOTS = 512;
     static final int ABSENT = -1;
 
-    /** Longer fields are kept elsewhere, so that one member with many tags does not widen every slot. */
-    static final int MOST_INLINE_BYTES = 247;
+    /** A longer state is kept elsewhere, so that one member with many tags does not widen every slot. */
+    static final int MOST_INLINE_BYTES = 200;
 
     static final int KEPT_APART = 255;
+    // Within a slot.
+    static final int STATE_BYTES = PackedMember.KEPT_REPORT_BYTES;
+    static final int ID = STATE_BYTES + 1;
 
     /** No member has this key. */
     static final int NO_KEY = Integer.MIN_VALUE;
@@ -30,31 +33,31 @@ final class Block {
 
     private static final int SIZE = 0;
     private static final int CAPACITY = 2;
-    private static final int ID_WIDTH = 4;
-    private static final int REST_WIDTH = 5;
+    private static final int WIDTH = 4;
     private static final int DEPTH = 6;
     private static final int SHARED = 7;
     private static final int KEYS = 8;
 
     private Block() {}
 
-    /** The widths are rounded up, since a number that grows by a byte should not cost another array. */
-    static byte[] create(int capacity, int idWidth, int restWidth, int depth) {
-        int ids = (idWidth + 7) & -8;
-        int rests = (restWidth + 7) & -8;
-        byte[] block = new byte[keyAt(capacity) + capacity * (ids + rests)];
+    /** The width is rounded up, since a member that grows by a byte should not cost another array. */
+    static byte[] create(int capacity, int leastWidth, int depth) {
+        int width = (leastWidth + 7) & -8;
+        byte[] block = new byte[keyAt(capacity) + capacity * width];
         CHAR.set(block, CAPACITY, (char) capacity);
-        block[ID_WIDTH] = (byte) ids;
-        block[REST_WIDTH] = (byte) rests;
+        CHAR.set(block, WIDTH, (char) width);
         block[DEPTH] = (byte) depth;
         return block;
     }
 
-    /** Copies a member into a block that has room for it, and columns as wide. */
+    /** The width of slot that a member needs. */
+    static int widthFor(int idBytes, int stateBytes) {
+        return ID + idBytes + (stateBytes > MOST_INLINE_BYTES ? 0 : stateBytes);
+    }
+
+    /** Copies a member into a block that has room for it, and slots as wide. */
     static void copy(byte[] from, int slot, byte[] to) {
-        int target = take(to, key(from, slot));
-        System.arraycopy(from, idAt(from, slot), to, idAt(to, target), idWidth(from));
-        System.arraycopy(from, restAt(from, slot), to, restAt(to, target), restWidth(from));
+        System.arraycopy(from, slotAt(from, slot), to, slotAt(to, take(to, key(from, slot))), width(from));
     }
 
     static int size(byte[] block) {
@@ -70,12 +73,8 @@ final class Block {
         return size(block) >= capacity(block) - capacity(block) / 8;
     }
 
-    static int idWidth(byte[] block) {
-        return block[ID_WIDTH];
-    }
-
-    static int restWidth(byte[] block) {
-        return Byte.toUnsignedInt(block[REST_WIDTH]);
+    static int width(byte[] block) {
+        return (char) CHAR.get(block, WIDTH);
     }
 
     /** How many leading bits the hashes of all its keys have in common. */
@@ -140,12 +139,8 @@ final class Block {
         return KEYS + slot * Integer.BYTES;
     }
 
-    static int idAt(byte[] block, int slot) {
-        return keyAt(capacity(block)) + slot * (idWidth(block) + restWidth(block));
-    }
-
-    static int restAt(byte[] block, int slot) {
-        return idAt(block, slot) + idWidth(block);
+    static int slotAt(byte[] block, int slot) {
+        return keyAt(capacity(block)) + slot * width(block);
     }
 
     private static int firstWith(byte[] block, int key, int home) {

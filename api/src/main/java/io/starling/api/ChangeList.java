@@ -1,40 +1,30 @@
 package io.starling.api;
 
-import com.google.protobuf.WireFormat;
-import io.starling.api.v1.Change;
-import io.starling.api.v1.Member;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Some encoded {@link Change}s from one array, taken apart into entries where they lie. With the keys known in advance,
+ * Some packed changes from one array, taken apart into entries where they lie. With the keys known in advance,
  * {@link Members} can fetch the memory for many changes together. It is used again and again, and allocates nothing.
  */
 public final class ChangeList {
-    static final int LEFT = 0;
-    static final int ENTERED = 1;
-    static final int MOVED = 2;
+    static final int LEFT = PackedMember.LEFT;
+    static final int ENTERED = PackedMember.ENTERED;
+    static final int MOVED = PackedMember.MOVED;
 
-    // An entry is six ints. One that has no id has an empty one at its start. A leaver's START is the slot that it
-    // freed.
+    // An entry's ints. The state follows the id, which may be empty. A leaver's ID is the slot that it freed.
     private static final int KIND = 0;
     private static final int KEY = 1;
-    private static final int START = 2;
-    private static final int ID_FIELD_START = 3;
-    private static final int ID_FIELD_END = 4;
-    private static final int END = 5;
-    private static final int INTS = 6;
-
-    private static final int LEFT_TAG = Change.LEFT_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    private static final int ENTERED_TAG = Change.ENTERED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    private static final int MOVED_TAG = Change.MOVED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-    private static final int KEY_TAG = Member.KEY_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
-    private static final int ID_TAG = Member.ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+    private static final int ID = 2;
+    private static final int STATE = 3;
+    private static final int END = 4;
+    private static final int INTS = 5;
 
     final MembersPrefetcher prefetcher = new MembersPrefetcher();
     private final ChangeReader change = new ChangeReader();
     private byte[] bytes = {};
     private int[] entries = new int[16 * INTS];
+    private byte[] reports = new byte[16 * PackedMember.KEPT_REPORT_BYTES];
     private int entryCount;
 
     /** Each change's first entry, and then the end of the last. */
@@ -55,37 +45,21 @@ public final class ChangeList {
         return size;
     }
 
-    /** Starts another change, which is empty. */
-    public void begin() {
+    /** Adds the packed change that lies here, and holds at the snapshot. */
+    public void add(int from, int to, long snapshot) {
         if (size + 1 == firstEntries.length) {
             firstEntries = Arrays.copyOf(firstEntries, 2 * size);
             resets = Arrays.copyOf(resets, 2 * size);
             counts = Arrays.copyOf(counts, 2 * size);
         }
-        counts[size] = ChangeReader.NO_COUNT;
-        resets[size] = false;
-        firstEntries[++size] = entryCount;
-    }
-
-    /** Adds to the newest change. Protobuf lets a message come in several parts, which count as joined. */
-    public void read(int from, int to) {
-        int unusual = readUsual(from, to);
-        if (unusual < to) {
-            readAny(unusual, to);
-        }
-        firstEntries[size] = entryCount;
-    }
-
-    private void readAny(int from, int to) {
-        for (change.open(bytes, from, to); change.next(); ) {
-            switch (change.step()) {
-                case RESET -> resets[size - 1] = true;
-                case LEFT -> addEntry(LEFT, change.key(), 0, 0, 0, 0);
-                case ENTERED -> addMember(ENTERED);
-                case MOVED -> addMember(MOVED);
+        for (change.open(bytes, from, to, snapshot); change.next(); ) {
+            if (change.kind() != PackedMember.RESET) {
+                addEntry(change.kind(), change.member());
             }
         }
-        counts[size - 1] = Math.max(counts[size - 1], change.count());
+        resets[size] = ChangeReader.isReset(bytes, from, to - from);
+        counts[size] = change.count();
+        firstEntries[++size] = entryCount;
     }
 
     /** Whether a change applies to an empty result. */
@@ -126,100 +100,69 @@ public final class ChangeList {
     }
 
     int freedSlot(int entry) {
-        return entries[entry * INTS + START];
+        return entries[entry * INTS + ID];
     }
 
     void setFreedSlot(int entry, int slot) {
-        entries[entry * INTS + START] = slot;
+        entries[entry * INTS + ID] = slot;
     }
 
-    /** An id's field less its tag, which leaves a byte for the length and then the id. */
-    int idColumnLength(int entry) {
-        return entries[entry * INTS + ID_FIELD_END] - entries[entry * INTS + ID_FIELD_START] - 1;
+    /** With the byte for its length. */
+    int idBytes(int entry) {
+        return entries[entry * INTS + STATE] - entries[entry * INTS + ID];
     }
 
-    void copyIdColumn(int entry, byte[] target, int at) {
-        System.arraycopy(bytes, entries[entry * INTS + ID_FIELD_START] + 1, target, at, idColumnLength(entry));
+    /** 0 for a lean move. */
+    int stateBytes(int entry) {
+        return entries[entry * INTS + END] - entries[entry * INTS + STATE];
     }
 
-    boolean hasId(int entry, byte[] column, int at) {
-        int from = entries[entry * INTS + ID_FIELD_START] + 1;
-        return Arrays.equals(bytes, from, entries[entry * INTS + ID_FIELD_END], column, at, at + 1 + column[at]);
+    void copyReport(int entry, byte[] target, int at) {
+        System.arraycopy(reports, entry * PackedMember.KEPT_REPORT_BYTES, target, at, PackedMember.KEPT_REPORT_BYTES);
     }
 
-    /** The length of a member's fields other than its id. */
-    int restLength(int entry) {
-        return entries[entry * INTS + END] - entries[entry * INTS + START] - idColumnLength(entry) - 1;
+    /** Copies so many bytes from the start of the id on. */
+    void copyIdAndState(int entry, byte[] target, int at, int length) {
+        System.arraycopy(bytes, entries[entry * INTS + ID], target, at, length);
     }
 
-    void copyRest(int entry, byte[] target, int at) {
-        int start = entries[entry * INTS + START];
-        int beforeId = entries[entry * INTS + ID_FIELD_START] - start;
-        int afterId = entries[entry * INTS + ID_FIELD_END];
-        if (beforeId > 0) {
-            System.arraycopy(bytes, start, target, at, beforeId);
-        }
-        System.arraycopy(bytes, afterId, target, at + beforeId, entries[entry * INTS + END] - afterId);
+    byte[] state(int entry) {
+        return Arrays.copyOfRange(bytes, entries[entry * INTS + STATE], entries[entry * INTS + END]);
     }
 
-    byte[] rest(int entry) {
-        byte[] rest = new byte[restLength(entry)];
-        copyRest(entry, rest, 0);
-        return rest;
+    boolean hasId(int entry, byte[] block, int at) {
+        return Arrays.equals(
+                bytes, entries[entry * INTS + ID], entries[entry * INTS + STATE], block, at, at + 1 + block[at]);
     }
 
-    /**
-     * Reads fields for as long as they are short and laid out as the servers write them, and returns where it stopped.
-     * That takes half of the general reader's time.
-     */
-    private int readUsual(int from, int to) {
-        byte[] in = bytes;
-        int at = from;
-        // A key is read as eight bytes, which must not pass the array's end.
-        while (at + 2 < to && at + 3 + Long.BYTES <= in.length) {
-            int tag = in[at];
-            int start = at + 2;
-            int end = start + in[at + 1];
-            if (end <= start || end > to) {
-                break;
-            } else if (tag == LEFT_TAG) {
-                long word = Varints.word(in, start);
-                if (start + Varints.length(word) != end) {
-                    break;
-                }
-                addEntry(LEFT, Varints.intValue(word), 0, 0, 0, 0);
-            } else {
-                long word = Varints.word(in, start + 1);
-                int id = start + 1 + Varints.length(word);
-                if (in[start] != KEY_TAG || id + ChangeReader.ID_HEADER_BYTES > end) {
-                    break;
-                } else if (tag == MOVED_TAG) {
-                    addEntry(MOVED, Varints.intValue(word), start, start, start, end);
-                } else if (tag == ENTERED_TAG && in[id] == ID_TAG && in[id + 1] > 0 && id + 2 + in[id + 1] <= end) {
-                    addEntry(ENTERED, Varints.intValue(word), start, id, id + 2 + in[id + 1], end);
-                } else {
-                    break;
-                }
-            }
-            at = end;
-        }
-        return at;
+    boolean hasReport(int entry, byte[] block, int at) {
+        int from = entry * PackedMember.KEPT_REPORT_BYTES;
+        return Arrays.equals(
+                reports, from, from + PackedMember.KEPT_REPORT_BYTES, block, at, at + PackedMember.KEPT_REPORT_BYTES);
     }
 
-    private void addMember(int kind) {
-        addEntry(kind, change.key(), change.start(), change.idStart(), change.idEnd(), change.end());
+    boolean hasStateOf(int entry, PackedMember member) {
+        int from = member.stateAt;
+        return Arrays.equals(
+                bytes,
+                entries[entry * INTS + STATE],
+                entries[entry * INTS + END],
+                member.bytes(),
+                from,
+                from + member.stateBytes);
     }
 
-    private void addEntry(int kind, int key, int start, int idFieldStart, int idFieldEnd, int end) {
-        int at = entryCount++ * INTS;
+    private void addEntry(int kind, PackedMember member) {
+        int at = entryCount * INTS;
         if (at == entries.length) {
             entries = Arrays.copyOf(entries, 2 * at);
+            reports = Arrays.copyOf(reports, 2 * reports.length);
         }
         entries[at + KIND] = kind;
-        entries[at + KEY] = key;
-        entries[at + START] = start;
-        entries[at + ID_FIELD_START] = idFieldStart;
-        entries[at + ID_FIELD_END] = idFieldEnd;
-        entries[at + END] = end;
+        entries[at + KEY] = member.key;
+        entries[at + ID] = member.idAt;
+        entries[at + STATE] = member.stateAt;
+        entries[at + END] = member.stateAt + member.stateBytes;
+        member.keepReport(reports, entryCount++ * PackedMember.KEPT_REPORT_BYTES);
     }
 }

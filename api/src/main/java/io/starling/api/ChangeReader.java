@@ -1,162 +1,162 @@
 package io.starling.api;
 
-import com.google.protobuf.WireFormat;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
+import java.util.function.IntFunction;
 
-/**
- * A cursor over an encoded {@link Change}, which finds each member's key and bytes without copying. It reads no further
- * into a member than it must.
- */
-@SuppressWarnings("EnumOrdinal") // The step is stored as one.
+/** A cursor over a packed change, which copies nothing. It throws {@link Cursor.Broken} if an item passes the end. */
 public final class ChangeReader {
-    /** An id is at most 64 bytes, so its tag and its length take a byte each. */
-    public static final int ID_HEADER_BYTES = 2;
-
     public static final int NO_COUNT = -1;
 
+    /** In the order of their codes. */
     public enum Step {
-        RESET,
         LEFT,
         ENTERED,
-        MOVED
+        MOVED,
+        RESET
     }
 
     private static final Step[] STEPS = Step.values();
+    private static final int KIND_MASK = (1 << PackedMember.KIND_BITS) - 1;
 
-    private final Fields change = new Fields();
-    private final Fields member = new Fields();
-    private final Cursor packedKeys = new Cursor();
-    /** An ordinal, since storing a reference costs the collector's barrier. */
-    private int step;
-
-    private int key;
-    private int idStart;
-    private int idEnd;
-    private double meters;
+    private final PackedMember member = new PackedMember();
+    private long snapshot;
+    private int at;
+    private int end;
+    private int kind;
     private int count;
 
-    public void open(byte[] source, int from, int to) {
-        count = NO_COUNT;
-        change.open(source, from, to);
-        packedKeys.open(source, from, from);
+    /** Whether the change applies to an empty result. */
+    public static boolean isReset(byte[] change, int offset, int length) {
+        return length > 0 && (change[offset] & KIND_MASK) == PackedMember.RESET;
     }
 
-    /** A reset comes before the members, as in every encoding that writes fields in order. */
+    /** How many of its first bytes say so. */
+    public static int resetBytes(byte[] change, int offset, int length) {
+        return isReset(change, offset, length) ? Varints.skip(change, offset) - offset : 0;
+    }
+
+    /** The key of the member that it begins with, or anything if there is none. */
+    public static int firstKey(byte[] change, int from, int to) {
+        return from == to ? 0 : (int) (Varints.get(change, from) >>> PackedMember.KIND_BITS);
+    }
+
+    /** The snapshot is the one at which the change holds. */
+    public ChangeReader open(byte[] source, int from, int to, long changeSnapshot) {
+        member.lieIn(source);
+        snapshot = changeSnapshot;
+        at = from;
+        end = to;
+        count = NO_COUNT;
+        return this;
+    }
+
+    /** A reset comes before the members. */
     public boolean next() {
-        while (!packedKeys.hasMore()) {
-            if (!change.next()) {
-                return false;
-            }
-            if (readField()) {
-                return true;
-            }
+        if (at == end) {
+            return false;
         }
-        return left(packedKeys.varint());
+        byte[] in = member.bytes();
+        long head = varint(in);
+        kind = (int) head & KIND_MASK;
+        member.key = (int) (head >>> PackedMember.KIND_BITS);
+        if (kind == PackedMember.RESET) {
+            count = member.key - 1;
+        } else if (kind != PackedMember.LEFT) {
+            readMember(in);
+        }
+        if (at > end) {
+            throw new Cursor.Broken("a change ends in the middle of a member");
+        }
+        return true;
     }
 
     public Step step() {
-        return STEPS[step];
+        return STEPS[kind];
     }
 
     public int key() {
-        return key;
+        return member.key;
     }
 
-    /** Once all has been read: the result of a query that counts, or else {@link #NO_COUNT}. */
+    /** The one that entered or moved, until the next step. */
+    public PackedMember member() {
+        return member;
+    }
+
+    /** After the first step: the result of a query that counts, or else {@link #NO_COUNT}. */
     public int count() {
         return count;
     }
 
-    public byte[] bytes() {
-        return change.bytes();
+    /** Where the present step ends. */
+    public int position() {
+        return at;
     }
 
-    /** Where the fields of a member that entered or moved start. */
-    public int start() {
-        return change.start();
-    }
-
-    public int end() {
-        return change.end();
-    }
-
-    /** Where the id's field starts among the others. A member that moved has an empty one. */
-    public int idStart() {
-        return idStart;
-    }
-
-    public int idEnd() {
-        return idEnd;
-    }
-
-    public double meters() {
-        while (meters == 0 && member.next()) {
-            noteMeters();
-        }
-        return meters;
-    }
-
-    private boolean readField() {
-        switch (change.number()) {
-            case Change.RESET_FIELD_NUMBER -> {
-                step = Step.RESET.ordinal();
-                return change.value() != 0;
-            }
-            case Change.LEFT_FIELD_NUMBER -> {
-                if (change.type() == WireFormat.WIRETYPE_VARINT) {
-                    return left(change.value());
-                }
-                packedKeys.open(change.bytes(), change.start(), change.end());
-                return false;
-            }
-            case Change.ENTERED_FIELD_NUMBER -> readMember(Step.ENTERED);
-            case Change.MOVED_FIELD_NUMBER -> readMember(Step.MOVED);
-            case Change.COUNT_FIELD_NUMBER -> {
-                count = (int) change.value();
-                return false;
-            }
-            default -> {
-                return false;
+    /** Decodes the rest, slowly. Lean moves get their epoch and labels from the result that the change applies to. */
+    public Change toChange(IntFunction<Member> held) {
+        Change.Builder change = Change.newBuilder();
+        while (next()) {
+            switch (step()) {
+                case RESET -> change.setReset(true);
+                case LEFT -> change.addLeft(key());
+                case ENTERED -> change.addEntered(member.toMember());
+                case MOVED ->
+                    change.addMoved(member.stateBytes > 0 ? member.toMember() : withStateOf(held.apply(key())));
             }
         }
-        return true;
+        return (count == NO_COUNT ? change : change.setCount(count)).build();
     }
 
-    private boolean left(long leaver) {
-        step = Step.LEFT.ordinal();
-        key = (int) leaver;
-        return true;
+    int kind() {
+        return kind;
     }
 
-    private void readMember(Step kind) {
-        step = kind.ordinal();
-        idStart = start();
-        idEnd = start();
-        key = 0;
-        meters = 0;
-        boolean needsKey = true;
-        boolean needsId = kind == Step.ENTERED;
-        for (change.inside(member); (needsKey || needsId) && member.next(); ) {
-            if (member.number() == Member.KEY_FIELD_NUMBER) {
-                key = (int) member.value();
-                needsKey = false;
-            } else if (member.number() == Member.ID_FIELD_NUMBER) {
-                idStart = member.fieldStart();
-                idEnd = member.end();
-                needsId = member.start() - idStart != ID_HEADER_BYTES;
-            } else {
-                noteMeters();
-            }
-        }
-        if (needsId) {
-            throw new IllegalStateException("A member entered without a valid id");
-        }
+    private Member.Builder withStateOf(Member before) {
+        return member.toMember()
+                .setEpoch(before.getEpoch())
+                .addAllTags(before.getTagsList())
+                .addAllMarks(before.getMarksList());
     }
 
-    private void noteMeters() {
-        if (member.number() == Member.METERS_FIELD_NUMBER) {
-            meters = member.doubleValue();
+    private void readMember(byte[] in) {
+        int flags = in[at];
+        member.speedClass = flags & PackedMember.SPEED_CLASS;
+        member.setPlace((long) PackedMember.LONGS.get(in, at + 1));
+        at += 1 + Long.BYTES;
+        member.meters = 0;
+        if ((flags & PackedMember.HAS_METERS) != 0) {
+            member.meters = Double.longBitsToDouble((long) PackedMember.LONGS.get(in, at));
+            at += Long.BYTES;
         }
+        member.seq = varint(in);
+        member.reported = snapshot - varint(in);
+        member.idAt = at;
+        member.idBytes = kind == PackedMember.ENTERED ? 1 + Byte.toUnsignedInt(in[at]) : 0;
+        at += member.idBytes;
+        member.stateAt = at;
+        if ((flags & PackedMember.HAS_STATE) != 0) {
+            varint(in);
+            int labelBytes = (int) varint(in);
+            at += labelBytes;
+        }
+        member.stateBytes = at - member.stateAt;
+    }
+
+    private long varint(byte[] in) {
+        long word = at + Long.BYTES <= in.length ? Varints.word(in, at) : -1;
+        int length = Varints.length(word);
+        if (length > Long.BYTES) {
+            return longVarint(in);
+        }
+        at += length;
+        return Varints.value(word);
+    }
+
+    private long longVarint(byte[] in) {
+        int start = at;
+        at = Varints.skip(in, start);
+        return Varints.get(in, start);
     }
 }

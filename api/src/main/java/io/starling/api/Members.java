@@ -1,7 +1,6 @@
 package io.starling.api;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import java.util.ArrayList;
@@ -30,7 +29,7 @@ public class Members {
     /** A reset aims at up to this many members for a block, which leaves room for chance. */
     private static final int MOST_PLANNED = 5 * Block.MOST_SLOTS / 8;
 
-    private static final byte[] EMPTY = Block.create(0, 0, 0, 0);
+    private static final byte[] EMPTY = Block.create(0, 0, 0);
 
     static {
         Block.share(EMPTY);
@@ -40,7 +39,7 @@ public class Members {
     private static final class Extras {
         int count = ChangeReader.NO_COUNT;
 
-        /** The fields that are too long for a slot, by key, and those of the last change's leavers. */
+        /** The states that are too long for a slot, by key, and those of the last change's leavers. */
         final Map<Integer, byte[]> apart = new HashMap<>();
 
         final Map<Integer, byte[]> gone = new HashMap<>();
@@ -58,11 +57,10 @@ public class Members {
     private @Nullable Extras extras;
 
     public final void apply(Change change) {
-        byte[] encoded = change.toByteArray();
+        ChangeBuffer packed = ChangeBuffer.of(change, 0);
         var changes = new ChangeList();
-        changes.clear(encoded);
-        changes.begin();
-        changes.read(0, encoded.length);
+        changes.clear(packed.array());
+        changes.add(0, packed.size(), 0);
         apply(changes, 0);
     }
 
@@ -100,9 +98,13 @@ public class Members {
         for (int entry = changes.firstEntry(index); entry < changes.firstEntry(index + 1); entry++) {
             byte[] block = blockOf(changes.key(entry));
             int slot = Block.find(block, changes.key(entry));
-            if (slot == Block.ABSENT
-                    || !changes.hasId(entry, block, Block.idAt(block, slot))
-                    || !(idsOnly || Arrays.equals(changes.rest(entry), rest(block, slot, changes.key(entry))))) {
+            int at = Block.slotAt(block, slot);
+            if (slot == Block.ABSENT || !changes.hasId(entry, block, at + Block.ID)) {
+                return false;
+            }
+            if (!idsOnly
+                    && !(changes.hasReport(entry, block, at)
+                            && changes.hasStateOf(entry, withoutId(block, at, changes.key(entry))))) {
                 return false;
             }
         }
@@ -116,6 +118,11 @@ public class Members {
 
     public final int size() {
         return isCount() ? count() : size;
+    }
+
+    /** The key must be a member's. */
+    public final Member get(int key) {
+        return decode(blockOf(key), slotOf(blockOf(key), key), key);
     }
 
     /** Returns a copy in {@link #RANK} order. */
@@ -199,11 +206,9 @@ public class Members {
     private void reset(ChangeList changes, int index) {
         int first = changes.firstEntry(index);
         int entering = changes.entryCount(index);
-        int idWidth = 0;
-        int restWidth = 0;
+        int width = 0;
         for (int entry = first; entry < first + Math.min(entering, Block.MOST_SLOTS); entry++) {
-            idWidth = Math.max(idWidth, changes.idColumnLength(entry));
-            restWidth = Math.max(restWidth, restColumnLength(changes, entry));
+            width = Math.max(width, Block.widthFor(changes.idBytes(entry), changes.stateBytes(entry)));
         }
         size = 0;
         directory = null;
@@ -215,12 +220,12 @@ public class Members {
             int depth = Integer.SIZE - Integer.numberOfLeadingZeros((entering - 1) / MOST_PLANNED);
             byte[][] places = new byte[1 << depth][];
             for (int place = 0; place < places.length; place++) {
-                places[place] = Block.create(roomFor(entering >> depth), idWidth, restWidth, depth);
+                places[place] = Block.create(roomFor(entering >> depth), width, depth);
             }
             directory = places;
             only = EMPTY;
         } else if (Block.isShared(only) || entering > Block.capacity(only) || isTooLarge(only, entering)) {
-            only = entering == 0 ? EMPTY : Block.create(roomFor(entering), idWidth, restWidth, 0);
+            only = entering == 0 ? EMPTY : Block.create(roomFor(entering), width, 0);
         } else {
             Block.clear(only);
         }
@@ -229,44 +234,59 @@ public class Members {
     private void put(ChangeList changes, int from, int to) {
         for (int entry = from; entry < to; entry++) {
             int kind = changes.kind(entry);
-            if (kind != ChangeList.LEFT) {
-                put(changes, entry, kind == ChangeList.ENTERED);
+            if (kind == ChangeList.ENTERED) {
+                enter(changes, entry);
+            } else if (kind == ChangeList.MOVED) {
+                move(changes, entry);
             }
         }
     }
 
-    private void put(ChangeList changes, int entry, boolean enters) {
+    private void enter(ChangeList changes, int entry) {
         int key = changes.key(entry);
-        int idWidth = enters ? changes.idColumnLength(entry) : 0;
-        int restWidth = restColumnLength(changes, entry);
+        int width = Block.widthFor(changes.idBytes(entry), changes.stateBytes(entry));
         byte[] block = blockOf(key);
         if (Block.isShared(block)
-                || idWidth > Block.idWidth(block)
-                || restWidth > Block.restWidth(block)
-                || (enters && (Block.isFull(block) || isTooLarge(block, Block.size(block))))) {
-            block = rebuild(key, idWidth, restWidth);
+                || width > Block.width(block)
+                || Block.isFull(block)
+                || isTooLarge(block, Block.size(block))) {
+            block = rebuild(key, width);
         }
-        int slot;
-        if (enters) {
-            assert Block.find(block, key) == Block.ABSENT : "Object " + key + " enters twice";
-            slot = Block.take(block, key);
-            changes.copyIdColumn(entry, block, Block.idAt(block, slot));
-            size++;
-        } else {
-            slot = slotOf(block, key);
+        assert Block.find(block, key) == Block.ABSENT : "Object " + key + " enters twice";
+        int at = Block.slotAt(block, Block.take(block, key));
+        changes.copyReport(entry, block, at);
+        changes.copyIdAndState(entry, block, at + Block.ID, width - Block.ID);
+        noteState(changes, entry, block, at);
+        size++;
+    }
+
+    private void move(ChangeList changes, int entry) {
+        int key = changes.key(entry);
+        byte[] block = blockOf(key);
+        int at = Block.slotAt(block, slotOf(block, key));
+        boolean lean = changes.stateBytes(entry) == 0;
+        int idBytes = lean ? 0 : 1 + block[at + Block.ID];
+        int width = Block.widthFor(idBytes, changes.stateBytes(entry));
+        if (Block.isShared(block) || width > Block.width(block)) {
+            block = rebuild(key, width);
+            at = Block.slotAt(block, slotOf(block, key));
         }
-        int at = Block.restAt(block, slot);
-        int length = changes.restLength(entry);
+        changes.copyReport(entry, block, at);
+        if (!lean) {
+            changes.copyIdAndState(entry, block, at + Block.ID + idBytes, width - Block.ID - idBytes);
+            noteState(changes, entry, block, at);
+        }
+    }
+
+    private void noteState(ChangeList changes, int entry, byte[] block, int slotAt) {
+        int length = changes.stateBytes(entry);
         if (length > Block.MOST_INLINE_BYTES) {
-            block[at] = (byte) Block.KEPT_APART;
-            extras().apart.put(key, changes.rest(entry));
-        } else {
-            block[at] = (byte) length;
-            changes.copyRest(entry, block, at + 1);
-            if (extras != null && !extras.apart.isEmpty()) {
-                extras.apart.remove(key);
-            }
+            length = Block.KEPT_APART;
+            extras().apart.put(changes.key(entry), changes.state(entry));
+        } else if (extras != null && !extras.apart.isEmpty()) {
+            extras.apart.remove(changes.key(entry));
         }
+        block[slotAt + Block.STATE_BYTES] = (byte) length;
     }
 
     private void remove(ChangeList changes, int from, int to) {
@@ -297,16 +317,12 @@ public class Members {
     }
 
     /** Gives the key a block of its own result that is wide enough, and has room for a new member. */
-    private byte[] rebuild(int key, int idWidth, int restWidth) {
+    private byte[] rebuild(int key, int width) {
         while (Block.capacity(blockOf(key)) == Block.MOST_SLOTS && Block.isFull(blockOf(key))) {
             split(key);
         }
         byte[] old = blockOf(key);
-        byte[] block = Block.create(
-                roomFor(Block.size(old) + 1),
-                Math.max(idWidth, Block.idWidth(old)),
-                Math.max(restWidth, Block.restWidth(old)),
-                Block.depth(old));
+        byte[] block = Block.create(roomFor(Block.size(old) + 1), Math.max(width, Block.width(old)), Block.depth(old));
         copyThose(old, 0, 0, block);
         return install(key, block);
     }
@@ -323,7 +339,7 @@ public class Members {
         only = EMPTY;
         int bit = 1 << (Integer.SIZE - depth);
         for (int half : new int[] {0, bit}) {
-            byte[] block = Block.create(Block.MOST_SLOTS, Block.idWidth(full), Block.restWidth(full), depth);
+            byte[] block = Block.create(Block.MOST_SLOTS, Block.width(full), depth);
             copyThose(full, bit, half, block);
             list((hash(key) & ~bit) | half, block, places);
         }
@@ -376,29 +392,27 @@ public class Members {
     }
 
     private Member decode(byte[] block, int slot, int key) {
-        int at = Block.idAt(block, slot);
-        try {
-            return Member.newBuilder()
-                    .mergeFrom(rest(block, slot, key))
-                    .setIdBytes(ByteString.copyFrom(block, at + 1, block[at]))
-                    .build();
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("A member is malformed", e);
+        int at = Block.slotAt(block, slot);
+        return withoutId(block, at, key)
+                .toMember()
+                .setIdBytes(ByteString.copyFrom(block, at + Block.ID + 1, block[at + Block.ID]))
+                .build();
+    }
+
+    private PackedMember withoutId(byte[] block, int at, int key) {
+        var member = new PackedMember();
+        member.key = key;
+        member.readKeptReport(block, at);
+        member.stateBytes = Byte.toUnsignedInt(block[at + Block.STATE_BYTES]);
+        if (member.stateBytes == Block.KEPT_APART) {
+            member.lieIn(Objects.requireNonNull(
+                    extras().apart.getOrDefault(key, extras().gone.get(key))));
+            member.stateBytes = member.bytes().length;
+        } else {
+            member.lieIn(block);
+            member.stateAt = at + Block.ID + 1 + block[at + Block.ID];
         }
-    }
-
-    private byte[] rest(byte[] block, int slot, int key) {
-        int at = Block.restAt(block, slot);
-        int length = Byte.toUnsignedInt(block[at]);
-        return length == Block.KEPT_APART
-                ? Objects.requireNonNull(
-                        extras().apart.getOrDefault(key, extras().gone.get(key)))
-                : Arrays.copyOfRange(block, at + 1, at + 1 + length);
-    }
-
-    private static int restColumnLength(ChangeList changes, int entry) {
-        int length = changes.restLength(entry);
-        return length > Block.MOST_INLINE_BYTES ? 1 : 1 + length;
+        return member;
     }
 
     private static int roomFor(int members) {

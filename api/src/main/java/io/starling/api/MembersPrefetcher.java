@@ -94,7 +94,7 @@ final class MembersPrefetcher {
     private void fetchSlots(byte[][] blocks, int count) {
         long read = 0;
         for (int at = 0; at < count; at++) {
-            read += blocks[at][firsts[at]] + blocks[at][lasts[at]];
+            read += blocks[at][firsts[at]] + blocks[at][(firsts[at] + lasts[at]) >>> 1] + blocks[at][lasts[at]];
         }
         sum += read;
     }
@@ -104,9 +104,9 @@ final class MembersPrefetcher {
         int key = changes.key(entry);
         int slot = Math.max(0, enters ? Block.freeSlot(block, key) : Block.find(block, key));
         int last = block.length - 1;
-        int rest = Block.restAt(block, slot);
-        firsts[at] = Math.min(last, enters ? Block.idAt(block, slot) : rest);
-        lasts[at] = Math.min(last, rest + changes.restLength(entry));
+        int start = Block.slotAt(block, slot);
+        firsts[at] = Math.min(last, start);
+        lasts[at] = Math.min(last, start + Block.widthFor(changes.idBytes(entry), changes.stateBytes(entry)) - 1);
     }
 
     /** The array is new each time: under G1, a store into an old one waits for all the reads before it. */

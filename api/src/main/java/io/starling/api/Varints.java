@@ -41,6 +41,37 @@ public final class Varints {
                 | ((own >>> 4) & (0x7FL << 28)));
     }
 
+    /** Reads the number that starts here. */
+    public static long get(byte[] bytes, int start) {
+        long value = 0;
+        for (int at = skip(bytes, start) - 1; at >= start; at--) {
+            value = value << 7 | (bytes[at] & 0x7F);
+        }
+        return value;
+    }
+
+    /** Returns where the number ends that starts here. */
+    public static int skip(byte[] bytes, int start) {
+        int at = start;
+        while (bytes[at] < 0) {
+            at++;
+        }
+        return at + 1;
+    }
+
+    /** As {@link #put}, but it may write eight bytes whatever the length. Numbers of any usual size take no branch. */
+    public static int putWord(byte[] bytes, int at, long value) {
+        if (value >>> 56 != 0) {
+            return put(bytes, at, value);
+        }
+        long halves = (value & 0xFFFFFFFL) | (value & 0xFFFFFFF0000000L) << 4;
+        long quarters = (halves & 0x3FFF00003FFFL) | (halves & 0xFFFC0000FFFC000L) << 2;
+        long groups = (quarters & 0x7F007F007F007FL) | (quarters & 0x3F803F803F803F80L) << 1;
+        int more = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups | 1)) & -Byte.SIZE;
+        LONG.set(bytes, at, groups | (HIGH_BITS & ((1L << more) - 1)));
+        return at + 1 + (more >> 3);
+    }
+
     /** Writes an unsigned number, in ten bytes at most, and returns where it ends. */
     public static int put(byte[] bytes, int start, long value) {
         int at = start;

@@ -49,11 +49,9 @@ class MembersTest {
             }
             Members untouched = (step % 3 == 0 ? members : new Members()).copy();
             List<Member> before = untouched.ranked();
-            byte[] encoded = change.build().toByteArray();
-            changes.clear(encoded);
-            changes.begin();
-            changes.read(0, encoded.length);
-
+            ChangeBuffer packed = ChangeBuffer.of(change.build(), step);
+            changes.clear(packed.array());
+            changes.add(0, packed.size(), step);
             changes.prefetch(new Members[] {members});
             members.apply(changes, 0);
 

@@ -12,6 +12,7 @@ import io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.starling.api.CallHeaders;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
@@ -256,7 +257,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         }
 
         synchronized void send(WatchFrame.Builder frame) {
-            frames.onNext(frame.build());
+            frames.onNext(PackedResults.pack(frame));
         }
 
         void fail(String cause) {

@@ -2,7 +2,7 @@ package io.starling.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.ChangeReader;
 import io.starling.api.Members;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
@@ -12,7 +12,6 @@ import io.starling.index.store.Room;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Polygons;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +27,7 @@ final class CheckedRegion implements PartialSink {
     final Map<Integer, Report> fleet = new LinkedHashMap<>();
     final Map<Long, Subscriber> subscribers = new LinkedHashMap<>();
 
+    private long settling;
     /** The objects at each snapshot that was settled. */
     final Map<Long, List<Report>> pasts = new HashMap<>();
 
@@ -97,9 +97,9 @@ final class CheckedRegion implements PartialSink {
         Subscriber subscriber = new Subscriber(query, reachMeters, moves);
         if (query.hasWithin() && nextTag % 2 == 0) {
             Polygons piece = Polygons.of(query.getWithin()).piece(box, query.getAheadSeconds());
-            subscriber.handle = index.watch(query.toBuilder().clearShape().build(), piece, moves, nextTag);
+            subscriber.handle = index.watch(query.toBuilder().clearShape().build(), piece, moves, withFlags(nextTag));
         } else {
-            subscriber.handle = index.watch(query, reachMeters, moves, nextTag);
+            subscriber.handle = index.watch(query, reachMeters, moves, withFlags(nextTag));
         }
         subscribers.put(nextTag, subscriber);
         return nextTag++;
@@ -112,7 +112,7 @@ final class CheckedRegion implements PartialSink {
         query.getNearestBuilder().setLon(lonE7 / 1e7).setLat(latE7 / 1e7);
         Subscriber moved = new Subscriber(query.build(), reachMeters, true);
         moved.handle = old.handle;
-        index.move(old.handle, lonE7, latE7, reachMeters, nextTag);
+        index.move(old.handle, lonE7, latE7, reachMeters, withFlags(nextTag));
         subscribers.put(nextTag, moved);
         return nextTag++;
     }
@@ -154,6 +154,7 @@ final class CheckedRegion implements PartialSink {
         fleet.values().removeIf(report -> report.expires() <= snapshot);
         pasts.put(snapshot, List.copyOf(fleet.values()));
         pasts.keySet().removeIf(past -> past < snapshot - 4_000_000);
+        settling = snapshot;
         index.settle(snapshot, upkeepNanos, startingNanos, this);
         refused.forEach(this::unwatch);
         refused.clear();
@@ -173,7 +174,9 @@ final class CheckedRegion implements PartialSink {
     }
 
     @Override
-    public void partial(long tag, int count, double lastMeters, boolean complete, byte[] bytes, int at, int length) {
+    public void partial(
+            long flagged, int count, double lastMeters, boolean complete, byte[] bytes, int at, int length) {
+        long tag = flagged & ~LEAN_MOVES;
         assertThat(completed).as("no change follows a complete one in a settle").doesNotContain(tag);
         if (complete) {
             completed.add(tag);
@@ -181,7 +184,8 @@ final class CheckedRegion implements PartialSink {
         settledBytes += length;
         longestChange = Math.max(longestChange, length);
         Subscriber subscriber = subscribers.get(tag);
-        Change change = parse(Arrays.copyOfRange(bytes, at, at + length));
+        Change change =
+                new ChangeReader().open(bytes, at, at + length, settling).toChange(subscriber.members::get);
         checkKind(subscriber, change, count, complete);
         subscriber.putOff = !complete && length == 0 && (subscriber.complete || subscriber.putOff);
         apply(subscriber, change);
@@ -197,12 +201,14 @@ final class CheckedRegion implements PartialSink {
     }
 
     @Override
-    public void pieceEnded(long tag) {
+    public void pieceEnded(long flagged) {
+        long tag = flagged & ~LEAN_MOVES;
         subscribers.get(tag).paused = true;
     }
 
     @Override
-    public void putOff(long tag) {
+    public void putOff(long flagged) {
+        long tag = flagged & ~LEAN_MOVES;
         Subscriber subscriber = subscribers.get(tag);
         assertThat(subscriber.complete).isFalse();
         subscriber.putOff = true;
@@ -211,10 +217,16 @@ final class CheckedRegion implements PartialSink {
     }
 
     @Override
-    public void refused(long tag) {
+    public void refused(long flagged) {
+        long tag = flagged & ~LEAN_MOVES;
         assertThat(unlimited).as("only a lack of room refuses a query").isFalse();
         refused.add(tag);
         refusals++;
+    }
+
+    /** Two of three queries take lean moves. */
+    private static long withFlags(long tag) {
+        return tag % 3 == 0 ? tag : tag | LEAN_MOVES;
     }
 
     private void checkKind(Subscriber subscriber, Change change, int count, boolean complete) {
@@ -299,13 +311,5 @@ final class CheckedRegion implements PartialSink {
         }
         kept.sort(Members.RANK);
         return kept;
-    }
-
-    private static Change parse(byte[] bytes) {
-        try {
-            return Change.parseFrom(bytes);
-        } catch (InvalidProtocolBufferException e) {
-            throw new AssertionError(e);
-        }
     }
 }

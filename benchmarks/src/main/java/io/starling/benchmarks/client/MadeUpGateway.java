@@ -1,6 +1,7 @@
 package io.starling.benchmarks.client;
 
 import io.grpc.stub.StreamObserver;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
@@ -39,7 +40,7 @@ final class MadeUpGateway extends StarlingGrpc.StarlingImplBase {
                 for (int result = 0; result < resultsInEach; result++) {
                     frame.addResults(results.next());
                 }
-                prepared.add(frame.build());
+                prepared.add(PackedResults.pack(frame));
             }
             return prepared;
         }
@@ -64,7 +65,7 @@ final class MadeUpGateway extends StarlingGrpc.StarlingImplBase {
                     frame.addResults(results.add(!watch.getQuery().hasNearest()));
                 }
             }
-            send(frame.build());
+            send(PackedResults.pack(frame));
         }
     }
 

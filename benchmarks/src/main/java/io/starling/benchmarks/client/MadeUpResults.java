@@ -62,7 +62,7 @@ final class MadeUpResults {
                 .setLonE7(random.nextInt())
                 .setLatE7(random.nextInt())
                 .setMeters(random.nextDouble())
-                .setReported(random.nextLong())
+                .setReported(-random.nextLong(2_000_000))
                 .addTags("free")
                 .setSpeedClass(2);
     }

@@ -1,7 +1,7 @@
 package io.starling.benchmarks.layout;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.ChangeReader;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.benchmarks.index.Playback;
@@ -44,17 +44,15 @@ final class RegionTraffic implements Playback.Tap {
 
     @Override
     public void onChange(byte[] bytes, int offset, int length) {
-        try {
-            Change change = Change.parser().parseFrom(bytes, offset, length);
-            changes++;
-            entered += change.getEnteredCount();
-            moved += change.getMovedCount();
-            left += change.getLeftCount();
-            if (changes % Reports.GATEWAYS == 0 && size(change) > 0 && entered + moved + left < MOST_SAMPLED_MEMBERS) {
-                told.add(new Told(now, change, relabeled));
-            }
-        } catch (InvalidProtocolBufferException e) {
-            throw new IllegalStateException("The index gave a change that cannot be read", e);
+        Change change = new ChangeReader()
+                .open(bytes, offset, offset + length, now)
+                .toChange(key -> Member.getDefaultInstance());
+        changes++;
+        entered += change.getEnteredCount();
+        moved += change.getMovedCount();
+        left += change.getLeftCount();
+        if (changes % Reports.GATEWAYS == 0 && size(change) > 0 && entered + moved + left < MOST_SAMPLED_MEMBERS) {
+            told.add(new Told(now, change, relabeled));
         }
     }
 

@@ -1,7 +1,8 @@
 package io.starling.cluster.changes;
 
+import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
-import io.starling.api.v1.Change;
+import io.starling.api.PackedMember;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,31 +15,20 @@ import java.util.List;
  * names one object throughout, since the ledger uses a key again only long after its object has gone.
  */
 public final class NetChange {
-    /** A change that is a reset begins with that field. */
-    private static final int RESET_BYTES = 2;
-
     private static final int NO_PART = -1;
+    private static final byte[] NO_BYTES = {};
 
     /** A table left larger than this would cost a cache miss for each key of the many small folds. */
     private static final int SMALL_FOLD = 512;
 
-    private static final int KEPT_FATES = 1 << 15;
-
     /** What became of one object. */
     private static final class Fate {
-        int key;
+        /** All that is known of it. */
+        final PackedMember member = new PackedMember();
+
         boolean wasMember;
         int lastSeenIn;
         int heldBy;
-        int idFrom;
-        int idTo;
-
-        /** The newest member is {@code start} to {@code end}, less its id field from {@code gap} to {@code gapEnd}. */
-        int start;
-
-        int gap;
-        int gapEnd;
-        int end;
     }
 
     private final ChangeReader reader = new ChangeReader();
@@ -47,6 +37,7 @@ public final class NetChange {
     private final LongArrayList entries = new LongArrayList();
 
     private final IntArrayList bounds = new IntArrayList();
+    private final LongArrayList snapshots = new LongArrayList();
     private final Int2IntOpenHashMap fateByKey = new Int2IntOpenHashMap();
     private final List<Fate> fates = new ArrayList<>();
     private int count;
@@ -55,33 +46,30 @@ public final class NetChange {
         fateByKey.defaultReturnValue(-1);
     }
 
-    public static boolean isReset(byte[] change, int offset, int length) {
-        return length > 0 && change[offset] == Change.RESET_FIELD_NUMBER << 3;
-    }
-
     /** All the changes of one fold lie in one array. */
-    public void add(int part, int from, int to) {
+    public void add(int part, int from, int to, long snapshot) {
         if (to > from) {
             entries.add((long) part << Integer.SIZE | bounds.size());
             bounds.add(from);
             bounds.add(to);
+            snapshots.add(snapshot);
         }
     }
 
     /** Leaves out the parts' resets, and writes nothing if the changes cancel out. */
-    public void fold(byte[] bytes, boolean moves, ProtoBuffer change) {
+    public void fold(byte[] bytes, boolean moves, ChangeBuffer change) {
         if (entries.size() == 1) {
             int from = bounds.getInt(0);
             int to = bounds.getInt(1);
-            from += isReset(bytes, from, to - from) ? RESET_BYTES : 0;
-            change.append(bytes, from, to - from);
+            from += ChangeReader.resetBytes(bytes, from, to - from);
+            change.append(bytes, from, to - from, snapshots.getLong(0));
             clear();
             return;
         }
         entries.unstableSort(null);
         for (int i = 0; i < entries.size(); i++) {
             int at = (int) entries.getLong(i);
-            reader.open(bytes, bounds.getInt(at), bounds.getInt(at + 1));
+            reader.open(bytes, bounds.getInt(at), bounds.getInt(at + 1), snapshots.getLong(at / 2));
             while (reader.next()) {
                 if (reader.step() != ChangeReader.Step.RESET) {
                     note((int) (entries.getLong(i) >>> Integer.SIZE));
@@ -89,26 +77,25 @@ public final class NetChange {
             }
         }
         for (int i = 0; i < count; i++) {
-            write(fates.get(i), bytes, moves, change);
+            write(fates.get(i), moves, change);
         }
         clear();
     }
 
     private void clear() {
         if (count > SMALL_FOLD) {
+            fates.subList(SMALL_FOLD, fates.size()).clear();
             fateByKey.clear();
             fateByKey.trim(SMALL_FOLD);
         } else {
             for (int i = 0; i < count; i++) {
-                fateByKey.remove(fates.get(i).key);
+                fateByKey.remove(fates.get(i).member.key);
             }
-        }
-        if (fates.size() > KEPT_FATES) {
-            fates.subList(KEPT_FATES, fates.size()).clear();
         }
         count = 0;
         entries.clear();
         bounds.clear();
+        snapshots.clear();
     }
 
     private void note(int part) {
@@ -125,14 +112,7 @@ public final class NetChange {
             return;
         }
         fate.heldBy = part;
-        fate.start = reader.start();
-        fate.gap = reader.idStart();
-        fate.gapEnd = reader.idEnd();
-        fate.end = reader.end();
-        if (reader.step() == ChangeReader.Step.ENTERED) {
-            fate.idFrom = reader.idStart();
-            fate.idTo = reader.idEnd();
-        }
+        fate.member.update(reader.member());
     }
 
     private Fate fateOf(int key) {
@@ -144,29 +124,22 @@ public final class NetChange {
             fates.add(new Fate());
         }
         Fate fate = fates.get(count++);
-        fate.key = key;
+        fate.member.clear(key);
         fate.wasMember = false;
         fate.lastSeenIn = NO_PART;
         fate.heldBy = NO_PART;
         return fate;
     }
 
-    private static void write(Fate fate, byte[] bytes, boolean moves, ProtoBuffer change) {
+    private static void write(Fate fate, boolean moves, ChangeBuffer change) {
         if (fate.heldBy == NO_PART) {
             if (fate.wasMember) {
-                change.varintField(Change.LEFT_FIELD_NUMBER, fate.key);
+                change.left(fate.member.key);
             }
         } else if (!fate.wasMember || moves) {
-            int idBytes = fate.wasMember ? 0 : fate.idTo - fate.idFrom;
-            int head = fate.gap - fate.start;
-            int tail = fate.end - fate.gapEnd;
-            change.beginField(
-                    fate.wasMember ? Change.MOVED_FIELD_NUMBER : Change.ENTERED_FIELD_NUMBER, head + idBytes + tail);
-            change.append(bytes, fate.start, head);
-            if (idBytes > 0) {
-                change.append(bytes, fate.idFrom, idBytes);
-            }
-            change.append(bytes, fate.gapEnd, tail);
+            fate.member.idBytes = fate.wasMember ? 0 : fate.member.idBytes;
+            change.add(fate.member);
         }
+        fate.member.lieIn(NO_BYTES); // Or it would keep the array from the collector.
     }
 }

@@ -1,7 +1,8 @@
 package io.starling.cluster.changes;
 
-import io.starling.api.Fields;
-import io.starling.api.v1.Change;
+import io.starling.api.ChangeBuffer;
+import io.starling.api.ChangeReader;
+import io.starling.api.Cursor;
 import io.starling.model.Limits;
 import java.util.concurrent.TimeUnit;
 
@@ -16,13 +17,12 @@ public class OwedChange {
     private static final int LEAST_FOLDED_BYTES = 1024;
     private static final int OVERHEAD_BYTES = 150;
     private static final int KEPT_BYTES = 1 << 20;
-    private static final int CHANGE_FIELD = 1;
 
     /** What one thread needs to fold any number of them. */
     public static final class Folder {
         private final NetChange net = new NetChange();
-        private final ProtoBuffer folded = new ProtoBuffer();
-        private final Fields field = new Fields();
+        private final ChangeBuffer folded = new ChangeBuffer();
+        private final Cursor cursor = new Cursor();
     }
 
     private final boolean moves;
@@ -39,40 +39,43 @@ public class OwedChange {
         return OVERHEAD_BYTES + (long) changes.array().length;
     }
 
-    public final void add(byte[] change, int offset, int length, Folder folder) {
-        if (NetChange.isReset(change, offset, length)) {
-            startWith(change, offset, length);
+    public final void add(byte[] change, int offset, int length, long snapshot, Folder folder) {
+        if (ChangeReader.isReset(change, offset, length)) {
+            startWith(change, offset, length, snapshot);
         } else if (length > 0) {
-            append(change, offset, length);
+            append(change, offset, length, snapshot);
             if (changes.size() > 2 * foldedBytes + LEAST_FOLDED_BYTES) {
-                ProtoBuffer folded = fold(folder);
-                startWith(folded.array(), 0, folded.size());
+                ChangeBuffer folded = fold(snapshot, folder);
+                startWith(folded.array(), 0, folded.size(), snapshot);
             }
         }
     }
 
-    /** Returns them as one change, which is valid until the folder is next used. */
-    public final ProtoBuffer fold(Folder folder) {
-        ProtoBuffer folded = folder.folded;
-        folded.clear(KEPT_BYTES);
-        for (Fields field = folder.field.open(changes.array(), 0, changes.size()); field.next(); ) {
-            if (NetChange.isReset(changes.array(), field.start(), field.end() - field.start())) {
-                folded.varintField(Change.RESET_FIELD_NUMBER, 1);
-            }
-            folder.net.add(0, field.start(), field.end());
+    /** Returns them as one change at the snapshot, which is valid until the folder is next used. */
+    public final ChangeBuffer fold(long snapshot, Folder folder) {
+        ChangeBuffer folded = folder.folded;
+        folded.begin(snapshot, KEPT_BYTES);
+        byte[] bytes = changes.array();
+        for (Cursor in = folder.cursor.open(bytes, 0, changes.size()); in.hasMore(); ) {
+            long writtenAt = in.varint();
+            int length = (int) in.varint();
+            int start = in.skip(length);
+            folded.append(bytes, start, ChangeReader.resetBytes(bytes, start, length), snapshot);
+            folder.net.add(0, start, start + length, writtenAt);
         }
-        folder.net.fold(changes.array(), moves, folded);
+        folder.net.fold(bytes, moves, folded);
         return folded;
     }
 
-    private void startWith(byte[] change, int offset, int length) {
+    private void startWith(byte[] change, int offset, int length, long snapshot) {
         changes.clear(4 * (length + LEAST_FOLDED_BYTES));
-        append(change, offset, length);
+        append(change, offset, length, snapshot);
         foldedBytes = length;
     }
 
-    private void append(byte[] change, int offset, int length) {
-        changes.beginField(CHANGE_FIELD, length);
+    private void append(byte[] change, int offset, int length, long snapshot) {
+        changes.varint(snapshot);
+        changes.varint(length);
         changes.append(change, offset, length);
     }
 }

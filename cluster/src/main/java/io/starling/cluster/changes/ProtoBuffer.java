@@ -10,6 +10,8 @@ import java.util.Arrays;
 
 /** A growing protobuf message, made of pieces that are already encoded. Field numbers are below 16. */
 public final class ProtoBuffer {
+    public static final int WIDE_HEADER_BYTES = 5;
+
     private static final byte[] EMPTY = new byte[0];
     private static final int MOST_HEADER_BYTES = 11;
 
@@ -20,11 +22,6 @@ public final class ProtoBuffer {
 
     public ProtoBuffer(int expectedBytes) {
         bytes = new byte[expectedBytes + MOST_HEADER_BYTES];
-    }
-
-    /** The bytes that a field of this length takes. */
-    public static int fieldBytes(int length) {
-        return 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length;
     }
 
     public byte[] array() {
@@ -42,6 +39,49 @@ public final class ProtoBuffer {
 
     public void varintField(int field, int value) {
         header(field << 3 | WireFormat.WIRETYPE_VARINT, value);
+    }
+
+    public void varint(long value) {
+        reserve(MOST_HEADER_BYTES);
+        size = Varints.putWord(bytes, size, value);
+    }
+
+    /** Makes room for so many bytes after {@link #size}. The caller writes some, and says where they {@link #endAt end}. */
+    public byte[] room(int mostBytes) {
+        reserve(mostBytes);
+        return bytes;
+    }
+
+    public void endAt(int end) {
+        size = end;
+    }
+
+    /** Begins a message field whose length is not known yet. Returns what {@link #closeField} needs. */
+    public int openField(int field) {
+        beginField(field, 0);
+        return size;
+    }
+
+    /** It shifts the content if one byte is not enough for the length. */
+    public void closeField(int start) {
+        int length = size - start;
+        int shift = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
+        if (shift > 0) {
+            extend(shift);
+            System.arraycopy(bytes, start, bytes, start + shift, length);
+        }
+        Varints.put(bytes, start - 1, length);
+    }
+
+    /** The same for a content that is too long to shift. Its length is padded to four bytes, as protobuf allows. */
+    public void openWideField(int field) {
+        beginField(field, 1 << 21);
+    }
+
+    public void closeWideField(int start) {
+        for (int i = 0, length = size - start; i < 4; i++, length >>>= 7) {
+            bytes[start - 4 + i] = (byte) ((length & 0x7F) | (i < 3 ? 0x80 : 0));
+        }
     }
 
     /** Begins a message or bytes field. Its content is to follow. */

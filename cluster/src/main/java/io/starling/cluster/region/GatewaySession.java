@@ -5,6 +5,7 @@ import io.starling.cluster.region.PartialEntries.Kind;
 import io.starling.cluster.wire.Orders;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.RegionMessage;
+import io.starling.index.results.PartialSink;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
@@ -69,7 +70,7 @@ final class GatewaySession implements FrameSender.Parts {
     }
 
     static int numberOf(long tag) {
-        return (int) (tag >>> NUMBER_SHIFT);
+        return (int) ((tag & ~PartialSink.LEAN_MOVES) >>> NUMBER_SHIFT);
     }
 
     void onMessage(RegionMessage message) {
@@ -265,7 +266,8 @@ final class GatewaySession implements FrameSender.Parts {
             return;
         }
         region.begin();
-        part.start(install, bytes, region, (long) number << NUMBER_SHIFT | (install.once ? ONCE : 0) | part.id);
+        long flags = (install.once ? ONCE : 0) | (install.lean ? PartialSink.LEAN_MOVES : 0);
+        part.start(install, bytes, region, (long) number << NUMBER_SHIFT | flags | part.id);
         region.endQueryWork();
         long mostBytes = (long) part.k * region.longestMemberBytes();
         await(part, mostBytes > QueryRoom.LARGE_BYTES ? mostBytes : 0);

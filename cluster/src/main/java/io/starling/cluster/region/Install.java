@@ -23,6 +23,7 @@ public final class Install {
     private static final long URGENT = ONCE << 2;
     private static final long NEAREST = ONCE << 3;
     private static final long SAME_QUERY = ONCE << 4;
+    private static final long LEAN = ONCE << 5;
 
     /** As {@link PartIds} lays it out. */
     public long part;
@@ -37,6 +38,9 @@ public final class Install {
 
     /** Somebody waits for it: a one-shot query, or a subscriber who has had a result. Such parts start first. */
     public boolean urgent;
+
+    /** Its reader takes lean moves. */
+    public boolean lean;
 
     public boolean nearest;
 
@@ -70,7 +74,7 @@ public final class Install {
     public void write(SessionBuffer to, ByteString query, ByteString polygons) {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());
         byte[] bytes = to.array();
-        long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0);
+        long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0) | (lean ? LEAN : 0);
         LONGS.set(bytes, at, part | flags | (nearest ? NEAREST : 0) | (sameQuery ? SAME_QUERY : 0));
         LONGS.set(bytes, at + 8, region);
         INTS.set(bytes, at + 16, lonE7);
@@ -90,6 +94,7 @@ public final class Install {
         once = (flags & ONCE) != 0;
         moves = (flags & MOVES) != 0;
         urgent = (flags & URGENT) != 0;
+        lean = (flags & LEAN) != 0;
         nearest = (flags & NEAREST) != 0;
         sameQuery = (flags & SAME_QUERY) != 0;
         region = (long) LONGS.get(bytes, at + 8);

@@ -1,8 +1,8 @@
 package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.ChangeBuffer;
 import io.starling.cluster.changes.OwedChange;
-import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.region.PartialEntries.Kind;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -143,18 +143,18 @@ final class LateEntries {
             } else {
                 bytes -= owed.bytes();
             }
-            merge(owed);
+            merge(owed, span.through);
             bytes += owed.bytes();
         }
     }
 
-    private void merge(Owed owed) {
+    private void merge(Owed owed, long snapshot) {
         if (entry.kind() == Kind.WHOLE || entry.kind() == Kind.UNFINISHED) {
             owed.kind = entry.kind();
             owed.count = entry.count();
             owed.measure = entry.measure();
             owed.notes = entry.isReset() ? null : owed.notes;
-            owed.add(entry.bytes(), entry.changeOffset(), entry.changeLength(), folder);
+            owed.add(entry.bytes(), entry.changeOffset(), entry.changeLength(), snapshot, folder);
             return;
         }
         Map<Kind, Double> notes = owed.notes == null ? new EnumMap<>(Kind.class) : owed.notes;
@@ -175,7 +175,7 @@ final class LateEntries {
             return;
         }
         if (owed.kind != null) {
-            ProtoBuffer change = owed.fold(folder);
+            ChangeBuffer change = owed.fold(span.through, folder);
             to.add(id, owed.kind, owed.count, owed.measure, change.array(), 0, change.size());
         }
         if (owed.notes != null) {

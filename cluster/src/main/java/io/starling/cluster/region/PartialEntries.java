@@ -2,24 +2,31 @@ package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
-import io.starling.cluster.changes.NetChange;
+import io.starling.api.ChangeReader;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * What a host says of its parts, packed. Each entry holds, little-endian: the part's id (6 bytes), the kind (2), the
- * member count (4), a measure (8), the length of an encoded {@code Change} (4), and that change.
+ * What a host says of its parts. Each entry holds, little-endian: the part's id (6 bytes), the kind and the form (1), the
+ * length of a packed change, the member count, a measure, and that change. Those three numbers take 1, 2 and 0 bytes in the
+ * usual entry of an area, 1, 2 and 4 in that of a nearest query, and 4, 4 and 8 in any other.
  */
 @SuppressWarnings("EnumOrdinal") // The kind travels as one.
 public final class PartialEntries {
-    public static final int HEADER_BYTES = 24;
+    // An entry's form is the length of its header.
+    private static final int BRIEF_BYTES = 10;
+    private static final int MEASURED_BYTES = 14;
+    private static final int LONG_BYTES = 23;
+    private static final int KIND_BITS = 3;
 
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final Kind[] KINDS = Kind.values();
     private static final byte[] EMPTY = new byte[0];
 
+    /** There can be no more than fit in {@link #KIND_BITS}. */
     public enum Kind {
         /** After this change the part's result is whole. The measure is the metres to its farthest member. */
         WHOLE,
@@ -45,13 +52,25 @@ public final class PartialEntries {
         final SessionBuffer buffer = new SessionBuffer();
 
         void add(long part, Kind kind, int count, double measure, byte[] change, int offset, int length) {
-            int at = buffer.extend(HEADER_BYTES + length);
+            boolean brief = length <= 0xFF && count == (char) count && measure == (float) measure;
+            int header = !brief ? LONG_BYTES : measure == 0 ? BRIEF_BYTES : MEASURED_BYTES;
+            int at = buffer.extend(header + length);
             byte[] bytes = buffer.array();
-            LONGS.set(bytes, at, (long) kind.ordinal() << PartIds.BITS | part);
-            INTS.set(bytes, at + 8, count);
-            LONGS.set(bytes, at + 12, Double.doubleToRawLongBits(measure));
-            INTS.set(bytes, at + 20, length);
-            System.arraycopy(change, offset, bytes, at + HEADER_BYTES, length);
+            LONGS.set(
+                    bytes,
+                    at,
+                    ((long) length << Byte.SIZE | header << KIND_BITS | kind.ordinal()) << PartIds.BITS | part);
+            if (header == LONG_BYTES) {
+                INTS.set(bytes, at + 7, length);
+                INTS.set(bytes, at + 11, count);
+                LONGS.set(bytes, at + 15, Double.doubleToRawLongBits(measure));
+            } else {
+                CHARS.set(bytes, at + 8, (char) count);
+            }
+            if (header == MEASURED_BYTES) {
+                INTS.set(bytes, at + BRIEF_BYTES, Float.floatToRawIntBits((float) measure));
+            }
+            System.arraycopy(change, offset, bytes, at + header, length);
         }
 
         void add(long part, Kind kind, double measure) {
@@ -114,15 +133,19 @@ public final class PartialEntries {
         }
 
         public Kind kind() {
-            return KINDS[bytes[at + PartIds.BITS / Byte.SIZE]];
+            return KINDS[bytes[at + 6] & ((1 << KIND_BITS) - 1)];
         }
 
         public int count() {
-            return (int) INTS.get(bytes, at + 8);
+            return headerBytes() == LONG_BYTES ? (int) INTS.get(bytes, at + 11) : (char) CHARS.get(bytes, at + 8);
         }
 
         public double measure() {
-            return Double.longBitsToDouble((long) LONGS.get(bytes, at + 12));
+            return switch (headerBytes()) {
+                case BRIEF_BYTES -> 0;
+                case MEASURED_BYTES -> Float.intBitsToFloat((int) INTS.get(bytes, at + BRIEF_BYTES));
+                default -> Double.longBitsToDouble((long) LONGS.get(bytes, at + 15));
+            };
         }
 
         public byte[] bytes() {
@@ -135,19 +158,23 @@ public final class PartialEntries {
 
         /** With its header. */
         public int size() {
-            return HEADER_BYTES + changeLength();
+            return headerBytes() + changeLength();
         }
 
         public boolean isReset() {
-            return NetChange.isReset(bytes, changeOffset(), changeLength());
+            return ChangeReader.isReset(bytes, changeOffset(), changeLength());
         }
 
         public int changeOffset() {
-            return at + HEADER_BYTES;
+            return at + headerBytes();
         }
 
         public int changeLength() {
-            return (int) INTS.get(bytes, at + 20);
+            return headerBytes() == LONG_BYTES ? (int) INTS.get(bytes, at + 7) : Byte.toUnsignedInt(bytes[at + 7]);
+        }
+
+        private int headerBytes() {
+            return Byte.toUnsignedInt(bytes[at + 6]) >>> KIND_BITS;
         }
     }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.ChangeReader;
 import io.starling.api.Members;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -69,6 +71,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
 
     private final Rig rig;
     private final boolean eager;
+    private final boolean packed;
     private final ArrayDeque<Watched> unreceipted = new ArrayDeque<>();
     private final Map<Integer, Watched> byNumber = new LinkedHashMap<>();
     private boolean throttled;
@@ -83,6 +86,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     CheckingSubscriber(Rig rig, boolean eager) {
         this.rig = rig;
         this.eager = eager;
+        packed = rig.nextPacks();
         snapshot = rig.snapshot;
         progressNanos = rig.world.nanos();
         stream = rig.gateway.open(this);
@@ -152,7 +156,11 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     }
 
     void submit(WatchOp.Builder op) {
-        stream.submit(WatchRequest.newBuilder().addOps(op).setEager(eager).build());
+        stream.submit(WatchRequest.newBuilder()
+                .addOps(op)
+                .setEager(eager)
+                .setPacked(packed)
+                .build());
     }
 
     /** Whether every query has a result, and the last progress vouches for all of them. */
@@ -178,6 +186,21 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
         mostBytesAtOneSnapshot = Math.max(mostBytesAtOneSnapshot, bytesAtSnapshot);
         frame.getReceiptsList().forEach(this::onReceipt);
         frame.getResultsList().forEach(result -> onResult(result, frame.getSnapshot()));
+        assertThat(packed ? frame.getResultsCount() : frame.getPacked().size()).isZero();
+        byte[] changes = frame.getPacked().toByteArray();
+        for (var each = new PackedResults().open(changes, 0, changes.length); each.next(); ) {
+            Members held = Objects.requireNonNull(byNumber.get(each.number())).members;
+            Change change = new ChangeReader()
+                    .open(changes, each.changeAt(), each.end(), frame.getSnapshot())
+                    .toChange(held::get);
+            onResult(
+                    Result.newBuilder()
+                            .setNumber(each.number())
+                            .setMore(each.more())
+                            .setChange(change)
+                            .build(),
+                    frame.getSnapshot());
+        }
         if (frame.hasProgress()) {
             onProgress(frame.getProgress());
         }

@@ -72,6 +72,7 @@ final class Rig {
     private final long hostHeapBytes;
     private long regionsMade;
     private long version;
+    private boolean packs;
     private long coveredNanos;
 
     /** Starts with four regions that meet in the middle of the town, one on each host. */
@@ -86,6 +87,7 @@ final class Rig {
     Rig(long seed, int objects, long heapBytes, long hostHeapBytes) {
         this.hostHeapBytes = hostHeapBytes;
         world = new World(seed);
+        packs = seed / 2 % 2 == 1;
         random = world.random();
         town = new Town(random, objects, snapshot);
         FeedPublisher[] publisher = new FeedPublisher[1];
@@ -106,6 +108,12 @@ final class Rig {
         world.node(LEDGER).env(Address.LEDGER).repeat(millis(10), () -> cut(publisher[0]));
         world.runUntil(swaps::isEmpty, millis(2000));
         world.runFor(millis(100));
+    }
+
+    /** Subscribers take turns at asking for packed results. The seed says who begins. */
+    boolean nextPacks() {
+        packs = !packs;
+        return packs;
     }
 
     boolean settled() {

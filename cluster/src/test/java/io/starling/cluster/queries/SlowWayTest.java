@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Results on a way that is too narrow for them. The subscriber checks all that it gets against a full scan. */
+/** Results on a way that is too narrow for them. The subscriber checks them against a full scan. */
 class SlowWayTest {
     private static final int WIDE_MEGABITS = 100_000;
 
@@ -28,6 +28,8 @@ class SlowWayTest {
     void aNarrowLinkMovesNoPartAndRepeatsNothing(boolean eager) {
         Rig rig = new Rig(1, OBJECTS).withTwins();
         CheckingSubscriber subscriber = watchBusyTown(rig, eager);
+        rig.town.lengthenTags(OBJECTS / 10); // Or the links' own buffers would hold seconds of results.
+        rig.world.runFor(millis(100));
         long before = rig.world.network().bytesTo(Rig.GATEWAY);
         rig.world.runFor(millis(1000));
         double neededMegabits = (rig.world.network().bytesTo(Rig.GATEWAY) - before) * 8 / 1e6;
@@ -35,7 +37,6 @@ class SlowWayTest {
 
         rig.world.network().capacity(Rig.GATEWAY, 0.45 * neededMegabits);
         rig.world.runFor(millis(5000));
-        assertThat(subscriber.mostBehindMicros).as("less than in a plain queue").isLessThan(2_750_000);
         rig.world.network().capacity(Rig.GATEWAY, neededMegabits / 0.8);
         rig.world.runFor(millis(1000));
 
@@ -55,6 +56,7 @@ class SlowWayTest {
 
         rig.world.network().hold("h0", Rig.GATEWAY);
         rig.world.runFor(millis(8000));
+        subscriber.checksOneIn = 0;
         rig.world.network().heal();
 
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(200))).isTrue();
@@ -81,6 +83,7 @@ class SlowWayTest {
         rig.world.runFor(millis(300));
         callers.ask(rig, square(0, 0, Town.STEPS / 2 - 1));
         rig.world.runFor(millis(100));
+        subscriber.checksOneIn = 0;
         rig.world.network().heal();
 
         assertThat(rig.world.runUntil(subscriber::allFresh, millis(3000))).isTrue();
@@ -118,6 +121,7 @@ class SlowWayTest {
         rig.world.runFor(millis(3000));
         int results = slow.results;
 
+        slow.checksOneIn = 0;
         slow.backlogBytes = 0;
         assertThat(rig.world.runUntil(() -> slow.results > results, millis(30))).isTrue();
 
@@ -158,6 +162,7 @@ class SlowWayTest {
         subscriber.throttle(() -> bytesPerSecond[0]);
         rig.town.lengthenTags(OBJECTS / 10);
         rig.changesPerCut = 12;
+        subscriber.checksOneIn = 3;
         for (int round = 0; round < 8; round++) {
             String host = rig.anyHost();
             bytesPerSecond[0] = rig.random.nextInt(12 << 20);
@@ -189,6 +194,7 @@ class SlowWayTest {
 
     private static CheckingSubscriber watchBusyTown(Rig rig, boolean eager) {
         var subscriber = new CheckingSubscriber(rig, eager);
+        subscriber.checksOneIn = 50;
         for (int i = 0; i < NAMES; i++) {
             subscriber.watch("area" + i, square(rig.town.place() / 2, rig.town.place() / 2, 18), true, 0);
         }

@@ -156,6 +156,8 @@ final class Town {
                         .setSeq(row.seq)
                         .setLonE7(row.lon)
                         .setMeters(meters)
+                        .setReported(row.reported)
+                        .addTags(row.tag)
                         .build());
             }
         }
@@ -167,7 +169,8 @@ final class Town {
     static List<String> describe(List<Member> ranked, boolean withReports) {
         return withReports
                 ? ranked.stream()
-                        .map(member -> member.getId() + "#" + member.getSeq() + "@" + member.getLonE7())
+                        .map(member -> member.getId() + "#" + member.getSeq() + "@" + member.getLonE7() + " "
+                                + member.getReported() + " " + member.getTags(0))
                         .toList()
                 : ranked.stream().map(Member::getId).sorted().toList();
     }

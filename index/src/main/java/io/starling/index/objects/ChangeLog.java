@@ -4,6 +4,7 @@ import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slack;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 
 /**
@@ -18,10 +19,12 @@ public final class ChangeLog {
     private static final int PLACE = 4;
     private static final int MOTION = 5;
     private static final int WORDS = 6;
+    private static final int KEPT_RESTATED = 256;
 
     private final ObjectTable table;
     private long[] words = {};
     private final Bits logged = new Bits();
+    private final IntOpenHashSet restated = new IntOpenHashSet(0);
     private final Slack slack = new Slack();
     private int size;
 
@@ -88,6 +91,15 @@ public final class ChangeLog {
         return (difference | -difference) >>> 31;
     }
 
+    /** Whether the object's epoch or labels may have changed. */
+    public boolean isRestated(int slot) {
+        return restated.contains(slot);
+    }
+
+    void restate(int slot) {
+        restated.add(slot);
+    }
+
     /** Gives every entry its object's present state. It comes before the log is read. */
     public void complete() {
         current = repeated ? 0 : current;
@@ -99,6 +111,8 @@ public final class ChangeLog {
         for (int change = 0; change < size; change++) {
             logged.remove(slot(change));
         }
+        restated.clear();
+        restated.trim(KEPT_RESTATED);
         current = 0;
         if (slack.isLasting(size * WORDS, words.length)) {
             words = new long[0];

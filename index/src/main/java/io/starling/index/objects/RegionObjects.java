@@ -145,6 +145,9 @@ public final class RegionObjects {
         if (pending.expires(report) < table.expires(slot)) {
             expiry.schedule(slot, pending.expires(report));
         }
+        if (logging && pending.words[report * ObjectTable.WORDS + ObjectTable.EPOCH] != table.epoch(slot)) {
+            log.restate(slot);
+        }
         table.setReport(slot, pending.words, report * ObjectTable.WORDS);
     }
 
@@ -216,6 +219,9 @@ public final class RegionObjects {
     private void relabel(int slot, int set) {
         int oldSet = table.labels(slot);
         table.setLabels(slot, set);
+        if (logging) {
+            log.restate(slot);
+        }
         tagLists.onRelabeled(slot, oldSet, set);
         if (oldSet != LabelTable.ABSENT) {
             retire(oldSet);

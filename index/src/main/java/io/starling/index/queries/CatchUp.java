@@ -60,6 +60,7 @@ final class CatchUp {
         boolean done = change == log.size();
         log.clear();
         if (done) {
+            settlement.writer.wholeMoves();
             settlement.send(query.row, query.members(), 0);
         } else {
             settlement.writer.cancel();

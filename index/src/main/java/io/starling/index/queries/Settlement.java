@@ -53,6 +53,7 @@ final class Settlement {
 
     void begin(long next) {
         snapshot = next;
+        writer.begin(next);
         sentBytes = 0;
     }
 

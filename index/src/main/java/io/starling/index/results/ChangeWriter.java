@@ -1,6 +1,6 @@
 package io.starling.index.results;
 
-import io.starling.api.v1.Change;
+import io.starling.api.ChangeBuffer;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,12 +21,13 @@ public final class ChangeWriter {
 
     private static final int KEPT_WORDS = 1 << 13;
 
+    private static final int KEPT_BYTES = 1 << 17;
     private static final int USUAL_BYTES = 90;
 
-    // The kinds of event. A member's is the number of its field in a change.
-    private static final int LEFT = Change.LEFT_FIELD_NUMBER;
-    private static final int ENTERED = Change.ENTERED_FIELD_NUMBER;
-    private static final int MOVED = Change.MOVED_FIELD_NUMBER;
+    // The kinds of event.
+    private static final int LEFT = 0;
+    private static final int ENTERED = 1;
+    private static final int MOVED = 2;
 
     // A change's flags.
     private static final int RESET = 1;
@@ -35,6 +36,7 @@ public final class ChangeWriter {
     private static final int REPEAT = 8;
     private static final int PUT_OFF = 16;
     private static final int REFUSED = 32;
+    private static final int WHOLE_MOVES = 64;
 
     // A change's words.
     private static final int TAG = 0;
@@ -46,6 +48,8 @@ public final class ChangeWriter {
     private final RegionObjects fleet;
     private final ChangeEncoder encoder;
     private final Ruler ruler;
+    private final ChangeBuffer change = new ChangeBuffer();
+    private long snapshot;
 
     // By event.
     private byte[] kinds = {};
@@ -72,6 +76,16 @@ public final class ChangeWriter {
         this.fleet = fleet;
         this.ruler = ruler;
         encoder = new ChangeEncoder(fleet);
+    }
+
+    /** The changes that follow hold at this snapshot. */
+    public void begin(long next) {
+        snapshot = next;
+    }
+
+    /** The present change goes on from an earlier snapshot than the last, so none of its moves may be lean. */
+    public void wholeMoves() {
+        flags |= WHOLE_MOVES;
     }
 
     /** The present change applies to an empty result. */
@@ -167,25 +181,30 @@ public final class ChangeWriter {
     /** Hands the ended changes to the sink. */
     public void flush(PartialSink sink) {
         fetch();
-        int event = 0;
+        int from = 0;
+        int to = 0;
+        boolean lean = false;
         for (int at = 0; at < changeWords; at += WORDS) {
             int kind = Packed.high(changes[at + FLAGS_AND_COUNT]);
             if ((kind & REFUSED) != 0) {
                 sink.refused(changes[at + TAG]);
                 continue;
             }
-            if ((kind & REPEAT) == 0) {
-                encode((kind & RESET) != 0, event, (int) changes[at + EVENTS_END]);
-                event = (int) changes[at + EVENTS_END];
+            boolean wantsLean = (changes[at + TAG] & PartialSink.LEAN_MOVES) != 0 && (kind & WHOLE_MOVES) == 0;
+            if ((kind & REPEAT) == 0 || wantsLean != lean) {
+                from = (kind & REPEAT) == 0 ? to : from;
+                to = (int) changes[at + EVENTS_END];
+                lean = wantsLean;
+                encode((kind & RESET) != 0, lean, from, to);
             }
             sink.partial(
                     changes[at + TAG],
                     Packed.low(changes[at + FLAGS_AND_COUNT]),
                     Double.longBitsToDouble(changes[at + LAST_METERS]),
                     (kind & UNFINISHED) == 0,
-                    encoder.bytes(),
+                    change.array(),
                     0,
-                    encoder.length());
+                    change.size());
             if ((kind & PIECE) != 0) {
                 sink.pieceEnded(changes[at + TAG]);
             } else if ((kind & PUT_OFF) != 0) {
@@ -196,7 +215,7 @@ public final class ChangeWriter {
         endedEvents = 0;
         countedEvents = 0;
         changeWords = 0;
-        encoder.trimFrom(PartialSink.PIECE_BYTES); // A busy region may never come to trim.
+        change.begin(snapshot, PartialSink.PIECE_BYTES); // A busy region may never come to trim.
     }
 
     /** Lets go of buffers that large results have grown. */
@@ -205,19 +224,24 @@ public final class ChangeWriter {
             resize(KEPT_WORDS);
         }
         changes = changes.length > KEPT_WORDS ? new long[KEPT_WORDS] : changes;
-        encoder.trim();
+        change.begin(snapshot, KEPT_BYTES);
     }
 
-    private void encode(boolean reset, int from, int to) {
-        encoder.begin(reset);
+    private void encode(boolean reset, boolean lean, int from, int to) {
+        change.begin(snapshot, Integer.MAX_VALUE);
+        if (reset) {
+            change.reset();
+        }
         for (int event = from; event != to; event++) {
+            int slot = slots[event];
             if (kinds[event] == LEFT) {
-                encoder.left(slots[event]);
+                change.left(fleet.table.key(slot));
+            } else if (kinds[event] == MOVED && lean && !fleet.log.isRestated(slot)) {
+                encoder.leanMove(slot, meters[event], change);
             } else {
-                encoder.member(kinds[event], slots[event], Double.doubleToRawLongBits(meters[event]));
+                encoder.whole(slot, meters[event], kinds[event] == ENTERED, change);
             }
         }
-        encoder.end();
     }
 
     private void add(int kind, int slot, double distance) {

@@ -17,6 +17,9 @@ public interface PartialSink {
     /** Less than a query's share of a host's memory. */
     int SHORT_BYTES = 1 << 10;
 
+    /** With this bit in its tag, a query's moves leave out an epoch and labels that have not changed. */
+    long LEAN_MOVES = 1L << 62;
+
     /**
      * Reports that one query's result within the region has changed. A query's first change is a reset, unless it
      * started from a result that the subscriber had.
@@ -28,7 +31,7 @@ public interface PartialSink {
      * @param complete false if the result is not known at this snapshot. Either a circle or area is still being gathered,
      *     and the changes so far describe a true subset. Or the query has been put off: then this
      *     change is empty, and the next is a reset.
-     * @param change holds an encoded {@code starling.v1.Change} in the given range, until this call returns
+     * @param change holds a packed change at the settle's snapshot, in the given range, until this call returns
      */
     void partial(long tag, int count, double lastMeters, boolean complete, byte[] change, int offset, int length);
 

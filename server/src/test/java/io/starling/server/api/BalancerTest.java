@@ -14,6 +14,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.stub.MetadataUtils;
+import io.starling.api.PackedResults;
 import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
@@ -153,9 +154,8 @@ class BalancerTest {
         for (int key = 0; key < 500; key++) {
             members.addEntered(Member.newBuilder().setKey(key).setId("x".repeat(50) + round + "-" + key));
         }
-        return WatchFrame.newBuilder()
-                .addResults(Result.newBuilder().setChange(members))
-                .build()
+        return PackedResults.pack(
+                        WatchFrame.newBuilder().addResults(Result.newBuilder().setChange(members)))
                 .toByteString();
     }
 

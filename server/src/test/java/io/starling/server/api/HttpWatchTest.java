@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -68,11 +69,13 @@ class HttpWatchTest {
     }
 
     private void send(Change.Builder change, boolean more) {
-        gateway.frame(WatchFrame.newBuilder()
-                .addResults(Result.newBuilder().setNumber(3).setChange(change).setMore(more))
-                .setSnapshot(++snapshot)
-                .setProgress(Progress.newBuilder().setSnapshot(snapshot))
-                .build()
+        gateway.frame(PackedResults.pack(WatchFrame.newBuilder()
+                        .addResults(Result.newBuilder()
+                                .setNumber(3)
+                                .setChange(change)
+                                .setMore(more))
+                        .setSnapshot(++snapshot)
+                        .setProgress(Progress.newBuilder().setSnapshot(snapshot)))
                 .toByteString());
     }
 

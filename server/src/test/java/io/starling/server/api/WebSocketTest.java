@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -60,10 +61,9 @@ class WebSocketTest {
             for (int key = 0; key < 5000; key++) {
                 members.addEntered(Member.newBuilder().setKey(key).setId("é".repeat(25) + key));
             }
-            gateway.frame(WatchFrame.newBuilder()
-                    .addReceipts(Receipt.newBuilder().setName("q"))
-                    .addResults(Result.newBuilder().setChange(members))
-                    .build()
+            gateway.frame(PackedResults.pack(WatchFrame.newBuilder()
+                            .addReceipts(Receipt.newBuilder().setName("q"))
+                            .addResults(Result.newBuilder().setChange(members)))
                     .toByteString());
             assertThat(heard.take()).isEqualTo("{\"query\":\"q\",\"accepted\":true}");
             assertThat(heard.take()).contains("op must be");

@@ -16,7 +16,8 @@ final class WatchOps {
 
     private static final int SINCE_BYTES = 1 + Long.BYTES;
 
-    private byte[] bytes = WatchRequest.newBuilder().setEager(true).build().toByteArray();
+    private byte[] bytes =
+            WatchRequest.newBuilder().setEager(true).setPacked(true).build().toByteArray();
     private int size = bytes.length;
 
     int size() {

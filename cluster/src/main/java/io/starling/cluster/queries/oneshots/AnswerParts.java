@@ -1,10 +1,11 @@
 package io.starling.cluster.queries.oneshots;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.Bytes;
 import io.starling.api.ChangeReader;
+import io.starling.api.PackedMember;
 import io.starling.api.v1.Answer;
 import io.starling.cluster.changes.ProtoBuffer;
+import io.starling.cluster.changes.Unpacker;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.queries.plans.Search;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,38 +18,38 @@ import java.util.NoSuchElementException;
 
 /**
  * Splices a one-shot query's answer from its changes, part by part. They are read newest first,
- * so a member's fate is known by the time that it enters, and no member is ever decoded.
+ * so a member's fate is known by the time that it enters.
  */
 final class AnswerParts implements Answers {
     private static final int PART_BYTES = 256 << 10;
+    private static final int SPARE_BYTES = 1 << 10;
 
-    /** A member's newest fields, with its id field among them or else apart. */
-    private record Found(Bytes fields, double meters, Bytes id, boolean idApart) implements Comparable<Found> {
+    record Piece(byte[] change, long snapshot) {}
+
+    /** A member as it last was, and as it entered. */
+    private record Found(PackedMember newest, PackedMember named) implements Comparable<Found> {
         @Override
         public int compareTo(Found other) {
-            if (meters != other.meters) {
-                return Double.compare(meters, other.meters);
+            if (newest.meters != other.newest.meters) {
+                return Double.compare(newest.meters, other.newest.meters);
             }
+            PackedMember rival = other.named;
             return Arrays.compareUnsigned(
-                    id.array(),
-                    id.from() + ChangeReader.ID_HEADER_BYTES,
-                    id.to(),
-                    other.id.array(),
-                    other.id.from() + ChangeReader.ID_HEADER_BYTES,
-                    other.id.to());
-        }
-
-        int size() {
-            return fields.size() + (idApart ? id.size() : 0);
+                    named.bytes(),
+                    named.idAt + 1,
+                    named.idAt + named.idBytes,
+                    rival.bytes(),
+                    rival.idAt + 1,
+                    rival.idAt + rival.idBytes);
         }
     }
 
     /** Those that have not been read, oldest first. */
-    private final List<byte[]> changes;
+    private final List<Piece> changes;
 
     private final ChangeReader reader = new ChangeReader();
     private final IntOpenHashSet leftLater = new IntOpenHashSet(0);
-    private final Int2ObjectOpenHashMap<Found> movedLater = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectOpenHashMap<PackedMember> movedLater = new Int2ObjectOpenHashMap<>(0);
     /** Members that have been read. Those before {@link #given} are in earlier parts. */
     private final List<Found> found = new ArrayList<>();
 
@@ -58,7 +59,7 @@ final class AnswerParts implements Answers {
     private final long heldBytes;
 
     /** The first change is a reset. */
-    AnswerParts(List<byte[]> changes, Search search, long snapshot, boolean stale) {
+    AnswerParts(List<Piece> changes, Search search, long snapshot, boolean stale) {
         this.changes = changes;
         ranked = search.isNearest();
         var answer = Answer.newBuilder().setSnapshot(snapshot).setStale(stale);
@@ -67,7 +68,7 @@ final class AnswerParts implements Answers {
             answer.setCount(reader.count());
         }
         head = answer.build().toByteString();
-        heldBytes = changes.stream().mapToLong(change -> change.length).sum();
+        heldBytes = changes.stream().mapToLong(piece -> piece.change.length).sum();
     }
 
     @Override
@@ -88,20 +89,11 @@ final class AnswerParts implements Answers {
         if (given == found.size()) {
             findMore();
         }
-        int end = given;
-        int bytes = head.size();
-        while (end < found.size() && bytes < PART_BYTES) {
-            bytes += ProtoBuffer.fieldBytes(found.get(end++).size());
-        }
-        ProtoBuffer part = new ProtoBuffer(bytes);
+        ProtoBuffer part = new ProtoBuffer((int) Math.min(PART_BYTES, head.size() + 3 * heldBytes / 2));
         part.append(head);
-        for (; given < end; given++) {
-            Found member = found.get(given);
-            part.beginField(Answer.MEMBERS_FIELD_NUMBER, member.size());
-            part.append(member.fields);
-            if (member.idApart) {
-                part.append(member.id);
-            }
+        while (given < found.size() && part.size() < PART_BYTES - SPARE_BYTES) {
+            Found member = found.get(given++);
+            Unpacker.writeMember(Answer.MEMBERS_FIELD_NUMBER, member.newest, member.named, part);
         }
         return part.view();
     }
@@ -119,8 +111,8 @@ final class AnswerParts implements Answers {
     }
 
     /** A key occurs once at most in a change, so what is noted here bears only on earlier changes. */
-    private void read(byte[] change) {
-        reader.open(change, 0, change.length);
+    private void read(Piece piece) {
+        reader.open(piece.change, 0, piece.change.length, piece.snapshot);
         while (reader.next()) {
             switch (reader.step()) {
                 case RESET -> {}
@@ -128,20 +120,17 @@ final class AnswerParts implements Answers {
                 case MOVED -> movedLater.putIfAbsent(reader.key(), member());
                 case ENTERED -> {
                     if (!leftLater.contains(reader.key())) {
-                        Found entered = member();
-                        Found moved = movedLater.get(reader.key());
-                        found.add(moved == null ? entered : new Found(moved.fields, moved.meters, entered.id, true));
+                        PackedMember entered = member();
+                        found.add(new Found(movedLater.getOrDefault(reader.key(), entered), entered));
                     }
                 }
             }
         }
     }
 
-    private Found member() {
-        return new Found(
-                new Bytes(reader.bytes(), reader.start(), reader.end()),
-                reader.meters(),
-                new Bytes(reader.bytes(), reader.idStart(), reader.idEnd()),
-                false);
+    private PackedMember member() {
+        var member = new PackedMember();
+        member.update(reader.member());
+        return member;
     }
 }

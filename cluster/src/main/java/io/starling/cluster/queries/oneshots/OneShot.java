@@ -1,6 +1,6 @@
 package io.starling.cluster.queries.oneshots;
 
-import io.starling.cluster.changes.NetChange;
+import io.starling.api.ChangeReader;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.plans.Plan;
@@ -14,7 +14,7 @@ final class OneShot extends Plan {
     final Request request;
     final Reply<Answers> reply;
     final long arrivedNanos;
-    final List<byte[]> changes = new ArrayList<>(1);
+    final List<AnswerParts.Piece> changes = new ArrayList<>(1);
 
     /** When it arrived, or last had a piece that took it further than any try before. */
     long advancedNanos;
@@ -57,11 +57,11 @@ final class OneShot extends Plan {
 
     @Override
     protected void onCatchingUp(long at, byte[] change, int offset, int length, boolean more) {
-        if (NetChange.isReset(change, offset, length)) {
+        if (ChangeReader.isReset(change, offset, length)) {
             clear();
         }
         if (length > 0) {
-            changes.add(Arrays.copyOfRange(change, offset, offset + length));
+            changes.add(new AnswerParts.Piece(Arrays.copyOfRange(change, offset, offset + length), at));
             all.onPiece(this, length);
         }
     }

@@ -10,6 +10,11 @@ public interface Audience {
     /** Turns the exact result of the query with this number into that at a later snapshot. */
     void onChange(int number, long snapshot, byte[] change, int offset, int length);
 
+    /** Whether its reader keeps the members, so that a move may leave out what has not changed. */
+    default boolean takesLeanMoves() {
+        return false;
+    }
+
     Touched touched();
 
     /** Comes when the first of its plans is touched. */

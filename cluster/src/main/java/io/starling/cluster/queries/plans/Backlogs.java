@@ -25,7 +25,6 @@ final class Backlogs {
     private static final int USUAL_LOG_BYTES = 1 << 20;
 
     private static final int SMALL_BYTES = 4096;
-    private static final int TIMES_THE_MEMBERS = 2;
 
     /** The log is up to twice as long as what it holds, and one array. */
     private static final int HEAP_PARTS = 32;
@@ -71,7 +70,7 @@ final class Backlogs {
         boolean small = rows[plan.backlog + BYTES] <= SMALL_BYTES;
         // A nearest query's k members must come together, whatever they take. An area can start again in pieces.
         boolean alone = plan.search.isNearest() && liveBytes == rows[plan.backlog + BYTES];
-        boolean resetIsLess = plan.merge != null && rows[plan.backlog + BYTES] > TIMES_THE_MEMBERS * plan.merge.bytes();
+        boolean resetIsLess = plan.merge != null && rows[plan.backlog + BYTES] > plan.merge.bytes();
         return snapshot - oldest(plan) > OwedChange.LONGEST_MICROS
                 || (!small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes && !alone)));
     }

@@ -2,8 +2,8 @@ package io.starling.cluster.queries.plans;
 
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
-import io.starling.api.v1.Change;
-import io.starling.cluster.changes.ProtoBuffer;
+import io.starling.api.ChangeBuffer;
+import io.starling.api.PackedMember;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.model.Invariant;
 import java.util.function.Predicate;
@@ -17,9 +17,10 @@ final class Delivery {
     private final PartSnapshots snapshots;
     private final Reach reach;
     private final Predicate<Plan> mayNarrow;
-    private final ProtoBuffer change;
+    private final ChangeBuffer change;
+    private final PackedMember member = new PackedMember();
 
-    Delivery(Placer placer, Reach reach, Predicate<Plan> mayNarrow, ProtoBuffer change) {
+    Delivery(Placer placer, Reach reach, Predicate<Plan> mayNarrow, ChangeBuffer change) {
         this.placer = placer;
         this.reach = reach;
         this.mayNarrow = mayNarrow;
@@ -57,11 +58,10 @@ final class Delivery {
         for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
             count += table.count(part);
         }
-        change.clear(Publisher.KEPT_CHANGE_BYTES);
+        change.begin(snapshot, Publisher.KEPT_CHANGE_BYTES);
         if (whole && count != plan.toldCount) {
             plan.toldCount = count;
-            change.append(
-                    Change.newBuilder().setReset(true).setCount(count).build().toByteString());
+            change.count(count);
         }
         deliver(plan, snapshot, change.array(), 0, change.size(), !whole);
     }
@@ -78,7 +78,7 @@ final class Delivery {
             if (plan.exactAt == 0) {
                 merge.forgetSent();
             }
-            merge.diff(plan.search.k, change);
+            merge.diff(plan.search.k, change, member);
             deliver(plan, snapshot, change.array(), 0, change.size(), false);
             plan.charge();
             // What it needed only to find its first members goes at once, since that saves more than it costs.

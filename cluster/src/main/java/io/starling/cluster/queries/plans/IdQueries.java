@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
@@ -98,8 +99,8 @@ final class IdQueries {
                 close(plan);
                 plan.onLeftBehind();
             } else if (plan.isLive()) {
-                byte[] bytes = takeChange();
-                plan.audience.onChange(plan.number, snapshot, bytes, 0, bytes.length);
+                ChangeBuffer packed = takeChange(snapshot);
+                plan.audience.onChange(plan.number, snapshot, packed.array(), 0, packed.size());
             } else {
                 sendWhole(snapshot);
             }
@@ -114,8 +115,8 @@ final class IdQueries {
                     change.addEntered(member);
                 }
             }
-            byte[] bytes = takeChange();
-            plan.onCatchingUp(snapshot, bytes, 0, bytes.length, false);
+            ChangeBuffer packed = takeChange(snapshot);
+            plan.onCatchingUp(snapshot, packed.array(), 0, packed.size(), false);
             plan.enter(Plan.State.LIVE);
             plan.onTied(follows.published, snapshot);
             plan.onLive(snapshot);
@@ -128,10 +129,10 @@ final class IdQueries {
             return change.getEnteredCount() + change.getMovedCount() + change.getLeftCount() > 0;
         }
 
-        private byte[] takeChange() {
-            byte[] bytes = change.build().toByteArray();
+        private ChangeBuffer takeChange(long snapshot) {
+            ChangeBuffer packed = ChangeBuffer.of(change.build(), snapshot);
             change.clear();
-            return bytes;
+            return packed;
         }
 
         private void interrupt(long exactAt) {

@@ -1,8 +1,8 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
-import io.starling.api.v1.Change;
-import io.starling.cluster.changes.ProtoBuffer;
+import io.starling.api.PackedMember;
 import io.starling.model.Invariant;
 import java.util.Arrays;
 
@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The nearest members of all the parts of one query, in rank order, and which of them its reader holds. It keeps only
  * a few times k, however many parts there are.
  *
- * <p>Members stay encoded in one array, each at its own length: the id field, then the other fields. All else that a change needs is
+ * <p>Members stay encoded in one array, each at its own length: the kept report, the id and the state. All else that a change needs is
  * in one short row for each member, since each array and each line is a cache miss.
  */
 final class NearestMerge {
@@ -24,15 +24,16 @@ final class NearestMerge {
     private static final int STORED = 2;
     private static final int COLUMNS = 3;
 
-    /** {@link #STORED} holds the offset, the encoded length, that of the id's field, and these flags. */
+    /** {@link #STORED} holds the offset, the encoded length, that of the id, and these flags. */
     private static final int OFFSET_SHIFT = 32;
 
     private static final long OFFSET_MASK = -1L << OFFSET_SHIFT;
-    private static final int BYTES_SHIFT = 10;
-    private static final int ID_SHIFT = 2;
+    private static final int BYTES_SHIFT = 11;
+    private static final int ID_SHIFT = 3;
     private static final long ID_MASK = 0xFFL << ID_SHIFT;
     private static final long SENT = 1;
     private static final long CHANGED = 2;
+    private static final long RESTATED = 4;
 
     /** A member's room is a multiple of this, so that most of its reports fit where the last one was. */
     private static final int GRAIN_BYTES = 16;
@@ -114,8 +115,8 @@ final class NearestMerge {
             switch (change.step()) {
                 case RESET -> removePart(part);
                 case ENTERED -> {
-                    if (change.meters() < horizonMeters) {
-                        enter(nameOf(part, change), change);
+                    if (change.member().meters < horizonMeters) {
+                        enter(nameOf(part, change), change.member());
                         keepNearest(most);
                     }
                 }
@@ -125,7 +126,7 @@ final class NearestMerge {
     }
 
     /** Writes what turns the reader's members into the first k. The parts stand at one snapshot. */
-    void diff(int k, ProtoBuffer change) {
+    void diff(int k, ChangeBuffer change, PackedMember scratch) {
         for (int rank = 0; rank < size; rank++) {
             int row = rank * COLUMNS;
             long stored = rows[row + STORED];
@@ -133,16 +134,12 @@ final class NearestMerge {
                 unsend(row);
             } else if ((stored & (SENT | CHANGED)) != SENT) {
                 boolean held = (stored & SENT) != 0 || undepart((int) rows[row + NAME]);
-                write(
-                        held ? Change.MOVED_FIELD_NUMBER : Change.ENTERED_FIELD_NUMBER,
-                        row,
-                        held ? idBytes(row) : 0,
-                        change);
-                rows[row + STORED] = (stored & ~CHANGED) | SENT;
+                write(row, held, change, scratch);
+                rows[row + STORED] = (stored & ~(CHANGED | RESTATED)) | SENT;
             }
         }
         for (int i = 0; i < departures; i++) {
-            change.varintField(Change.LEFT_FIELD_NUMBER, departed[i]);
+            change.left(departed[i]);
         }
         departures = 0;
         if (encoded.length / 4 > usedBytes + LEAST_SPARE_BYTES) {
@@ -150,10 +147,16 @@ final class NearestMerge {
         }
     }
 
-    private void write(int field, int row, int skippedBytes, ProtoBuffer change) {
-        int length = length(row) - skippedBytes;
-        change.beginField(field, length);
-        change.append(encoded, offset(row) + skippedBytes, length);
+    private void write(int row, boolean held, ChangeBuffer change, PackedMember member) {
+        member.lieIn(encoded);
+        member.key = (int) rows[row + NAME];
+        member.readKeptReport(encoded, offset(row));
+        member.idAt = idAt(row);
+        member.idBytes = held ? 0 : idBytes(row);
+        member.stateAt = idAt(row) + idBytes(row);
+        member.stateBytes =
+                held && (rows[row + STORED] & RESTATED) == 0 ? 0 : offset(row) + length(row) - member.stateAt;
+        change.add(member);
     }
 
     private void update(int rank, ChangeReader change) {
@@ -161,11 +164,11 @@ final class NearestMerge {
         if (rank < size && left) {
             leave(rank);
         } else if (rank < size) {
-            store(rank, change);
+            store(rank, change.member());
         } else if (horizonMeters == Double.POSITIVE_INFINITY) {
             Invariant.check(false, "A region changed object %d, which is no member of its result", change.key());
         } else if (!left) {
-            horizonMeters = Math.min(horizonMeters, change.meters()); // Its id was not kept.
+            horizonMeters = Math.min(horizonMeters, change.member().meters); // Its id was not kept.
         }
     }
 
@@ -181,18 +184,16 @@ final class NearestMerge {
         }
     }
 
-    private void enter(long name, ChangeReader member) {
+    private void enter(long name, PackedMember member) {
         if (size * COLUMNS == rows.length) {
             rows = Arrays.copyOf(rows, Math.max(USUAL_SLOTS, 2 * size) * COLUMNS);
         }
-        int length = member.end() - member.start();
+        int length = PackedMember.KEPT_REPORT_BYTES + member.idBytes + member.stateBytes;
         long offset = allocate(length);
         int row = size++ * COLUMNS;
         rows[row + NAME] = name;
-        rows[row + STORED] = offset << OFFSET_SHIFT
-                | (long) length << BYTES_SHIFT
-                | (long) (member.idEnd() - member.idStart()) << ID_SHIFT;
-        System.arraycopy(member.bytes(), member.idStart(), encoded, offset(row), idBytes(row));
+        rows[row + STORED] = offset << OFFSET_SHIFT | (long) length << BYTES_SHIFT | (long) member.idBytes << ID_SHIFT;
+        System.arraycopy(member.bytes(), member.idAt, encoded, idAt(row), idBytes(row));
         store(size - 1, member);
     }
 
@@ -203,22 +204,14 @@ final class NearestMerge {
     }
 
     /** Stores all but the id, and moves the member to its new rank. */
-    private void store(int rank, ChangeReader member) {
+    private void store(int rank, PackedMember member) {
         int row = rank * COLUMNS;
-        int id = idBytes(row);
-        int head = member.idStart() - member.start();
-        int tail = member.end() - member.idEnd();
-        if (room(id + head + tail) != room(length(row))) {
-            int offset = allocate(id + head + tail);
-            System.arraycopy(encoded, offset(row), encoded, offset, id);
-            usedBytes -= room(length(row));
-            setOffset(row, offset);
+        if (member.stateBytes > 0) {
+            storeState(row, member);
         }
-        System.arraycopy(member.bytes(), member.start(), encoded, offset(row) + id, head);
-        System.arraycopy(member.bytes(), member.idEnd(), encoded, offset(row) + id + head, tail);
-        long kept = rows[row + STORED] & (OFFSET_MASK | ID_MASK | SENT);
-        rows[row + STORED] = kept | (long) (id + head + tail) << BYTES_SHIFT | CHANGED;
-        rows[row + METERS] = Double.doubleToRawLongBits(Math.abs(member.meters()));
+        member.keepReport(encoded, offset(row));
+        rows[row + STORED] |= CHANGED;
+        rows[row + METERS] = Double.doubleToRawLongBits(Math.abs(member.meters));
         int to = rank;
         while (to > 0 && precedes(row, (to - 1) * COLUMNS)) {
             to--;
@@ -227,6 +220,20 @@ final class NearestMerge {
             to++;
         }
         moveRow(rank, to);
+    }
+
+    private void storeState(int row, PackedMember member) {
+        int before = PackedMember.KEPT_REPORT_BYTES + idBytes(row);
+        int length = before + member.stateBytes;
+        if (room(length) != room(length(row))) {
+            int offset = allocate(length);
+            System.arraycopy(encoded, offset(row), encoded, offset, before);
+            usedBytes -= room(length(row));
+            setOffset(row, offset);
+        }
+        System.arraycopy(member.bytes(), member.stateAt, encoded, offset(row) + before, member.stateBytes);
+        long kept = rows[row + STORED] & (OFFSET_MASK | ID_MASK | SENT);
+        rows[row + STORED] = kept | (long) length << BYTES_SHIFT | RESTATED;
     }
 
     private void moveRow(int from, int to) {
@@ -268,10 +275,13 @@ final class NearestMerge {
         if (rows[row + METERS] != rows[other + METERS]) {
             return rows[row + METERS] < rows[other + METERS];
         }
-        int id = offset(row) + ChangeReader.ID_HEADER_BYTES;
-        int otherId = offset(other) + ChangeReader.ID_HEADER_BYTES;
         return Arrays.compareUnsigned(
-                        encoded, id, offset(row) + idBytes(row), encoded, otherId, offset(other) + idBytes(other))
+                        encoded,
+                        idAt(row) + 1,
+                        idAt(row) + idBytes(row),
+                        encoded,
+                        idAt(other) + 1,
+                        idAt(other) + idBytes(other))
                 < 0;
     }
 
@@ -298,6 +308,10 @@ final class NearestMerge {
 
     private int length(int row) {
         return (int) rows[row + STORED] >>> BYTES_SHIFT;
+    }
+
+    private int idAt(int row) {
+        return offset(row) + PackedMember.KEPT_REPORT_BYTES;
     }
 
     private int idBytes(int row) {

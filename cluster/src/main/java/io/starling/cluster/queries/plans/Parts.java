@@ -116,6 +116,7 @@ final class Parts {
         Search search = plan.search;
         install.part = table.id(part);
         install.region = table.route(part).region;
+        install.lean = plan.audience.takesLeanMoves();
         install.urgent = plan.urgent;
         install.once = plan.once && plan.parts == 1;
         install.chargedBytes = search.partBytes + area.size();

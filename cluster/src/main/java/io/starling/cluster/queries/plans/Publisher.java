@@ -2,10 +2,9 @@ package io.starling.cluster.queries.plans;
 
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
+import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
-import io.starling.api.v1.Change;
 import io.starling.cluster.changes.NetChange;
-import io.starling.cluster.changes.ProtoBuffer;
 import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.region.PartialEntries;
@@ -37,7 +36,7 @@ final class Publisher {
     private final NetChange netChange = new NetChange();
     private final PartialEntries.Reader held = new PartialEntries.Reader();
     private final ChangeReader changeReader = new ChangeReader();
-    private final ProtoBuffer change = new ProtoBuffer();
+    private final ChangeBuffer change = new ChangeBuffer();
 
     /** By the number of the host. */
     private final Int2ObjectMap<List<Plan>> awaiting = new Int2ObjectLinkedOpenHashMap<>();
@@ -262,16 +261,18 @@ final class Publisher {
         boolean usual = true;
         NearestMerge merge = plan.merge;
         for (int at = backlogs.first(plan); at != Backlogs.NONE; at = backlogs.next(at)) {
-            int part = backlogs.read(at, held) <= snapshot ? table.find(held.part()) : NONE;
+            long writtenAt = backlogs.read(at, held);
+            int part = writtenAt <= snapshot ? table.find(held.part()) : NONE;
             if (part == NONE) {
                 continue;
             }
             table.apply(part, held);
             usual &= table.isWhole(part) && !table.isDisplaced(part);
             if (merge == null) {
-                netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength());
+                netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength(), writtenAt);
             } else if (!table.isDisplaced(part)) {
-                changeReader.open(held.bytes(), held.changeOffset(), held.changeOffset() + held.changeLength());
+                changeReader.open(
+                        held.bytes(), held.changeOffset(), held.changeOffset() + held.changeLength(), writtenAt);
                 merge.apply(part, changeReader, Reach.mostMembers(plan.search.k));
             }
         }
@@ -280,9 +281,9 @@ final class Publisher {
 
     private void publishAt(Plan plan, long snapshot) {
         boolean usual = applyThrough(plan, snapshot) && plan.isLive();
-        change.clear(KEPT_CHANGE_BYTES);
+        change.begin(snapshot, KEPT_CHANGE_BYTES);
         if (plan.state() == Plan.State.STARTING && plan.exactAt == 0) {
-            change.varintField(Change.RESET_FIELD_NUMBER, 1);
+            change.reset();
         }
         if (plan.merge == null) {
             netChange.fold(backlogs.bytes(), plan.search.moves, change);

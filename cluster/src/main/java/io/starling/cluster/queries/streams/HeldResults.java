@@ -1,12 +1,10 @@
 package io.starling.cluster.queries.streams;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.WireFormat;
-import io.starling.api.Fields;
-import io.starling.api.Varints;
-import io.starling.api.v1.Result;
+import io.starling.api.ChangeReader;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.WatchFrame;
 import io.starling.cluster.changes.ProtoBuffer;
+import io.starling.cluster.changes.Unpacker;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +17,8 @@ final class HeldResults {
     /** A frame is about this large at most, and so is a piece of a larger change. */
     private static final int FRAME_BYTES = 512 << 10;
 
+    private static final int RESULTS_AT = ProtoBuffer.WIDE_HEADER_BYTES;
+
     interface Sink {
         void add(long snapshot, int number, byte[] change, int offset, int length, boolean more);
     }
@@ -29,6 +29,7 @@ final class HeldResults {
 
         private final ArrayDeque<ProtoBuffer> buffers = new ArrayDeque<>();
 
+        private final Unpacker unpacker = new Unpacker();
         private final long mostHeldBytes;
         private long heldBytes;
 
@@ -108,11 +109,11 @@ final class HeldResults {
     void add(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
         int from = offset;
         if (length > FRAME_BYTES) {
-            // A key occurs once at most and a reset comes first, so a change can be cut between any two fields.
-            for (Fields field = new Fields(change, offset, offset + length); field.next(); ) {
-                if (field.end() - from >= FRAME_BYTES && field.end() < offset + length) {
-                    write(snapshot, number, change, from, field.end() - from, true);
-                    from = field.end();
+            // A key occurs once at most and a reset comes first, so a change can be cut between any two members.
+            for (var item = new ChangeReader().open(change, offset, offset + length, snapshot); item.next(); ) {
+                if (item.position() - from >= FRAME_BYTES && item.position() < offset + length) {
+                    write(snapshot, number, change, from, item.position() - from, true);
+                    from = item.position();
                 }
             }
         }
@@ -129,36 +130,48 @@ final class HeldResults {
         }
     }
 
-    /** Takes out one frame's results if the oldest hold at the snapshot, or else gives an empty buffer. */
-    ProtoBuffer take(long snapshot) {
+    /** Takes out one frame's results, as its fields, if the oldest hold at the snapshot. Else it gives an empty buffer. */
+    ProtoBuffer take(long snapshot, boolean packed) {
         if (oldest() != snapshot) {
             return spares.take();
         }
-        Batch batch = batches.remove(0);
-        count(-batch.results.size());
-        return batch.voidBefore == null ? batch.results : without(batch.results, batch.voidBefore);
+        ProtoBuffer results = takeOldest();
+        if (packed) {
+            results.closeWideField(RESULTS_AT);
+            return results;
+        }
+        ProtoBuffer frame = spares.take();
+        spares.unpacker.writeResults(results.array(), RESULTS_AT, results.size(), snapshot, frame);
+        spares.give(results);
+        return frame;
     }
 
     /** Takes out the results up to a snapshot, oldest first. */
     void moveThrough(long snapshot, Sink to) {
-        Fields result = new Fields();
         while (!isEmpty() && oldest() <= snapshot) {
             long own = oldest();
-            ProtoBuffer frame = take(own);
-            for (Fields field = new Fields(frame.array(), 0, frame.size()); field.next(); ) {
-                field.inside(result).next();
-                int number = (int) result.value();
-                result.next();
-                to.add(
-                        own,
-                        number,
-                        frame.array(),
-                        result.start(),
-                        result.end() - result.start(),
-                        result.end() < field.end());
+            ProtoBuffer results = takeOldest();
+            for (PackedResults each = open(results); each.next(); ) {
+                to.add(own, each.number(), results.array(), each.changeAt(), each.end() - each.changeAt(), each.more());
             }
-            spares.give(frame);
+            spares.give(results);
         }
+    }
+
+    private ProtoBuffer takeOldest() {
+        Batch batch = batches.remove(0);
+        count(RESULTS_AT - batch.results.size());
+        return batch.voidBefore == null ? batch.results : without(batch.results, batch.voidBefore);
+    }
+
+    private static PackedResults open(ProtoBuffer results) {
+        return new PackedResults().open(results.array(), RESULTS_AT, results.size());
+    }
+
+    private ProtoBuffer newResults() {
+        ProtoBuffer results = spares.take();
+        results.openWideField(WatchFrame.PACKED_FIELD_NUMBER);
+        return results;
     }
 
     private boolean holdsShareOf(long limitBytes) {
@@ -172,12 +185,10 @@ final class HeldResults {
     }
 
     private ProtoBuffer without(ProtoBuffer all, Int2IntOpenHashMap voidBefore) {
-        ProtoBuffer kept = spares.take();
-        Fields result = new Fields();
-        for (Fields field = new Fields(all.array(), 0, all.size()); field.next(); ) {
-            field.inside(result).next();
-            if (field.end() > voidBefore.get((int) result.value())) {
-                kept.append(all.array(), field.fieldStart(), field.end() - field.fieldStart());
+        ProtoBuffer kept = newResults();
+        for (PackedResults each = open(all); each.next(); ) {
+            if (each.end() > voidBefore.get(each.number())) {
+                kept.append(all.array(), each.start(), each.end() - each.start());
             }
         }
         spares.give(all);
@@ -191,30 +202,18 @@ final class HeldResults {
         }
         Batch last = index == 0 ? null : batches.get(index - 1);
         if (last == null || last.snapshot != snapshot || last.results.size() >= FRAME_BYTES) {
-            last = new Batch(snapshot, spares.take());
+            last = new Batch(snapshot, newResults());
             batches.add(index, last);
         }
         return last.results;
     }
 
     private void write(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
-        int numberBytes = CodedOutputStream.computeUInt32Size(Result.NUMBER_FIELD_NUMBER, number);
-        int moreBytes = more ? CodedOutputStream.computeBoolSize(Result.MORE_FIELD_NUMBER, true) : 0;
-        int resultBytes = numberBytes + ProtoBuffer.fieldBytes(length) + moreBytes;
         ProtoBuffer buffer = bufferFor(snapshot);
-        count(ProtoBuffer.fieldBytes(resultBytes));
-        int at = buffer.extend(ProtoBuffer.fieldBytes(resultBytes));
-        byte[] bytes = buffer.array();
-        bytes[at] = WatchFrame.RESULTS_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-        at = Varints.put(bytes, at + 1, resultBytes);
-        bytes[at] = Result.NUMBER_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
-        at = Varints.put(bytes, at + 1, number);
-        bytes[at] = Result.CHANGE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-        at = Varints.put(bytes, at + 1, length);
+        byte[] bytes = buffer.room(PackedResults.MOST_HEAD_BYTES + length);
+        int at = PackedResults.writeHead(bytes, buffer.size(), number, more, length);
         System.arraycopy(change, offset, bytes, at, length);
-        if (more) {
-            bytes[at + length] = Result.MORE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
-            bytes[at + length + 1] = 1;
-        }
+        count(at + length - buffer.size());
+        buffer.endAt(at + length);
     }
 }

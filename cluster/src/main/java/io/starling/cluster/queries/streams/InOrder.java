@@ -3,6 +3,7 @@ package io.starling.cluster.queries.streams;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Progress;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.model.Invariant;
@@ -69,7 +70,14 @@ final class InOrder implements Progression {
         } else if (!more && !unseen.isEmpty()) {
             unseen.clear(number);
         }
-        outlet.results.add(Math.max(at, snapshot), number, change, offset, length, more || late);
+        if (late) {
+            var later = new ChangeBuffer();
+            later.begin(snapshot, 0);
+            later.append(change, offset, length, at);
+            outlet.results.add(snapshot, number, later.array(), 0, later.size(), true);
+        } else {
+            outlet.results.add(at, number, change, offset, length, more);
+        }
     }
 
     @Override

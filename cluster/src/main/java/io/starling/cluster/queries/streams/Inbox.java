@@ -37,8 +37,8 @@ final class Inbox implements QueryPort.Stream {
     @Override
     public void submit(WatchRequest request) {
         long nowNanos = env.nanos();
-        if (!begun.getAndSet(true) && request.getEager()) {
-            streams.mailbox.post(() -> stream().becomeEager());
+        if (!begun.getAndSet(true)) {
+            streams.mailbox.post(() -> stream().begin(request.getEager(), request.getPacked()));
         }
         List<CheckedOp> checked = new ArrayList<>(request.getOpsCount());
         long bytes = 0;

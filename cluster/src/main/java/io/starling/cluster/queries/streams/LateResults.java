@@ -1,6 +1,7 @@
 package io.starling.cluster.queries.streams;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Progress;
 import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.changes.ProtoBuffer;
@@ -84,7 +85,7 @@ final class LateResults implements HeldResults.Sink {
         }
         owed.snapshot = snapshot;
         owed.more = more;
-        owed.add(change, offset, length, shared.folder);
+        owed.add(change, offset, length, snapshot, shared.folder);
         count(owed.bytes() - bytesBefore);
     }
 
@@ -116,7 +117,7 @@ final class LateResults implements HeldResults.Sink {
             int number = lap.results.firstIntKey();
             Owed owed = lap.results.removeFirst();
             count(-owed.bytes());
-            ProtoBuffer change = owed.fold(shared.folder);
+            ChangeBuffer change = owed.fold(owed.snapshot, shared.folder);
             to.add(owed.snapshot, number, change.array(), 0, change.size(), owed.more);
         }
         return lap.results.isEmpty() ? sealed.removeFirst().progress : List.of();

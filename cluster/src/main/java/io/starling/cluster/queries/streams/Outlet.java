@@ -26,6 +26,8 @@ final class Outlet {
     final Subscriber subscriber;
     final HeldResults results;
     final Pings pings = new Pings();
+    /** The subscriber has asked for packed results. */
+    boolean packed;
 
     private final Timeline timeline;
     private final HeldResults.Spares spares;
@@ -181,7 +183,7 @@ final class Outlet {
         boolean last = false;
         while (!last && (progress != null || from.oldest() <= snapshot)) {
             long own = Math.min(snapshot, from.oldest());
-            ProtoBuffer frame = from.take(own);
+            ProtoBuffer frame = from.take(own, packed);
             WatchFrame.Builder rest =
                     WatchFrame.newBuilder().setSnapshot(own).setStale(timeline.isStale(own, nowNanos));
             last = own == snapshot && from.oldest() > snapshot;

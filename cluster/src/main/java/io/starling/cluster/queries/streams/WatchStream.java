@@ -70,8 +70,9 @@ final class WatchStream implements Audience {
     }
 
     /** It has had no query yet. */
-    void becomeEager() {
-        progression = new Eager(timeline, coverage, outlet);
+    void begin(boolean eager, boolean packed) {
+        progression = eager ? new Eager(timeline, coverage, outlet) : progression;
+        outlet.packed = packed;
     }
 
     int queries() {
@@ -171,6 +172,11 @@ final class WatchStream implements Audience {
     public void onChange(int number, long snapshot, byte[] change, int offset, int length) {
         progression.add(number, snapshot, change, offset, length, false, false);
         onResult();
+    }
+
+    @Override
+    public boolean takesLeanMoves() {
+        return outlet.packed;
     }
 
     @Override

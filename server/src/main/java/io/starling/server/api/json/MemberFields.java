@@ -1,6 +1,7 @@
 package io.starling.server.api.json;
 
 import io.starling.api.Fields;
+import io.starling.api.PackedMember;
 import io.starling.api.v1.Member;
 
 /** One encoded {@link Member} after another, read where it lies. */
@@ -54,6 +55,27 @@ final class MemberFields {
             }
         }
         return this;
+    }
+
+    /** Of a lean move it reads only the report. */
+    void read(PackedMember member) {
+        idStart = member.idAt + 1;
+        idEnd = member.idAt + member.idBytes;
+        seq = member.seq;
+        lonE7 = member.lonE7;
+        latE7 = member.latE7;
+        meters = member.meters;
+        reported = member.reported;
+        speedClass = member.speedClass;
+        if (member.stateBytes > 0) {
+            epoch = member.epoch();
+            labelsStart = member.labelsAt();
+            labelsEnd = member.stateAt + member.stateBytes;
+            marked = false;
+            for (field.open(member.bytes(), labelsStart, labelsEnd); field.next(); ) {
+                marked |= field.number() == Member.MARKS_FIELD_NUMBER;
+            }
+        }
     }
 
     /** The array that was read. */

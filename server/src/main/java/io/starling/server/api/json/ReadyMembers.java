@@ -1,6 +1,6 @@
 package io.starling.server.api.json;
 
-import io.starling.api.ChangeReader;
+import io.starling.api.PackedMember;
 import it.unimi.dsi.fastutil.Hash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -25,9 +25,10 @@ public final class ReadyMembers {
 
     private static final int LABELS_START = 24;
     private static final int LABELS_END = 28;
-    private static final int FLAG = 32;
-    private static final int ID_LENGTH = 33;
-    private static final int ID = 34;
+    private static final int EPOCH = 32;
+    private static final int FLAG = 40;
+    private static final int ID_LENGTH = 41;
+    private static final int ID = 42;
 
     /** The order of a nearest result: by distance, then by the id's UTF-8 bytes. */
     public static final Comparator<byte[]> RANK = (one, other) -> {
@@ -60,15 +61,15 @@ public final class ReadyMembers {
     private final ByteBuilder made = new ByteBuilder();
     private final MemberFields fields = new MemberFields();
 
-    /** The member that has entered at the reader. */
-    public byte[] entered(ChangeReader member, boolean measured) {
-        fields.read(member.bytes(), member.start(), member.end());
-        return make(member.bytes(), fields.idStart, fields.idEnd, measured);
+    public byte[] entered(PackedMember member, boolean measured) {
+        fields.read(member);
+        return make(member.bytes(), fields.idStart, fields.idEnd, null, measured);
     }
 
-    public byte[] moved(byte[] before, ChangeReader member, boolean measured) {
-        fields.read(member.bytes(), member.start(), member.end());
-        return make(before, ID, idEnd(before), measured);
+    public byte[] moved(byte[] before, PackedMember member, boolean measured) {
+        fields.epoch = (long) LONG.get(before, EPOCH);
+        fields.read(member);
+        return make(before, ID, idEnd(before), member.stateBytes == 0 ? before : null, measured);
     }
 
     /** With look-ahead, a new speed or heading changes the distance, and so perhaps the order, in the same place. */
@@ -104,19 +105,25 @@ public final class ReadyMembers {
         return ID + member[ID_LENGTH];
     }
 
-    private byte[] make(byte[] id, int idStart, int idEnd, boolean measured) {
+    /** @param sameLabels a ready member whose labels it keeps, after a lean move */
+    private byte[] make(byte[] id, int idStart, int idEnd, byte @Nullable [] sameLabels, boolean measured) {
         made.clear()
                 .fixed64(fields.reported)
                 .fixed64(Double.doubleToRawLongBits(fields.meters + 0.0))
                 .fixed64((long) fields.lonE7 << Integer.SIZE | Integer.toUnsignedLong(fields.latE7))
                 .fixed64(0)
+                .fixed64(fields.epoch)
                 .add(1)
                 .add(idEnd - idStart)
                 .add(id, idStart, idEnd);
         MemberJson.id(id, idStart, idEnd, made);
         MemberJson.report(fields, measured, made);
         INT.set(made.array(), LABELS_START, made.size());
-        MemberJson.labels(fields, made);
+        if (sameLabels == null) {
+            MemberJson.labels(fields, made);
+        } else {
+            made.add(sameLabels, (int) INT.get(sameLabels, LABELS_START), (int) INT.get(sameLabels, LABELS_END));
+        }
         INT.set(made.array(), LABELS_END, made.size());
         MemberJson.upToAge(fields, made);
         return made.toArray();

@@ -23,7 +23,7 @@ final class Frames {
         boolean onlyProgress = true;
         for (field.open(source.array(), source.from(), source.to()); onlyProgress && field.next(); ) {
             onlyProgress = field.number() != WatchFrame.RECEIPTS_FIELD_NUMBER
-                    && field.number() != WatchFrame.RESULTS_FIELD_NUMBER;
+                    && field.number() != WatchFrame.PACKED_FIELD_NUMBER;
         }
         if (onlyProgress && endsInProgress) {
             bytes.cut(starts.popInt());

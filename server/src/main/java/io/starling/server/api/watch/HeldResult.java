@@ -130,13 +130,13 @@ final class HeldResult {
                     byKey.clear();
                 }
                 case LEFT -> onGone(byKey.remove(change.key()), news);
-                case ENTERED -> put(change.key(), ready.entered(change, measured), news);
+                case ENTERED -> put(change.key(), ready.entered(change.member(), measured), news);
                 case MOVED -> {
                     byte[] before = byKey.get(change.key());
                     if (before == null) {
                         throw new IllegalStateException("Object " + change.key() + " moved but is no member");
                     }
-                    put(change.key(), ready.moved(before, change, measured), news);
+                    put(change.key(), ready.moved(before, change.member(), measured), news);
                 }
             }
         }

@@ -1,12 +1,11 @@
 package io.starling.server.api.watch;
 
 import io.starling.api.ChangeReader;
-import io.starling.api.Fields;
-import io.starling.api.v1.Result;
+import io.starling.api.PackedResults;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few of a frame's {@link Result}s, found but not yet applied. Each is four cache misses from its member, and those
+ * A few of a frame's results, found but not yet applied. Each is four cache misses from its member, and those
  * overlap only in a loop that does little else.
  */
 final class ResultSlice {
@@ -35,23 +34,12 @@ final class ResultSlice {
         moreBits = 0;
     }
 
-    void add(Fields result, ChangeReader change) {
-        numbers[size] = 0;
-        starts[size] = 0;
-        ends[size] = 0;
-        while (result.next()) {
-            switch (result.number()) {
-                case Result.NUMBER_FIELD_NUMBER -> numbers[size] = (int) result.value();
-                case Result.MORE_FIELD_NUMBER -> moreBits |= (result.value() == 0 ? 0 : 1) << size;
-                case Result.CHANGE_FIELD_NUMBER -> {
-                    starts[size] = result.start();
-                    ends[size] = result.end();
-                }
-                default -> {}
-            }
-        }
-        open(size, result.bytes(), change);
-        firstKeys[size++] = change.next() ? change.key() : 0;
+    void add(PackedResults result, byte[] frame) {
+        numbers[size] = result.number();
+        starts[size] = result.changeAt();
+        ends[size] = result.end();
+        moreBits |= (result.more() ? 1 : 0) << size;
+        firstKeys[size++] = ChangeReader.firstKey(frame, result.changeAt(), result.end());
     }
 
     /** Reads what applying them will touch. The results are by number. */
@@ -75,7 +63,7 @@ final class ResultSlice {
         return (moreBits & 1 << index) != 0;
     }
 
-    void open(int index, byte[] frame, ChangeReader change) {
-        change.open(frame, starts[index], ends[index]);
+    void open(int index, byte[] frame, long snapshot, ChangeReader change) {
+        change.open(frame, starts[index], ends[index], snapshot);
     }
 }

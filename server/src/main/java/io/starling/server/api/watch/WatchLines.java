@@ -4,6 +4,7 @@ import static io.starling.server.api.json.ByteBuilder.ascii;
 
 import io.starling.api.ChangeReader;
 import io.starling.api.Fields;
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.WatchFrame;
@@ -56,7 +57,7 @@ final class WatchLines {
     final Pings pings = new Pings();
 
     private final Budget.Account memory;
-    private final Fields result = new Fields();
+    private final PackedResults packed = new PackedResults();
     private final ResultSlice slice = new ResultSlice();
     private final ChangeReader change = new ChangeReader();
     private final ReadyMembers ready = new ReadyMembers();
@@ -145,6 +146,8 @@ final class WatchLines {
         Progress progress = null;
         long snapshot = 0;
         boolean stale = false;
+        byte[] frame = frames.open(index).bytes();
+        packed.open(frame, 0, 0);
         for (Fields field = frames.open(index); field.next(); ) {
             int length = field.end() - field.start();
             switch (field.number()) {
@@ -152,25 +155,23 @@ final class WatchLines {
                     onReceipt(output, Receipt.parser().parseFrom(field.bytes(), field.start(), length));
                 case WatchFrame.PROGRESS_FIELD_NUMBER ->
                     progress = Progress.parser().parseFrom(field.bytes(), field.start(), length);
+                case WatchFrame.PACKED_FIELD_NUMBER -> packed.open(frame, field.start(), field.end());
                 case WatchFrame.SNAPSHOT_FIELD_NUMBER -> snapshot = field.value();
                 case WatchFrame.STALE_FIELD_NUMBER -> stale = field.value() != 0;
                 default -> {}
             }
         }
-        Fields field = frames.open(index);
-        do {
+        while (packed.hasNext()) {
             slice.clear();
-            while (!slice.isFull() && field.next()) {
-                if (field.number() == WatchFrame.RESULTS_FIELD_NUMBER) {
-                    slice.add(field.inside(result), change);
-                }
+            while (!slice.isFull() && packed.next()) {
+                slice.add(packed, frame);
             }
             slice.prefetch(results);
             for (int i = 0; i < slice.size(); i++) {
-                slice.open(i, field.bytes(), change);
+                slice.open(i, frame, snapshot, change);
                 onResult(output, slice.number(i), slice.hasMore(i), snapshot, stale);
             }
-        } while (slice.isFull());
+        }
         return progress;
     }
 

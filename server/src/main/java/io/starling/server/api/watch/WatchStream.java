@@ -94,7 +94,7 @@ public final class WatchStream implements QueryPort.Subscriber {
 
     /** Takes lines from any request. The lock keeps the steps in the order in which the gateway gets them. */
     synchronized void submit(List<Line> batch) {
-        WatchRequest.Builder request = WatchRequest.newBuilder();
+        WatchRequest.Builder request = WatchRequest.newBuilder().setPacked(true);
         for (int i = 0; i < batch.size() && !rounds.isEnding(); i++) {
             WatchLines.Step step = step(batch.get(i), request);
             if (step != null && !lines.expect(step)) {

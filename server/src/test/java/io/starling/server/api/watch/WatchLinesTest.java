@@ -3,6 +3,7 @@ package io.starling.server.api.watch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.PackedResults;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Progress;
@@ -41,10 +42,9 @@ class WatchLinesTest {
         for (int number = 0; number < QUERIES; number++) {
             lines.expect(new WatchLines.Watched(
                     new HeldResult.Wishes("" + number, null, number < 2, true, true, false, number % 2 == 0)));
-            frames.add(WatchFrame.newBuilder()
-                    .addResults(Result.newBuilder().setNumber(number))
-                    .addReceipts(Receipt.newBuilder().setNumber(number))
-                    .build()
+            frames.add(PackedResults.pack(WatchFrame.newBuilder()
+                            .addResults(Result.newBuilder().setNumber(number))
+                            .addReceipts(Receipt.newBuilder().setNumber(number)))
                     .toByteString());
             truth.add(new HashMap<>());
             seen.add(new HashMap<>());
@@ -55,10 +55,9 @@ class WatchLinesTest {
                 int number = random.nextInt(QUERIES);
                 inPieces[number] = random.nextInt(5) == 0;
                 var result = Result.newBuilder().setNumber(number).setMore(inPieces[number]);
-                frames.add(WatchFrame.newBuilder()
-                        .addResults(result.setChange(change(truth.get(number), random, seed == 1 ? 200 : 6)))
-                        .setProgress(Progress.getDefaultInstance())
-                        .build()
+                frames.add(PackedResults.pack(WatchFrame.newBuilder()
+                                .addResults(result.setChange(change(truth.get(number), random, seed == 1 ? 200 : 6)))
+                                .setProgress(Progress.getDefaultInstance()))
                         .toByteString());
             }
             var text = new ByteArrayOutputStream();

@@ -1,0 +1,135 @@
+package io.starling.api;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Change;
+import io.starling.api.v1.Member;
+import java.util.Arrays;
+
+/** Writes one packed change after another. */
+public final class ChangeBuffer {
+    private static final byte[] EMPTY = {};
+    private static final int MOST_STATE_HEAD_BYTES = 20;
+
+    private byte[] bytes = EMPTY;
+    private int size;
+    private long snapshot;
+
+    /** Packs a change that holds at the snapshot. None of its moves is lean. */
+    public static ChangeBuffer of(Change change, long snapshot) {
+        var packed = new ChangeBuffer();
+        packed.begin(snapshot, 0);
+        if (change.getReset()) {
+            packed.count(change.hasCount() ? change.getCount() : ChangeReader.NO_COUNT);
+        }
+        change.getLeftList().forEach(packed::left);
+        change.getEnteredList().forEach(member -> packed.add(member, true));
+        change.getMovedList().forEach(member -> packed.add(member, false));
+        return packed;
+    }
+
+    public byte[] array() {
+        return bytes;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Starts an empty change that holds at the snapshot. The array is freed if it is larger than {@code keptBytes}. */
+    public void begin(long changeSnapshot, int keptBytes) {
+        snapshot = changeSnapshot;
+        size = 0;
+        if (bytes.length > keptBytes) {
+            bytes = EMPTY;
+        }
+    }
+
+    /** It must come first. */
+    public void reset() {
+        count(ChangeReader.NO_COUNT);
+    }
+
+    /** The whole result of a query that counts. */
+    public void count(int count) {
+        head(count + 1, PackedMember.RESET);
+    }
+
+    public void left(int key) {
+        head(key, PackedMember.LEFT);
+    }
+
+    /** With an id it enters, and else it moves. */
+    public void add(PackedMember member) {
+        int at = addReport(member, member.idBytes > 0, member.stateBytes > 0, member.idBytes + member.stateBytes);
+        System.arraycopy(member.bytes(), member.idAt, bytes, at, member.idBytes);
+        System.arraycopy(member.bytes(), member.stateAt, bytes, at + member.idBytes, member.stateBytes);
+        size = at + member.idBytes + member.stateBytes;
+    }
+
+    /**
+     * Starts a member, and returns where in the {@link #array} the caller must write its id and state. It then says where
+     * they {@link #endAt end}.
+     *
+     * @param moreBytes the most that the id and the labels take
+     */
+    public int addReport(PackedMember member, boolean withId, boolean withState, int moreBytes) {
+        reserve(PackedMember.MOST_REPORT_BYTES + MOST_STATE_HEAD_BYTES + moreBytes);
+        return member.writeReport(bytes, size, snapshot, withId, withState);
+    }
+
+    public void endAt(int end) {
+        size = end;
+    }
+
+    /** Adds the items of a change that was written for this snapshot or another. */
+    public void append(byte[] change, int offset, int length, long writtenAt) {
+        if (writtenAt == snapshot) {
+            reserve(length);
+            System.arraycopy(change, offset, bytes, size, length);
+            size += length;
+            return;
+        }
+        for (var reader = new ChangeReader().open(change, offset, offset + length, writtenAt); reader.next(); ) {
+            switch (reader.step()) {
+                case RESET -> count(reader.count());
+                case LEFT -> left(reader.key());
+                case ENTERED, MOVED -> add(reader.member());
+            }
+        }
+    }
+
+    private void add(Member source, boolean enters) {
+        var member = new PackedMember();
+        member.key = source.getKey();
+        member.speedClass = source.getSpeedClass();
+        member.lonE7 = source.getLonE7();
+        member.latE7 = source.getLatE7();
+        member.meters = source.getMeters();
+        member.seq = source.getSeq();
+        member.reported = source.getReported();
+        ByteString id = source.getIdBytes();
+        byte[] labels = Member.newBuilder()
+                .addAllTags(source.getTagsList())
+                .addAllMarks(source.getMarksList())
+                .build()
+                .toByteArray();
+        int at = addReport(member, enters, true, 1 + id.size() + labels.length);
+        if (enters) {
+            bytes[at] = (byte) id.size();
+            id.copyTo(bytes, at + 1);
+            at += 1 + id.size();
+        }
+        size = PackedMember.writeState(bytes, at, source.getEpoch(), labels);
+    }
+
+    private void head(int number, int kind) {
+        reserve(Long.BYTES);
+        size = Varints.putWord(bytes, size, Integer.toUnsignedLong(number) << PackedMember.KIND_BITS | kind);
+    }
+
+    private void reserve(int length) {
+        if (bytes.length - size < length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * bytes.length));
+        }
+    }
+}
