@@ -75,13 +75,18 @@ final class Views {
                 .map(NodeRecord::getApi)
                 .toList();
         Map<String, List<Shard>> shardsByZone = new HashMap<>();
+        Map<String, List<Region>> regionsByZone = new HashMap<>();
+        var shares = new ZoneShares(
+                configuration.gateways().stream().map(NodeRecord::getZone).toList(), this::zoneOf);
         List<String> changed = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
             var content = new Content(
                     member.getPeer(),
                     shardsByZone.computeIfAbsent(member.getZone(), this::shardsSeenFrom),
-                    Configuration.isGateway(member) ? regions : regionsByOwner.getOrDefault(name, List.of()),
+                    Configuration.isGateway(member)
+                            ? regionsByZone.computeIfAbsent(member.getZone(), zone -> shares.seenFrom(zone, regions))
+                            : regionsByOwner.getOrDefault(name, List.of()),
                     gateways,
                     Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
                     configuration.format1(),
@@ -101,6 +106,11 @@ final class Views {
     /** A lost region may stay on record for a while, and a gateway has only one link to each node's host. */
     private boolean isFollowed(Peer process) {
         return configuration.member(process.getNode()) != null && !configuration.isMember(process);
+    }
+
+    private String zoneOf(Region region) {
+        NodeRecord owner = configuration.member(region.getOwner().getNode());
+        return owner == null ? "" : owner.getZone();
     }
 
     /** It stays the same list while it is equal, which spares comparing it for every member. */
