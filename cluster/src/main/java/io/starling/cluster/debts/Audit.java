@@ -159,7 +159,7 @@ public final class Audit {
             if (paid != null) {
                 receipts.computeIfAbsent(paid.debtor, debtor -> DebtMessage.newBuilder())
                         .addPaid(token);
-                perRound = Math.min(MOST_PER_ROUND, perRound + LEAST_PER_ROUND);
+                perRound = Math.min(MOST_PER_ROUND, perRound + Sieve.ASKS_PER_PAYMENT);
             }
         }
         receipts.forEach((debtor, receipt) -> send(debtor.sender, receipt.setDebtor(debtor.behind)));

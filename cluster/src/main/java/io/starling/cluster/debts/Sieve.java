@@ -40,6 +40,9 @@ public final class Sieve {
     /** While nothing gets paid the ledger may be overloaded, so it is asked about only so many. */
     private static final int PROBES = 16;
 
+    /** So asking speeds up only while most answers are "paid", and costs about as much as the refused writes did. */
+    static final int ASKS_PER_PAYMENT = 2;
+
     /** One for each copy. */
     private static final int TRIES = 3;
 
@@ -53,6 +56,7 @@ public final class Sieve {
         final Bundle bundle;
         String copy = "";
         int ticks;
+        int askedAtTick;
 
         Asked(Bundle bundle) {
             this.bundle = bundle;
@@ -83,7 +87,6 @@ public final class Sieve {
     private final Map<String, DebtMessage.Builder> questions = new TreeMap<>();
     private int askedBytes;
     private long lastToken;
-    private boolean probing;
     private int silentTicks;
     private long excusedUntilNanos;
     private long turnNanos;
@@ -165,10 +168,7 @@ public final class Sieve {
             Asked paid = asked.remove(token);
             askedBytes -= paid == null ? 0 : paid.owed.row().size();
         }
-        if (probing && asked.size() < before) {
-            probing = false;
-            asked.forEach(this::ask);
-        }
+        overdue(ASKS_PER_PAYMENT * (before - asked.size())).forEach(each -> ask(each.getKey(), each.getValue()));
         askAboutMore();
     }
 
@@ -224,13 +224,17 @@ public final class Sieve {
 
     /** The copy that was asked may be lost, or behind the others. */
     private void askOtherCopies() {
-        var overdue = asked.entrySet().stream()
-                .filter(each -> each.getValue().ticks > 1)
-                .limit(PROBES)
-                .toList();
+        var overdue = overdue(PROBES);
         overdue.forEach(each -> failures.put(each.getValue().copy, ++failed));
         overdue.forEach(each -> ask(each.getKey(), each.getValue()));
-        probing = !overdue.isEmpty();
+    }
+
+    /** The oldest of those whose last question has had time for its answer. */
+    private List<Map.Entry<Long, Asked>> overdue(int most) {
+        return asked.entrySet().stream()
+                .filter(each -> each.getValue().ticks - each.getValue().askedAtTick > 1)
+                .limit(most)
+                .toList();
     }
 
     private void askAboutMore() {
@@ -248,6 +252,7 @@ public final class Sieve {
     }
 
     private void ask(long token, Asked about) {
+        about.askedAtTick = about.ticks;
         int shard = about.owed.shard();
         about.copy = copies.apply(shard).stream()
                 .min(Comparator.comparing(node -> failures.getOrDefault(node, 0L)))
