@@ -36,6 +36,7 @@ final class FenceStore {
         if (next.step.getNumber() <= catalog.step() || !next.hasCommonRows()) {
             return;
         }
+        prune();
         catalog.begin(next.step);
         for (StoredBatch batch : next.batches) {
             if (!batch.common.isEmpty()) {

@@ -5,15 +5,11 @@ import io.starling.api.v1.Fence;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.StoredEdition;
 import io.starling.model.ObjectState;
-import io.starling.model.geo.Box;
+import io.starling.model.geo.Effort;
 import org.jspecify.annotations.Nullable;
 
 /** What one accepted put or delete made of a fence. Editions are counted without gaps, and the count is each one's serial. */
 public final class Edition {
-    /** It holds no place, and adds nothing to a box that it is joined with. */
-    public static final Box NOWHERE =
-            new Box(Integer.MAX_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, Integer.MIN_VALUE);
-
     // With the encoded row's length, about the bytes that it takes. Refusals rest on them, so they are part of the
     // format.
     private static final int WEIGHT = 300;
@@ -40,7 +36,7 @@ public final class Edition {
     final long step;
     final long version;
     private final byte[] row;
-    private final Box bounds;
+    final long @Nullable [] outline;
     /** The serial of its successor. */
     long until = Long.MAX_VALUE;
     /** As long as the catalog keeps that. */
@@ -59,7 +55,7 @@ public final class Edition {
         version = versionOf(stored.getRow());
         Fence put = stored.getRow().getPut();
         shape = stored.getRow().hasPut() ? Shape.of(put) : null;
-        bounds = shape == null ? NOWHERE : shape.boxes().stream().reduce(NOWHERE, Box::joinedWith);
+        outline = shape == null ? null : shape.outline();
         filter = put.getFilter().getSerializedSize() == 0 ? null : new LabelFilter(put.getFilter());
         channel = put.getChannel().intern();
         leaveAfterMicros = Math.round(put.getLeaveAfterSeconds() * 1e6);
@@ -84,9 +80,10 @@ public final class Edition {
         return previous;
     }
 
-    /** Where it can begin or end a visit. */
-    public Box changed() {
-        return previous == null ? bounds : bounds.joinedWith(previous.bounds);
+    public boolean contains(int lonE7, int latE7, Effort effort) {
+        return outline != null
+                ? Shape.contains(outline, lonE7, latE7)
+                : shape != null && shape.contains(lonE7, latE7, effort);
     }
 
     public long weight() {

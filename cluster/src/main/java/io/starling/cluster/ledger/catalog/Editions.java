@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.catalog;
 
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Several threads may read it at once, while none changes it.
  */
 public final class Editions {
+    private static final int LEAST_PASSED = 1024;
+
     /** With gaps, so that the grids can name an edition by its place. */
     private final ArrayList<@Nullable Edition> all = new ArrayList<>();
 
@@ -26,6 +29,9 @@ public final class Editions {
 
     private final FenceGrid grid = new FenceGrid();
     private final FenceGrid crossable = new FenceGrid();
+    /** Those that some object has yet to meet, each also at the place of the one before it. */
+    private final FenceGrid unmet = new FenceGrid();
+
     private long floor;
     /** The grids lack what was replaced by then, which only checkpoints still need. */
     private long gridFloor;
@@ -65,11 +71,6 @@ public final class Editions {
         return recent.get((int) (serial - floor - 1));
     }
 
-    /** It must have been replaced after the floor. */
-    public Edition after(Edition edition) {
-        return numbered(edition.until);
-    }
-
     /** The fence's edition once so many had been made, which may be its deletion. */
     public @Nullable Edition of(long fence, long count) {
         Edition edition = newest.get(fence);
@@ -91,6 +92,29 @@ public final class Editions {
     /** Adds those that may hold the place. */
     public void find(int lonE7, int latE7, IntArrayList into) {
         grid.find(lonE7, latE7, into);
+    }
+
+    /** Adds those that may begin or end a visit at the place, of all that some object has yet to meet. */
+    public void findUnmet(int lonE7, int latE7, IntArrayList into) {
+        unmet.find(lonE7, latE7, into);
+    }
+
+    /** Brings into the cache what searches at these {@link Place}s will read. The result means nothing. */
+    public int touch(long[] places, int count, IntArrayList scratch) {
+        int sum = grid.touch(places, count) + crossable.touch(places, count) + unmet.touch(places, count);
+        scratch.clear();
+        for (int i = 0; i < count; i++) {
+            grid.find(Place.lon(places[i]), Place.lat(places[i]), scratch);
+        }
+        for (int i = 0; i < scratch.size(); i++) {
+            Edition edition = found(scratch.getInt(i));
+            sum += (int) edition.serial + edition.name.length();
+        }
+        for (int i = 0; i < scratch.size(); i++) {
+            long[] outline = found(scratch.getInt(i)).outline;
+            sum += outline == null ? 0 : (int) outline[outline.length - 1];
+        }
+        return sum;
     }
 
     /** Adds those with {@code cross} that the line may meet. */
@@ -120,6 +144,7 @@ public final class Editions {
         if (edition.serial > floor) {
             Malformed.unless(edition.serial == count() + 1, "an edition of a fence is missing");
             recent.add(edition);
+            showUnmet(edition, true);
         } else {
             show(previous, false);
             dropPrevious(edition);
@@ -128,10 +153,14 @@ public final class Editions {
 
     /** From now on, searches must find the fences as they were after so many editions, or any more. */
     public void searchFrom(long count) {
-        while (gridFloor < Math.min(count, count())) {
-            show(numbered(++gridFloor).previous, false);
+        // A part at a time, since a lap over many new fences must not hold up the writes when it ends.
+        long due = Math.min(count, count()) - gridFloor;
+        for (long left = Math.min(due, LEAST_PASSED + due / 64); left > 0; left--) {
+            showUnmet(numbered(++gridFloor), false);
+            show(numbered(gridFloor).previous, false);
         }
         while (gridFloor > Math.max(count, floor)) {
+            showUnmet(numbered(gridFloor), true);
             show(numbered(gridFloor--).previous, true);
         }
     }
@@ -170,16 +199,23 @@ public final class Editions {
     }
 
     private void show(@Nullable Edition edition, boolean shown) {
-        if (edition == null || edition.shape == null) {
-            return;
+        if (edition != null) {
+            show(grid, edition, edition.index, shown);
+            show(crossable, edition.cross ? edition : null, edition.index, shown);
         }
-        for (Box box : edition.shape.boxes()) {
-            for (FenceGrid each : edition.cross ? List.of(grid, crossable) : List.of(grid)) {
-                if (shown) {
-                    each.add(box, edition.index);
-                } else {
-                    each.remove(box, edition.index);
-                }
+    }
+
+    private void showUnmet(Edition edition, boolean shown) {
+        show(unmet, edition, edition.index, shown);
+        show(unmet, edition.previous, edition.index, shown);
+    }
+
+    private static void show(FenceGrid in, @Nullable Edition where, int index, boolean shown) {
+        for (Box box : where == null || where.shape == null ? List.<Box>of() : where.shape.boxes()) {
+            if (shown) {
+                in.add(box, index);
+            } else {
+                in.remove(box, index);
             }
         }
     }

@@ -3,23 +3,20 @@ package io.starling.cluster.ledger.catalog;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the numbered boxes at a place. It has levels of ever larger cells, and a box is in the cells of the first level at
  * which those are few. So a huge box costs what a small one does, and a search reads one cell of each level in use.
+ *
+ * <p>A level is a square array that repeats over the globe. Cells that are far apart share a place, and their boxes tell them apart.
  */
 final class FenceGrid {
     /** The smallest cells are 182 m high. */
     private static final int LEAST_BITS = 14;
 
     private static final int BITS_PER_LEVEL = 3;
-    private static final int LEVELS = 7;
     private static final int MOST_CELLS_ACROSS = 3;
 
     // A cell is the end of its entries, and then these for each.
@@ -30,17 +27,25 @@ final class FenceGrid {
     private static final int NUMBER = 4;
     private static final int ENTRY = 5;
 
-    private final List<Long2ObjectOpenHashMap<int[]>> levels =
-            Stream.generate(Long2ObjectOpenHashMap<int[]>::new).limit(LEVELS).toList();
+    /** For the cells along one side of each level's array. */
+    private static final int[] SIDE_BITS = {9, 8, 7, 6, 6, 4, 2};
+
+    private static final int[] EMPTY = {1};
+
+    private final int[][][] levels = new int[SIDE_BITS.length][0][];
+    private final int[] boxes = new int[SIDE_BITS.length];
     /** A bit for each level. */
     private int used;
+    /** It holds all boxes, so that a stray fix from far away costs little. */
+    private Box extent = Box.GLOBE;
 
     boolean isEmpty() {
         return used == 0;
     }
 
     void add(Box box, int number) {
-        change(box, cell -> {
+        extent = isEmpty() ? box : extent.joinedWith(box);
+        change(box, 1, cell -> {
             int end = cell[0];
             int[] grown = end < cell.length ? cell : Arrays.copyOf(cell, end + ENTRY * (1 + end / ENTRY / 2));
             grown[end + WEST] = box.west();
@@ -54,7 +59,7 @@ final class FenceGrid {
     }
 
     void remove(Box box, int number) {
-        change(box, cell -> {
+        change(box, -1, cell -> {
             int at = 1;
             while (cell[at + NUMBER] != number) {
                 at += ENTRY;
@@ -69,9 +74,25 @@ final class FenceGrid {
     void find(long lonE7, long latE7, IntArrayList into) {
         for (int rest = used; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
-            int[] cell = levels.get(level).get(key(lonE7 >> bits(level), latE7 >> bits(level)));
-            collect(cell, lonE7, latE7, lonE7, latE7, into);
+            collect(cellAt(level, lonE7, latE7), lonE7, latE7, lonE7, latE7, into);
         }
+    }
+
+    /** Brings the cells of these {@link Place}s into the cache, all at once. The result means nothing. */
+    int touch(long[] places, int count) {
+        int sum = 0;
+        for (int rest = used; rest != 0; rest &= rest - 1) {
+            int level = Integer.numberOfTrailingZeros(rest);
+            for (int i = 0; i < count; i++) {
+                int[] cell = cellAt(level, Place.lon(places[i]), Place.lat(places[i]));
+                sum += cell[cell.length - 1];
+            }
+        }
+        return sum;
+    }
+
+    private int[] cellAt(int level, long lonE7, long latE7) {
+        return levels[level][index(level, lonE7 >> bits(level), latE7 >> bits(level))];
     }
 
     /** Adds the numbers of the boxes that the line between two {@link Place}s may meet, some of them many times. */
@@ -81,17 +102,14 @@ final class FenceGrid {
         long south = Math.min(Place.lat(from), Place.lat(to));
         long north = Math.max(Place.lat(from), Place.lat(to));
         for (int rest = used; rest != 0; rest &= rest - 1) {
-            Long2ObjectOpenHashMap<int[]> cells = levels.get(Integer.numberOfTrailingZeros(rest));
-            int bits = bits(Integer.numberOfTrailingZeros(rest));
-            if ((east - west + north - south) >> bits > cells.size()) {
-                cells.values().forEach(cell -> collect(cell, west, south, east, north, into));
-                continue;
-            }
-            for (long x = west >> bits; x <= east >> bits; x++) {
+            int level = Integer.numberOfTrailingZeros(rest);
+            int bits = bits(level);
+            for (long x = Math.max(west, extent.west()) >> bits; x <= Math.min(east, extent.east()) >> bits; x++) {
                 long left = west == east ? south : latAt(Math.max(west, x << bits), from, to);
                 long right = west == east ? north : latAt(Math.min(east, (x + 1) << bits), from, to);
-                for (long y = (Math.min(left, right) - 2) >> bits; y <= (Math.max(left, right) + 2) >> bits; y++) {
-                    collect(cells.get(key(x, y)), west, south, east, north, into);
+                long last = Math.min(Math.max(left, right) + 2, extent.north()) >> bits;
+                for (long y = Math.max(Math.min(left, right) - 2, extent.south()) >> bits; y <= last; y++) {
+                    collect(levels[level][index(level, x, y)], west, south, east, north, into);
                 }
             }
         }
@@ -104,9 +122,8 @@ final class FenceGrid {
                         / ((long) Place.lon(to) - Place.lon(from));
     }
 
-    private static void collect(
-            int @Nullable [] cell, long west, long south, long east, long north, IntArrayList into) {
-        for (int at = 1; cell != null && at < cell[0]; at += ENTRY) {
+    private static void collect(int[] cell, long west, long south, long east, long north, IntArrayList into) {
+        for (int at = 1; at < cell[0]; at += ENTRY) {
             if (((east - cell[at + WEST])
                             | (north - cell[at + SOUTH])
                             | (cell[at + EAST] - west)
@@ -117,31 +134,32 @@ final class FenceGrid {
         }
     }
 
-    private void change(Box box, UnaryOperator<int[]> change) {
+    private void change(Box box, int added, UnaryOperator<int[]> change) {
         long span = Math.max((long) box.east() - box.west(), (long) box.north() - box.south());
         int level = 0;
         while (span >> bits(level) >= MOST_CELLS_ACROSS) {
             level++;
         }
-        Long2ObjectOpenHashMap<int[]> cells = levels.get(level);
+        if (levels[level].length == 0) {
+            levels[level] = new int[1 << (2 * SIDE_BITS[level])][];
+            Arrays.fill(levels[level], EMPTY);
+        }
         for (long x = (long) box.west() >> bits(level); x <= (long) box.east() >> bits(level); x++) {
             for (long y = (long) box.south() >> bits(level); y <= (long) box.north() >> bits(level); y++) {
-                int[] cell = change.apply(cells.getOrDefault(key(x, y), new int[] {1}));
-                if (cell[0] == 1) {
-                    cells.remove(key(x, y));
-                } else {
-                    cells.put(key(x, y), cell);
-                }
+                int[] cell = change.apply(levels[level][index(level, x, y)]);
+                levels[level][index(level, x, y)] = cell[0] == 1 ? EMPTY : cell;
             }
         }
-        used = cells.isEmpty() ? used & ~(1 << level) : used | (1 << level);
+        boxes[level] += added;
+        used = boxes[level] == 0 ? used & ~(1 << level) : used | (1 << level);
     }
 
     private static int bits(int level) {
         return LEAST_BITS + BITS_PER_LEVEL * level;
     }
 
-    private static long key(long x, long y) {
-        return Place.of((int) x, (int) y);
+    private static int index(int level, long x, long y) {
+        int mask = (1 << SIDE_BITS[level]) - 1;
+        return ((int) x & mask) << SIDE_BITS[level] | ((int) y & mask);
     }
 }

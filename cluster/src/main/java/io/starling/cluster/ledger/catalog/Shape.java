@@ -3,12 +3,14 @@ package io.starling.cluster.ledger.catalog;
 import io.starling.api.v1.Fence;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
+import io.starling.model.geo.Edges;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a fence is. Its tests are those of a query, and give the same on every JVM. They are part of the format. */
 public sealed interface Shape {
@@ -20,9 +22,21 @@ public sealed interface Shape {
     /** Boxes that hold every place inside, under any of its longitudes. */
     List<Box> boxes();
 
+    /** All that a test needs in one short array, if it is simple: a circle in three words, or the corners of a ring. */
+    long @Nullable [] outline();
+
+    static boolean contains(long[] outline, int lonE7, int latE7) {
+        if (outline.length > 3) {
+            return Edges.holdsEach(outline, Place.of(lonE7, latE7), Place.of(lonE7, latE7)) != 0;
+        }
+        double cosLat = Double.longBitsToDouble(outline[1]);
+        return Sphere.meters(Place.lon(outline[0]), Place.lat(outline[0]), cosLat, lonE7, latE7)
+                <= Double.longBitsToDouble(outline[2]);
+    }
+
     static Shape of(Fence fence) {
         if (!fence.hasCircle()) {
-            return new Outline(Polygons.of(fence.getWithin()));
+            return new Rings(Polygons.of(fence.getWithin()));
         }
         int latE7 = Degrees.toE7(fence.getCircle().getLat());
         return new Disc(
@@ -36,7 +50,13 @@ public sealed interface Shape {
     record Disc(int lonE7, int latE7, double cosLat, double meters) implements Shape {
         @Override
         public boolean contains(int otherLonE7, int otherLatE7, Effort effort) {
-            return Sphere.meters(lonE7, latE7, cosLat, otherLonE7, otherLatE7) <= meters;
+            return Shape.contains(outline(), otherLonE7, otherLatE7);
+        }
+
+        @Override
+        public long[] outline() {
+            return new long[] {Place.of(lonE7, latE7), Double.doubleToLongBits(cosLat), Double.doubleToLongBits(meters)
+            };
         }
 
         @Override
@@ -57,7 +77,7 @@ public sealed interface Shape {
     }
 
     /** Polygons. */
-    record Outline(Polygons polygons) implements Shape {
+    record Rings(Polygons polygons) implements Shape {
         @Override
         public boolean contains(int lonE7, int latE7, Effort effort) {
             return polygons.contains(lonE7, latE7, effort);
@@ -71,6 +91,11 @@ public sealed interface Shape {
         @Override
         public List<Box> boxes() {
             return polygons.boxes();
+        }
+
+        @Override
+        public long @Nullable [] outline() {
+            return polygons.shortRing();
         }
     }
 }

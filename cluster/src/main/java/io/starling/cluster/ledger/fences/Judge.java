@@ -74,15 +74,13 @@ final class Judge {
         hadReported = placed || (slot >= 0 && fleet.hasReported(slot));
     }
 
-    boolean isVisitor() {
-        return slot >= 0 && visits.first(slot) != Visits.NONE;
+    /** See {@link TableFences#touch}. */
+    int touch(int[] slots, long[] places, int count) {
+        return editions.touch(places, count, found) + visits.touch(slots, count);
     }
 
-    /** Whether no fence within the box can matter to the object. One that is leaving has a visit away from its place. */
-    private boolean isClearOf(Box box) {
-        return !placed
-                || (!box.contains(state.lonE7, state.latE7)
-                        && !(visits.hasDepartures() && visits.first(slot) != Visits.NONE));
+    boolean isVisitor() {
+        return slot >= 0 && visits.first(slot) != Visits.NONE;
     }
 
     /** Whether it would be in more fences than it has visits, at its own place. */
@@ -95,26 +93,28 @@ final class Judge {
         return candidates.size() > visits.countOf(slot);
     }
 
-    /** Has the object meet the further editions up to this count, which the box holds. It has not changed since they came. */
-    void meet(long to, Box box) {
+    /** Has the object meet the further editions up to this count. It has not changed since they came. */
+    void meet(long to) {
         long from = met;
         met = Math.max(from, to);
-        if (from >= to || isClearOf(box)) {
+        if (from >= to || !placed) {
             return;
         }
         candidates.clear();
-        for (int visit = visits.first(slot); visit != Visits.NONE; visit = visits.next(visit)) {
-            addEditions(visits.fence(visit), from, to);
-        }
         found.clear();
-        editions.find(state.lonE7, state.latE7, found);
+        editions.findUnmet(state.lonE7, state.latE7, found);
         for (int i = 0; i < found.size(); i++) {
             Edition edition = editions.found(found.getInt(i));
             if (edition.serial > from && edition.serial <= to) {
                 candidates.add(edition);
-                if (!edition.holdsAt(to)) {
-                    candidates.add(editions.after(edition));
-                }
+            }
+        }
+        // One that is leaving has a visit away from its place.
+        for (int visit = visits.hasDepartures() ? visits.first(slot) : Visits.NONE;
+                visit != Visits.NONE;
+                visit = visits.next(visit)) {
+            if (visits.has(visit, Visits.LEAVING)) {
+                addEditions(visits.fence(visit), from, to);
             }
         }
         sortCandidates();
@@ -426,7 +426,7 @@ final class Judge {
     }
 
     private boolean contains(Edition edition, int lonE7, int latE7) {
-        return edition.shape != null && edition.shape.contains(lonE7, latE7, effort);
+        return edition.contains(lonE7, latE7, effort);
     }
 
     private boolean matches(Edition edition) {

@@ -10,6 +10,7 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceHead;
 import io.starling.cluster.wire.FencePage;
+import io.starling.model.geo.Place;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
@@ -39,6 +40,7 @@ public final class TableFences {
     /** The {@link GrowthLimit} of the last batch. */
     private int limit;
 
+    private long[] places = {};
     private int chores;
     private boolean active;
 
@@ -118,7 +120,7 @@ public final class TableFences {
         if (scan.met < judge.seen) {
             scan();
         }
-        judge.visits = judge.visits.compacted();
+        judge.visits = judge.visits.compacted(fleet.slots());
         return judge.events.take(judge.snapshot);
     }
 
@@ -138,6 +140,18 @@ public final class TableFences {
         }
         read(slot);
         return slot >= 0 && !judge.wouldGainAt(lonE7, latE7);
+    }
+
+    /**
+     * Brings into the cache what judging some reports will read, so that they wait for memory together. Takes guesses of their
+     * slots, which may be negative, and their places. The result means nothing.
+     */
+    public int touch(int[] slots, long[] lonsE7, long[] latsE7, int count) {
+        places = places.length < count ? new long[2 * count] : places;
+        for (int i = 0; i < count; i++) {
+            places[i] = Place.of((int) lonsE7[i], (int) latsE7[i]);
+        }
+        return judge.touch(slots, places, count);
     }
 
     public void beforeChange(int slot) {
@@ -277,7 +291,7 @@ public final class TableFences {
             }
             read(scan.nextSlot);
             if (!isCrowded()) {
-                judge.meet(scan.lap, scan.unmet(judge.editions, judge.seen));
+                judge.meet(scan.lap);
             } else if (judge.wouldGain()) {
                 return;
             } else {
@@ -293,7 +307,7 @@ public final class TableFences {
 
     private void catchUp(int slot) {
         if (scan.met < judge.seen && slot >= 0) {
-            judge.meet(judge.seen, scan.unmet(judge.editions, judge.seen));
+            judge.meet(judge.seen);
             noteMet(slot);
         }
     }

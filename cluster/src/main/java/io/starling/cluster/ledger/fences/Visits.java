@@ -2,7 +2,6 @@ package io.starling.cluster.ledger.fences;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,8 +42,6 @@ final class Visits {
     private Words bySlot = new Words();
     private Words words = new Words();
     private Int2ObjectOpenHashMap<Departure> departures = new Int2ObjectOpenHashMap<>();
-    /** Small enough to stay in the cache. */
-    private BitSet visitors = new BitSet();
     /** Each fence's number of visits, and the first. */
     private final Long2LongOpenHashMap byFence = new Long2LongOpenHashMap();
 
@@ -58,7 +55,6 @@ final class Visits {
         copy.bySlot = bySlot.frozen();
         copy.words = words.frozen();
         copy.departures = departures.clone();
-        copy.visitors = (BitSet) visitors.clone();
         copy.count = count;
         return copy;
     }
@@ -72,7 +68,18 @@ final class Visits {
     }
 
     int first(int slot) {
-        return visitors.get(slot) ? (int) bySlot.get(slot * SLOT_WORDS + FIRST) : NONE;
+        return (int) bySlot.get(slot * SLOT_WORDS + FIRST);
+    }
+
+    int touch(int[] slots, int slotCount) {
+        long sum = 0;
+        for (int i = 0; i < slotCount; i++) {
+            sum += first(Math.max(0, slots[i]));
+        }
+        for (int i = 0; i < slotCount; i++) {
+            sum += fence(next(first(Math.max(0, slots[i]))));
+        }
+        return (int) sum;
     }
 
     int next(int visit) {
@@ -219,19 +226,19 @@ final class Visits {
     }
 
     /** Gives the memory back if most visits have ended, which gives the others new numbers. */
-    Visits compacted() {
+    Visits compacted(int slots) {
         if (count >= highest / 4 - 100) {
             return this;
         }
         var compact = new Visits();
-        visitors.stream().forEach(slot -> {
-            compact.setDownMicros(slot, downMicros(slot));
+        for (int slot = 0; slot < slots; slot++) {
             for (int visit = first(slot); visit != NONE; visit = next(visit)) {
                 int moved = compact.add(slot, fence(visit));
                 compact.setArrival(moved, snapshot(visit), ordinal(visit), enteredMillis(visit), flags(visit));
                 compact.setDeparture(moved, departure(visit));
+                compact.setDownMicros(slot, downMicros(slot));
             }
-        });
+        }
         return compact;
     }
 
@@ -247,7 +254,6 @@ final class Visits {
     private void link(int slot, int earlier, int visit) {
         if (earlier == NONE) {
             bySlot.set(slot * SLOT_WORDS + FIRST, visit);
-            visitors.set(slot, visit != NONE);
         } else {
             setWord(earlier, ORDINAL_FLAGS_AND_NEXT, pair(high(word(earlier, ORDINAL_FLAGS_AND_NEXT)), visit));
         }
