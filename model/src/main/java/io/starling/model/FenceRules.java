@@ -5,6 +5,7 @@ import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Query;
+import io.starling.model.geo.Polygons;
 
 /** What makes a fence valid, whichever interface it came through. Each check throws {@link BadInput}. */
 public final class FenceRules {
@@ -25,6 +26,11 @@ public final class FenceRules {
 
     /** Stored in one cluster. */
     public static final int FORWARDERS = 256;
+
+    /** Every report near a fence is tested on three copies. A star or a comb with the most corners takes a tenth of this. */
+    private static final int MOST_TEST_NANOS = 2_000;
+    /** So few cannot take that long. */
+    private static final int FEW_CORNERS = 250;
 
     private FenceRules() {}
 
@@ -50,6 +56,11 @@ public final class FenceRules {
             throw BadInput.of("within has %d corners, over a fence's limit of %d; simplify it", corners, CORNERS);
         }
         QueryRules.check(query(fence));
+        if (corners > FEW_CORNERS && Polygons.of(fence.getWithin()).testNanos() > MOST_TEST_NANOS) {
+            throw new BadInput(
+                    "within is too tangled for a fence: hundreds of its edges pass close to most of its places,"
+                            + " as in a scribble; put its corners in order, or simplify it");
+        }
         checkWait("leaveAfterSeconds", fence.getLeaveAfterSeconds());
         checkWait("dwellSeconds", fence.getDwellSeconds());
     }

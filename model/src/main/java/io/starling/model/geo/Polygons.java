@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class Polygons {
     private static final int SOUTH_POLE = 2;
     private static final int MOST_CORNERS_FOR_CIRCLES = 1_024;
     private static final int MOST_CORNERS_FOR_SECTORS = 10_000;
+    private static final int SAMPLED_TESTS = 64;
     private static final double ROUNDING_METERS = 0.02;
     private static final Box NOWHERE = new Box(0, 0, 0, 0);
 
@@ -97,6 +99,17 @@ public final class Polygons {
     /** Returns boxes that hold every place that is inside, under any of its longitudes. */
     public List<Box> boxes() {
         return isInland() ? List.of(bounds()) : bounds().widenedBy(0);
+    }
+
+    /** About how long {@link #contains} takes, on average over the places within its bounds. */
+    public long testNanos() {
+        var effort = new Effort();
+        var random = new SplittableRandom(0);
+        Box box = bounds();
+        for (int i = 0; i < SAMPLED_TESTS; i++) {
+            contains(random.nextInt(box.west(), box.east() + 1), random.nextInt(box.south(), box.north() + 1), effort);
+        }
+        return effort.nanos() / SAMPLED_TESTS;
     }
 
     /** Whether an edge has a point on the straight line between two {@link Place}s. */
