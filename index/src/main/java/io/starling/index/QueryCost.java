@@ -5,4 +5,7 @@ package io.starling.index;
  *
  * @param nanosPerSecond the thread's time that it has taken over about the last second of snapshot time
  */
-public record QueryCost(int handle, long tag, long nanosPerSecond, long bytes) {}
+public record QueryCost(int handle, long tag, long nanosPerSecond, long bytes) {
+    /** A query that takes less is not dear: to end it and start it again would cost more than a short rest saves. */
+    public static final long DEAR_NANOS_PER_SECOND = 8_000;
+}

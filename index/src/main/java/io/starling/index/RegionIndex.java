@@ -1,5 +1,7 @@
 package io.starling.index;
 
+import java.util.PrimitiveIterator;
+import java.util.stream.IntStream;
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
@@ -131,14 +133,23 @@ public final class RegionIndex {
                 handle, active().table.tag(handle), query.nanosPerSecond(snapshot), active().bytesOf(query));
     }
 
-    /** Returns the queries that take the most time, dearest first. It reads them all. */
-    public List<QueryCost> dearest(int most) {
-        return top(most, query -> query.nanosPerSecond(snapshot), QueryCost::nanosPerSecond);
+    /** The time that all its queries have lately taken, counted as in their costs. */
+    public long queryNanosPerSecond() {
+        return queries == null ? 0 : queries.table.nanosPerSecond(snapshot);
     }
 
-    /** The same for those that take the most memory. */
+    /** Returns its dear queries, dearest first. It reads hardly any others. */
+    public List<QueryCost> dearest(int most) {
+        IntStream numbers = queries == null ? IntStream.empty() : queries.table.perhapsDear(snapshot);
+        return top(numbers, most, query -> query.nanosPerSecond(snapshot), QueryCost::nanosPerSecond).stream()
+                .filter(cost -> cost.nanosPerSecond() >= QueryCost.DEAR_NANOS_PER_SECOND)
+                .toList();
+    }
+
+    /** Returns the queries that take the most memory, largest first. It reads them all. */
     public List<QueryCost> largest(int most) {
-        return top(most, query -> active().bytesOf(query), QueryCost::bytes);
+        IntStream numbers = IntStream.range(0, queries == null ? 0 : queries.table.limit());
+        return top(numbers, most, query -> active().bytesOf(query), QueryCost::bytes);
     }
 
     public int objects() {
@@ -203,11 +214,11 @@ public final class RegionIndex {
     }
 
     /** The two functions give the same measure, and the first makes no garbage. */
-    private List<QueryCost> top(int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
+    private List<QueryCost> top(IntStream numbers, int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
         Comparator<QueryCost> order = Comparator.comparingLong(ofCost);
         var top = new PriorityQueue<>(order);
-        for (int number = 0; queries != null && most > 0 && number < queries.table.limit(); number++) {
-            RegionQuery query = queries.table.find(number);
+        for (PrimitiveIterator.OfInt number = numbers.iterator(); most > 0 && number.hasNext(); ) {
+            RegionQuery query = active().table.find(number.nextInt());
             for (int i = 0; query != null && i < query.subscribers(); i++) {
                 if (top.size() == most) {
                     if (ofQuery.applyAsLong(query) <= ofCost.applyAsLong(top.element())) {

@@ -386,7 +386,8 @@ class RegionIndexTest {
         }
         assertThat(region.index.dearest(5)).extracting(QueryCost::tag).containsExactly(large, small);
         region.settle(30_000_000);
-        assertThat(region.index.dearest(1).get(0).nanosPerSecond()).isZero();
+        assertThat(region.index.dearest(1)).isEmpty();
+        assertThat(region.index.queryNanosPerSecond()).isZero();
     }
 
     @Test
@@ -543,7 +544,7 @@ class RegionIndexTest {
 
     /** The different figures for memory, which those who share a query divide evenly. */
     private List<Long> costs() {
-        return region.index.dearest(10).stream()
+        return region.index.largest(10).stream()
                 .map(QueryCost::bytes)
                 .distinct()
                 .toList();

@@ -70,7 +70,9 @@ final class StatusReport {
     private record Dear(String gateway, DearQuery query) {
         List<String> row() {
             String state = query.getResting().isEmpty() ? "served" : "set aside: " + query.getResting();
-            return List.of(BadInput.quote(query.getName()), gateway, percent(query.getBusy()), state);
+            String others = query.getOthersLikeIt() == 0 ? "" : " and about %,d like it".formatted(query.getOthersLikeIt());
+            String busy = query.getBusy() == 0 ? "-" : query.getBusy() < 0.1 ? "%.2g%%".formatted(100 * query.getBusy()) : percent(query.getBusy());
+            return List.of(BadInput.quote(query.getName()) + others, gateway, busy, state);
         }
     }
 

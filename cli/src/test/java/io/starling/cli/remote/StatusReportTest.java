@@ -57,6 +57,15 @@ class StatusReportTest {
                 .doesNotContain("all\nof it");
     }
 
+    @Test
+    void showsASmallShareAndHowManyQueriesHaveIt() {
+        cluster.getNodesBuilder(0)
+                .getGatewayBuilder()
+                .addDearest(DearQuery.newBuilder().setName("rider").setBusy(0.0034).setOthersLikeIt(1200));
+
+        assertThat(report(20)).contains("and about 1,200 like it", "0.34%");
+    }
+
     private String report(int rows) {
         return new StatusReport(cluster.build(), rows).text();
     }

@@ -33,7 +33,6 @@ final class PartServer {
 
     private static final int NANOS_PER_LOADED_BYTE = 10;
 
-    /** To find a region's dearest parts reads them all, so the regions take turns. */
     private static final int TICKS_PER_DEAR_REPORT = 10;
 
     /** An ended part's covers stay until the next sweep through the cells. */
@@ -42,8 +41,8 @@ final class PartServer {
     private static final int DEAR_PARTS_REPORTED = 5;
     private static final double LEAST_REPORTED_LOAD = 0.002;
 
-    /** To rank all parts would take a host that is short of time a good part of it. */
-    private static final int MOST_SHED_IN_A_REGION = 500;
+    /** To end more at a time would itself hold up the other queries. */
+    private static final int MOST_SHED_IN_A_REGION = 3000;
 
     final GatewaySessions sessions;
 
@@ -247,7 +246,10 @@ final class PartServer {
                 .flatMap(region -> region.index.dearest(MOST_SHED_IN_A_REGION).stream())
                 .sorted(Comparator.comparingLong(QueryCost::nanosPerSecond).reversed())
                 .toList();
-        List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads);
+        double total = regions.values().stream()
+                .mapToDouble(region -> region.index.queryNanosPerSecond() / 1e9)
+                .sum();
+        List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads, total / threads);
         evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), PartialEntries.Kind.EVICTED, loadOf(cost)));
         if (!evicted.isEmpty()) {
             evictions.accept(evicted.size());

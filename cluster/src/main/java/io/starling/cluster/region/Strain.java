@@ -81,9 +81,9 @@ public final class Strain {
      * Chooses the queries to shed after a strained window. There are none while it may have been a pause.
      *
      * @param load the share of a thread that each takes by a count of its work, which no pause inflates
+     * @param total the same for all queries together, dear or not
      */
-    public <T> List<T> toShed(List<T> dearestFirst, ToDoubleFunction<T> load) {
-        double total = dearestFirst.stream().mapToDouble(load).sum();
+    public <T> List<T> toShed(List<T> dearestFirst, ToDoubleFunction<T> load, double total) {
         boolean sure = strainedWindows >= WINDOWS_TO_BE_SURE || total > SHED_DOWN_TO;
         double excess = sure ? total * (1 - SHED_DOWN_TO / neededLoad) : 0;
         int count = 0;

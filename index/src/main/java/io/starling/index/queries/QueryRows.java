@@ -1,5 +1,8 @@
 package io.starling.index.queries;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import io.starling.index.QueryCost;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slab;
@@ -44,6 +47,15 @@ final class QueryRows extends Slab {
     /** A cost loses half its weight in each such period of snapshot time, about half a second. */
     private static final int COST_PERIOD_BITS = 19;
 
+    /** The faded cost of a dear query is at least this. */
+    private static final long DEAR_COST = (QueryCost.DEAR_NANOS_PER_SECOND << COST_PERIOD_BITS) / 1_000_000;
+
+    /** The numbers of the queries whose cost has passed that. Some have become cheap again, or have ended. */
+    final IntSet perhapsDear = new IntOpenHashSet(0);
+
+    /** Like a row's word, for all rows together. */
+    private long totalCost;
+
     /** Returns the block of a new row, which has room for this many words. */
     int add(int length, int number, int filter) {
         int block = take(length);
@@ -84,19 +96,37 @@ final class QueryRows extends Slab {
 
     /** Estimates the time that it has lately taken. */
     long nanosPerSecond(int row, long snapshot) {
-        double periods = 1 + (double) (snapshot & ((1 << COST_PERIOD_BITS) - 1)) / (1 << COST_PERIOD_BITS);
-        return (long) ((double) fadedCost(row, snapshot) / (periods * (1 << COST_PERIOD_BITS) / 1e6));
+        return rate(words[row + COST_AND_PERIOD], snapshot);
+    }
+
+    long totalNanosPerSecond(long snapshot) {
+        return rate(totalCost, snapshot);
+    }
+
+    boolean mayBeDear(int row, long snapshot) {
+        return faded(words[row + COST_AND_PERIOD], snapshot) >= DEAR_COST;
     }
 
     void charge(int row, long nanos, long snapshot) {
-        long cost = fadedCost(row, snapshot) + nanos;
-        words[row + COST_AND_PERIOD] = Packed.of(
-                cost > Integer.MAX_VALUE ? Integer.MAX_VALUE : (int) cost, (int) (snapshot >> COST_PERIOD_BITS));
+        long before = faded(words[row + COST_AND_PERIOD], snapshot);
+        words[row + COST_AND_PERIOD] = costWord(before + nanos, snapshot);
+        totalCost = costWord(faded(totalCost, snapshot) + nanos, snapshot);
+        if (before + nanos >= DEAR_COST && before < DEAR_COST) {
+            perhapsDear.add(number(row));
+        }
     }
 
-    private long fadedCost(int row, long snapshot) {
-        long word = words[row + COST_AND_PERIOD];
-        return Packed.high(word)
-                >> Math.min(31, ((int) (snapshot >> COST_PERIOD_BITS) - Packed.low(word)) & Integer.MAX_VALUE);
+    private static long costWord(long cost, long snapshot) {
+        return Packed.of((int) Math.min(Integer.MAX_VALUE, cost), (int) (snapshot >> COST_PERIOD_BITS));
+    }
+
+    private static long rate(long costWord, long snapshot) {
+        double periods = 1 + (double) (snapshot & ((1 << COST_PERIOD_BITS) - 1)) / (1 << COST_PERIOD_BITS);
+        return (long) ((double) faded(costWord, snapshot) / (periods * (1 << COST_PERIOD_BITS) / 1e6));
+    }
+
+    private static long faded(long costWord, long snapshot) {
+        return Packed.high(costWord)
+                >> Math.min(31, ((int) (snapshot >> COST_PERIOD_BITS) - Packed.low(costWord)) & Integer.MAX_VALUE);
     }
 }

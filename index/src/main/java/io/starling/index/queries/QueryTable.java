@@ -1,5 +1,6 @@
 package io.starling.index.queries;
 
+import java.util.stream.IntStream;
 import io.starling.index.labels.Filters;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
@@ -60,6 +61,16 @@ public final class QueryTable {
 
     public long tag(int handle) {
         return tags[handle];
+    }
+
+    /** The numbers of all dear queries, and of a few others. */
+    public IntStream perhapsDear(long snapshot) {
+        rows.perhapsDear.removeIf(number -> find(number) == null || !rows.mayBeDear(get(number).row, snapshot));
+        return rows.perhapsDear.intStream();
+    }
+
+    public long nanosPerSecond(long snapshot) {
+        return rows.totalNanosPerSecond(snapshot);
     }
 
     RegionQuery get(int number) {

@@ -1,5 +1,9 @@
 package io.starling.cluster.queries.plans;
 
+import io.starling.index.QueryCost;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Collection;
 import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.GatewayStatus;
 import java.util.ArrayList;
@@ -10,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Knows which plans cost most, at the gateway and at the hosts. */
+/**
+ * Knows which plans cost most, at the gateway and at the hosts. Nearest queries that differ only in their place may be
+ * dear together though none is alone, and one of them then stands for all.
+ */
 final class DearPlans {
     private static final long HALVING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -18,13 +25,28 @@ final class DearPlans {
     private static final double LOAD_PER_BYTE = 2e-9 / 0.75;
 
     private static final double LEAST_NAMED_LOAD = 0.002;
+
+    /** One part is looked at for this much load, so cheap ones are hardly read. */
+    private static final double LOAD_PER_SAMPLE = LEAST_NAMED_LOAD / 4;
+
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_NAMED = 5;
 
     /** A part's id, and the share of the gateway's thread that its changes take. */
     record Cost(long part, double load) {}
 
-    private record Note(double load, long nanos) {}
+    private record Note(double load, double queries, long nanos) {}
+
+    /** The plans with one search, as far as a sample has met them. */
+    private static final class Kind {
+        final Plan example;
+        double load;
+        double queries;
+
+        Kind(Plan example) {
+            this.example = example;
+        }
+    }
 
     private final PartTable table;
     private final Map<Plan, Note> notes = new LinkedHashMap<>();
@@ -36,8 +58,12 @@ final class DearPlans {
     }
 
     void note(Plan plan, double load, long nowNanos) {
+        note(plan, new Note(load, 1, nowNanos));
+    }
+
+    private void note(Plan plan, Note note) {
         if (!plan.once) {
-            notes.merge(plan, new Note(load, nowNanos), (old, next) -> old.load > 2 * next.load ? old : next);
+            notes.merge(plan, note, (old, next) -> old.load > 2 * next.load ? old : next);
             if (notes.size() > MOST_NAMED) {
                 notes.remove(Collections.min(notes.keySet(), byLoad()));
             }
@@ -51,20 +77,25 @@ final class DearPlans {
                                 && nowNanos - note.getValue().nanos > MEMORY_NANOS));
         if (nowNanos - halvedNanos >= HALVING_NANOS) {
             halvedNanos = nowNanos;
-            for (int slot = 0; slot < table.slots(); slot++) {
-                if (loadAt(slot) > LEAST_NAMED_LOAD) {
-                    note(table.plan(slot), loadAt(slot), nowNanos);
+            notes.values().removeIf(note -> note.queries > 1);
+            for (Kind kind : sampleAndHalve()) {
+                if (kind.load > LEAST_NAMED_LOAD) {
+                    note(kind.example, new Note(kind.load, Math.rint(kind.queries), nowNanos));
                 }
-                table.halveTraffic(slot);
             }
         }
     }
 
-    /** The parts that take any of the gateway's thread, dearest first. */
+    /** The share of the gateway's thread that the changes of all parts take. */
+    double totalAtGateway() {
+        return IntStream.range(0, table.slots()).mapToDouble(this::loadAt).sum();
+    }
+
+    /** The parts that are dear for the gateway's thread, dearest first. */
     List<Cost> atGateway() {
         List<Cost> costs = new ArrayList<>();
         for (int slot = 0; slot < table.slots(); slot++) {
-            if (table.traffic(slot) > 0) {
+            if (loadAt(slot) >= QueryCost.DEAR_NANOS_PER_SECOND / 1e9) {
                 costs.add(new Cost(table.id(slot), loadAt(slot)));
             }
         }
@@ -79,10 +110,38 @@ final class DearPlans {
                 .forEach(plan -> status.addDearest(DearQuery.newBuilder()
                         .setName(plan.name())
                         .setBusy(loadOf(plan))
+                        .setOthersLikeIt((int) Math.max(0, Objects.requireNonNull(notes.get(plan)).queries - 1))
                         .setResting(
                                 plan.state() == Plan.State.RESTING && plan.trouble != null
                                         ? plan.trouble.describe()
                                         : "")));
+    }
+
+    private Collection<Kind> sampleAndHalve() {
+        Map<Object, Kind> kinds = new LinkedHashMap<>();
+        double passed = 0;
+        for (int slot = 0; slot < table.slots(); slot++) {
+            double load = loadAt(slot);
+            table.halveTraffic(slot);
+            passed += Math.min(load, LOAD_PER_SAMPLE);
+            if (passed >= LOAD_PER_SAMPLE && load > 0) {
+                passed -= LOAD_PER_SAMPLE;
+                Plan plan = table.plan(slot);
+                Kind kind = kinds.computeIfAbsent(plan.search.isNearest() ? plan.search.encoded : plan, same -> new Kind(plan));
+                double parts = Math.max(1, LOAD_PER_SAMPLE / load);
+                kind.load += parts * load;
+                kind.queries += parts / activeParts(plan, slot);
+            }
+        }
+        return kinds.values();
+    }
+
+    private int activeParts(Plan plan, int sampled) {
+        int active = 0;
+        for (int part = plan.firstPart; part != PartTable.NONE; part = table.next(part)) {
+            active += part == sampled || table.traffic(part) > 0 ? 1 : 0;
+        }
+        return active;
     }
 
     private double loadAt(int slot) {

@@ -215,11 +215,11 @@ public final class Plans implements Hosts.Listener {
 
     /** The gateway is short of time. */
     public void shed(Strain strain) {
-        List<DearPlans.Cost> costs = dear.atGateway();
-        if (costs.stream().mapToDouble(DearPlans.Cost::load).sum() <= LEAST_LOAD_TO_SHED) {
+        double total = dear.totalAtGateway();
+        if (total <= LEAST_LOAD_TO_SHED) {
             return;
         }
-        for (DearPlans.Cost cost : strain.toShed(costs, DearPlans.Cost::load)) {
+        for (DearPlans.Cost cost : strain.toShed(dear.atGateway(), DearPlans.Cost::load, total)) {
             int part = table.find(cost.part());
             if (part != NONE) {
                 giveWay(part, Resting.Cause.GATEWAY_TIME, cost.load());

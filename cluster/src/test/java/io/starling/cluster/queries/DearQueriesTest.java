@@ -1,0 +1,43 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.queries.Callers.OBJECTS;
+import static io.starling.cluster.queries.Callers.nearest;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.DearQuery;
+import org.junit.jupiter.api.Test;
+
+class DearQueriesTest {
+    private final Rig rig = new Rig(21, OBJECTS);
+    private final CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+
+    @Test
+    void aHostThatIsShortOfTimeKeepsQueriesThatCostLessThanStartingThemAgain() {
+        for (int i = 0; i < 40; i++) {
+            subscriber.watch("q" + i, nearest(i * Town.STEP_E7 / 4, 1, 300), false, 0);
+        }
+        rig.world.runFor(millis(2000));
+        int resets = subscriber.resets;
+
+        rig.strain("h0", 8);
+        rig.world.runFor(millis(1000));
+
+        assertThat(subscriber.resets).isEqualTo(resets);
+        assertThat(rig.status.getDearestList()).isEmpty();
+    }
+
+    @Test
+    void queriesThatAreDearOnlyTogetherAreNamedAsOne() {
+        subscriber.watch("other", nearest(0, 3), false, 0);
+        for (int i = 0; i < 400; i++) {
+            subscriber.watch("rider" + i, nearest(i * Town.STEP_E7 / 10, 12), false, 0);
+        }
+        rig.world.runFor(millis(2000));
+
+        assertThat(rig.status.getDearestList()).hasSize(1);
+        DearQuery named = rig.status.getDearest(0);
+        assertThat(named.getName()).startsWith("rider");
+        assertThat(named.getOthersLikeIt()).isBetween(280, 520);
+    }
+}
