@@ -102,9 +102,14 @@ public final class PackedMember {
 
     /** Writes a state, and returns where it ends. The labels are encoded as the fields of a {@link Member}. */
     public static int writeState(byte[] out, int start, long epoch, byte[] labels) {
-        int at = Varints.putWord(out, Varints.putWord(out, start, epoch), labels.length);
+        int at = beginState(out, start, epoch, labels.length);
         System.arraycopy(labels, 0, out, at, labels.length);
         return at + labels.length;
+    }
+
+    /** Writes a state up to its labels, and returns where the caller must put those. */
+    public static int beginState(byte[] out, int start, long epoch, int labelBytes) {
+        return Varints.putWord(out, Varints.putWord(out, start, epoch), labelBytes);
     }
 
     /** Stores the report at a fixed length, and apart from any snapshot, so that the next fits in its place. */

@@ -1,7 +1,5 @@
 package io.starling.index;
 
-import java.util.PrimitiveIterator;
-import java.util.stream.IntStream;
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.RegionQueries;
@@ -17,8 +15,10 @@ import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,7 +214,8 @@ public final class RegionIndex {
     }
 
     /** The two functions give the same measure, and the first makes no garbage. */
-    private List<QueryCost> top(IntStream numbers, int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
+    private List<QueryCost> top(
+            IntStream numbers, int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
         Comparator<QueryCost> order = Comparator.comparingLong(ofCost);
         var top = new PriorityQueue<>(order);
         for (PrimitiveIterator.OfInt number = numbers.iterator(); most > 0 && number.hasNext(); ) {

@@ -3,7 +3,7 @@ package io.starling.index.labels;
 import com.google.protobuf.ByteString;
 import io.starling.api.Fields;
 import io.starling.index.store.ByteStrings;
-import io.starling.index.store.Prefetch;
+import io.starling.index.store.Hashes;
 import io.starling.model.IndexBytes;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,14 +22,11 @@ public final class LabelTable {
 
     private static final int LONG_BYTES = 256;
 
-    private static final int[] NO_TAGS = {};
-
     private final ByteStrings tags = new ByteStrings();
 
-    /** Each is the fields of a {@code Member} that hold its tags and marks. */
+    /** Each is the fields of a {@code Member} that hold its tags and marks, with their numbers as its notes. */
     private final ByteStrings sets = new ByteStrings();
 
-    private int[][] tagsBySet = {};
     private int[] generations = {};
     private long labels;
     private final Int2IntAVLTreeMap setsByLength = new Int2IntAVLTreeMap();
@@ -37,31 +34,38 @@ public final class LabelTable {
     private final Fields fields = new Fields();
     private final IntArrayList parsed = new IntArrayList();
     private final IntArrayList toFetch = new IntArrayList();
-    private byte[] text = {};
 
-    /** Adds a user to the set that is encoded as the fields of a {@code Member}, and returns its number. */
-    public int acquire(ByteString encoded) {
-        if (text.length < encoded.size()) {
-            text = new byte[encoded.size()];
+    /**
+     * Adds a user to the set that is encoded as the fields of a {@code Member}, and returns its number.
+     *
+     * @param hash that of the encoding, from {@link Hashes}
+     */
+    public int acquire(int hash, byte[] encoded, int from, int length) {
+        int set = sets.find(hash, encoded, from, length);
+        if (set != ByteStrings.NONE) {
+            sets.retain(set);
+            return set;
         }
-        encoded.copyTo(text, 0);
-        int set = sets.acquire(text, 0, encoded.size());
-        if (sets.users(set) == 1) {
-            parse(set);
+        parse(encoded, from, from + length);
+        set = sets.add(hash, encoded, from, length, parsed.elements(), parsed.size());
+        if (set == generations.length) {
+            generations = Arrays.copyOf(generations, set + set / 2 + 4);
         }
+        generations[set]++;
+        labels += parsed.size();
+        setsByLength.addTo(length, 1);
         return set;
     }
 
     public void release(int set) {
         if (sets.users(set) == 1) {
-            for (int tag : tagsBySet[set]) {
-                tags.release(tag);
+            for (int i = 0; i < tagCount(set); i++) {
+                tags.release(tag(set, i));
             }
-            labels -= tagsBySet[set].length;
-            if (setsByLength.addTo(sets.get(set).length, -1) == 1) {
-                setsByLength.remove(sets.get(set).length);
+            labels -= tagCount(set);
+            if (setsByLength.addTo(encodedBytes(set), -1) == 1) {
+                setsByLength.remove(encodedBytes(set));
             }
-            tagsBySet[set] = NO_TAGS;
         }
         sets.release(set);
     }
@@ -79,22 +83,28 @@ public final class LabelTable {
         tags.release(tag);
     }
 
-    /** One that is both a tag and a mark is there twice. {@link #ABSENT} has none. The caller must not change them. */
-    public int[] tags(int set) {
-        return set == ABSENT ? NO_TAGS : tagsBySet[set];
+    /** One that is both a tag and a mark is there twice. {@link #ABSENT} has none. */
+    public int tagCount(int set) {
+        return set == ABSENT ? 0 : sets.noteCount(set);
+    }
+
+    public int tag(int set, int index) {
+        return sets.note(set, index);
     }
 
     public boolean has(int set, int tag) {
-        int found = 0;
-        for (int each : tags(set)) {
-            found |= (each ^ tag) - 1;
-        }
-        return found < 0;
+        return set != ABSENT && sets.hasNote(set, tag);
     }
 
-    /** Returns the set as the fields of a {@code Member}. The caller must not change them. */
-    public byte[] encoding(int set) {
-        return sets.get(set);
+    public int encodedBytes(int set) {
+        return sets.end(set) - sets.start(set);
+    }
+
+    /** Writes the set as the fields of a {@code Member}, and returns where they end. */
+    public int encode(int set, byte[] target, int at) {
+        int length = encodedBytes(set);
+        System.arraycopy(sets.page(set), sets.start(set), target, at, length);
+        return at + length;
     }
 
     /** Counts the sets that have had this number. */
@@ -117,25 +127,42 @@ public final class LabelTable {
         return sets.size() > FEW;
     }
 
-    /** Notes a set for the next {@link #fetchTags} or {@link #fetchEncodings}. */
+    /** Notes a set for the next {@link #fetch}. */
     public void fetchLater(int set) {
         toFetch.add(Math.max(0, set));
     }
 
-    public void fetchTags() {
-        long sum = 0;
-        for (int i = 0; i < toFetch.size(); i++) {
-            sum += tagsBySet[toFetch.getInt(i)] == NO_TAGS ? 1 : 0;
+    /** Prepares for {@link #acquire} with these hashes, which it spoils. The encodings lie one after another. */
+    public void fetchForAcquiring(int[] hashes, int count, byte[] encodings, int[] ends) {
+        sets.fetchByHash(hashes, count);
+        parsed.clear();
+        for (int i = 0; i < count; i++) {
+            for (fields.open(encodings, ends[i], ends[i + 1]); hashes[i] == 0 && fields.next(); ) {
+                parsed.add(Hashes.of(encodings, fields.start(), fields.end() - fields.start()));
+            }
         }
+        tags.fetchByHash(parsed.elements(), parsed.size());
+    }
+
+    /** In place of {@link #fetch}, for sets that are about to be released. */
+    public void fetchForRelease() {
+        int[] noted = toFetch.elements();
+        sets.fetch(noted, toFetch.size());
+        parsed.clear();
+        int ending = 0;
         for (int i = 0; i < toFetch.size(); i++) {
-            int[] each = tagsBySet[toFetch.getInt(i)];
-            sum += each.length == 0 ? 0 : each[each.length - 1];
+            int set = noted[i];
+            if (sets.users(set) == 1) {
+                addTags(set);
+                noted[ending++] = sets.hash(set);
+            }
         }
-        Prefetch.keep(sum);
+        sets.fetchByHash(noted, ending);
+        tags.fetch(parsed.elements(), parsed.size());
         toFetch.clear();
     }
 
-    public void fetchEncodings() {
+    public void fetch() {
         sets.fetch(toFetch.elements(), toFetch.size());
         toFetch.clear();
     }
@@ -154,19 +181,16 @@ public final class LabelTable {
         return IndexBytes.ofLabels(tags.bytes(), tags.size()) + IndexBytes.ofSets(sets.size(), sets.bytes(), labels);
     }
 
-    private void parse(int set) {
-        byte[] encoded = sets.get(set);
+    private void addTags(int set) {
+        for (int i = 0, count = tagCount(set); i < count; i++) {
+            parsed.add(tag(set, i));
+        }
+    }
+
+    private void parse(byte[] encoded, int from, int to) {
         parsed.clear();
-        for (fields.open(encoded, 0, encoded.length); fields.next(); ) {
+        for (fields.open(encoded, from, to); fields.next(); ) {
             parsed.add(tags.acquire(encoded, fields.start(), fields.end() - fields.start()));
         }
-        if (set == tagsBySet.length) {
-            tagsBySet = Arrays.copyOf(tagsBySet, set + set / 2 + 4);
-            generations = Arrays.copyOf(generations, tagsBySet.length);
-        }
-        generations[set]++;
-        tagsBySet[set] = parsed.toIntArray();
-        labels += parsed.size();
-        setsByLength.addTo(encoded.length, 1);
     }
 }

@@ -15,7 +15,6 @@ import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.selections.GridRoutes;
-import java.util.Arrays;
 import java.util.function.IntConsumer;
 
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
@@ -99,7 +98,8 @@ public final class Matcher {
         subject |= FROM | TO | reclassed * RECLASSED;
         boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0 && !relabeled;
         int classes = -1;
-        for (int route : routes.of(labels, log.slot(change))) {
+        for (int at = routes.of(labels, log.slot(change)); routes.at(at) != GridRoutes.END; at++) {
+            int route = routes.at(at);
             if (GridRoutes.speedClass(route) == Grid.ALL_SPEEDS) {
                 if (!stays) {
                     present.add(subject, GridRoutes.root(route), oldPath, path);
@@ -129,7 +129,7 @@ public final class Matcher {
         routes.confirm(after);
         return before != LabelTable.ABSENT
                 && after != LabelTable.ABSENT
-                && Arrays.equals(routes.of(before, log.slot(change)), routes.of(after, log.slot(change)));
+                && routes.of(before, log.slot(change)) == routes.of(after, log.slot(change));
     }
 
     /** It leaves all the grids of its old labels, and arrives in those of the new. */
@@ -142,7 +142,8 @@ public final class Matcher {
         if (labels == LabelTable.ABSENT) {
             return;
         }
-        for (int route : routes.of(labels, log.slot(subject >>> FLAG_BITS))) {
+        for (int at = routes.of(labels, log.slot(subject >>> FLAG_BITS)); routes.at(at) != GridRoutes.END; at++) {
+            int route = routes.at(at);
             if (GridRoutes.speedClass(route) != Grid.ALL_SPEEDS) {
                 visitAhead(route, subject);
             } else {

@@ -77,7 +77,7 @@ public final class ChangeLog {
             for (int change = 0; change < size; change++) {
                 sets.fetchLater(labels(change));
             }
-            sets.fetchTags();
+            sets.fetch();
         }
     }
 

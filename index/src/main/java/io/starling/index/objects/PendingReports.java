@@ -2,6 +2,8 @@ package io.starling.index.objects;
 
 import static io.starling.index.objects.ObjectTable.WORDS;
 
+import com.google.protobuf.ByteString;
+import io.starling.index.store.Hashes;
 import io.starling.index.store.Packed;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Place;
@@ -9,7 +11,7 @@ import java.util.Arrays;
 
 /** Reports that wait for others, in their order, so that their cache misses can overlap. Each is laid out like a record. */
 final class PendingReports {
-    // In place of a label set.
+    // In place of the number of a report's labels, among those that wait here.
     static final int SAME_LABELS = -1;
     static final int REMOVED = -2;
 
@@ -17,6 +19,13 @@ final class PendingReports {
 
     /** The ids that came with reports, one after another. */
     byte[] ids = {};
+
+    /** The same for encoded labels, with where each ends after a first 0, and their hashes. */
+    byte[] encodings = {};
+
+    int[] encodingEnds = {0};
+    int[] hashes = {};
+    int labeled;
 
     private int[] idEnds = {0};
     private int size;
@@ -45,8 +54,9 @@ final class PendingReports {
         return idEnds[index + 1] - idEnds[index];
     }
 
-    void addReport(ObjectState report, int labels) {
-        int at = add(report.key, labels);
+    void addReport(ObjectState report) {
+        ByteString labels = report.labels;
+        int at = add(report.key, labels == null ? SAME_LABELS : addLabels(labels));
         long[] into = words;
         into[at + ObjectTable.PLACE] = Place.of(report.lonE7, report.latE7);
         into[at + ObjectTable.MOTION] = Motion.of(report);
@@ -65,6 +75,27 @@ final class PendingReports {
 
     void clear() {
         size = 0;
+        labeled = 0;
+    }
+
+    int encodedBytes() {
+        return encodingEnds[labeled];
+    }
+
+    private int addLabels(ByteString labels) {
+        if (labeled == hashes.length) {
+            hashes = Arrays.copyOf(hashes, 2 * labeled + 1);
+            encodingEnds = Arrays.copyOf(encodingEnds, hashes.length + 1);
+        }
+        int start = encodedBytes();
+        int end = start + labels.size();
+        if (end > encodings.length) {
+            encodings = Arrays.copyOf(encodings, end + end / 2);
+        }
+        labels.copyTo(encodings, start);
+        hashes[labeled] = Hashes.of(encodings, start, end - start);
+        encodingEnds[labeled + 1] = end;
+        return labeled++;
     }
 
     private int add(int key, int labels) {

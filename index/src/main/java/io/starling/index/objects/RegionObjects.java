@@ -1,18 +1,19 @@
 package io.starling.index.objects;
 
-import com.google.protobuf.ByteString;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Packed;
 import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.IntConsumer;
 
 /** A region's objects: applies their reports to the table, and remembers what they were before. */
 public final class RegionObjects {
     private static final int BATCH = 256;
+    private static final int BATCH_LABEL_BYTES = 8 << 10;
 
     /** A region with fewer objects than this stays in the cache, and is spared the batch's memory. */
     private static final int BATCH_FROM_OBJECTS = 256;
@@ -36,6 +37,7 @@ public final class RegionObjects {
     private final IntConsumer dropper = this::drop;
     private final PendingReports pending = new PendingReports();
     private final ObjectHistory history = new ObjectHistory();
+    private final IntArrayList batch = new IntArrayList(0);
     private int[] likelySlots = {};
 
     /** Pairs: a position in the history, and the label set or the complement of the slot that it is the last to need. */
@@ -57,8 +59,7 @@ public final class RegionObjects {
         if (!box.contains(report.lonE7, report.latE7)) {
             Invariant.check(false, "Object %d at %d, %d is outside %s", report.key, report.lonE7, report.latE7, box);
         }
-        ByteString encoded = report.labels;
-        pending.addReport(report, encoded == null ? PendingReports.SAME_LABELS : labels.acquire(encoded));
+        pending.addReport(report);
         flushIfFull();
     }
 
@@ -96,7 +97,7 @@ public final class RegionObjects {
     }
 
     private void flushIfFull() {
-        if (pending.size() == BATCH || size < BATCH_FROM_OBJECTS) {
+        if (pending.size() == BATCH || pending.encodedBytes() > BATCH_LABEL_BYTES || size < BATCH_FROM_OBJECTS) {
             flush();
         }
     }
@@ -111,6 +112,9 @@ public final class RegionObjects {
             likelySlots = new int[Math.min(BATCH, 2 * count)];
         }
         findSlots(count);
+        if (pending.labeled > 0 && labels.areMany()) {
+            fetchLabels(count);
+        }
         if (logging && log.size() == 0) {
             log.fetchFor(2 * count);
         }
@@ -140,6 +144,24 @@ public final class RegionObjects {
         table.fetch(likelySlots, count);
     }
 
+    private void fetchLabels(int count) {
+        for (int i = 0; i < count; i++) {
+            if (pending.labels(i) >= 0) {
+                labels.fetchLater(table.labels(likelySlots[i]));
+            }
+        }
+        labels.fetch();
+        batch.addElements(0, pending.hashes, 0, pending.labeled);
+        labels.fetchForAcquiring(batch.elements(), batch.size(), pending.encodings, pending.encodingEnds);
+        batch.clear();
+    }
+
+    private int acquire(int waiting) {
+        int start = pending.encodingEnds[waiting];
+        return labels.acquire(
+                pending.hashes[waiting], pending.encodings, start, pending.encodingEnds[waiting + 1] - start);
+    }
+
     private void apply(int slot, int report) {
         remember(slot);
         if (pending.expires(report) < table.expires(slot)) {
@@ -154,7 +176,7 @@ public final class RegionObjects {
     /** It is a removal, or has an id or labels. */
     private void applyUnusual(int report) {
         int key = pending.key(report);
-        int set = pending.labels(report);
+        int set = pending.labels(report) < 0 ? pending.labels(report) : acquire(pending.labels(report));
         int slot = slotsByKey.get(key);
         if (set == PendingReports.REMOVED) {
             dropIfHeld(slot);
@@ -238,11 +260,27 @@ public final class RegionObjects {
             long position = retired.dequeueLong();
             int setOrSlot = (int) retired.dequeueLong();
             if (setOrSlot >= 0) {
-                labels.release(setOrSlot);
+                batch.add(setOrSlot);
             } else if (table.wasDroppedAt(~setOrSlot, position)) {
                 slotsByKey.remove(table.key(~setOrSlot), ~setOrSlot);
                 table.free(~setOrSlot);
             }
+            if (batch.size() == BATCH) {
+                releaseBatch();
+            }
+        }
+        releaseBatch();
+    }
+
+    private void releaseBatch() {
+        if (labels.areMany()) {
+            for (int i = 0; i < batch.size(); i++) {
+                labels.fetchLater(batch.getInt(i));
+            }
+            labels.fetchForRelease();
+        }
+        while (!batch.isEmpty()) {
+            labels.release(batch.popInt());
         }
     }
 }

@@ -56,17 +56,30 @@ public final class TagLists {
 
     /** The record has the new labels already. Either set may be {@link LabelTable#ABSENT}. */
     void onRelabeled(int slot, int oldSet, int newSet) {
-        // Joining comes first, so that the tags that stay never seem unused.
-        for (int tag : sets.tags(oldSet)) {
-            held[tag] = true;
+        int oldCount = sets.tagCount(oldSet);
+        int newCount = sets.tagCount(newSet);
+        int first = 0;
+        while (first < Math.min(oldCount, newCount) && sets.tag(oldSet, first) == sets.tag(newSet, first)) {
+            first++;
         }
-        for (int tag : sets.tags(newSet)) {
+        while (first < Math.min(oldCount, newCount)
+                && sets.tag(oldSet, oldCount - 1) == sets.tag(newSet, newCount - 1)) {
+            oldCount--;
+            newCount--;
+        }
+        // Joining comes first, so that the tags that stay never seem unused.
+        for (int i = first; i < oldCount; i++) {
+            held[sets.tag(oldSet, i)] = true;
+        }
+        for (int i = first; i < newCount; i++) {
+            int tag = sets.tag(newSet, i);
             if (tag >= held.length || !held[tag]) {
                 append(tag, slot);
             }
             counts[tag]++;
         }
-        for (int tag : sets.tags(oldSet)) {
+        for (int i = first; i < oldCount; i++) {
+            int tag = sets.tag(oldSet, i);
             held[tag] = false;
             if (--counts[tag] == 0) {
                 lists[tag] = null;

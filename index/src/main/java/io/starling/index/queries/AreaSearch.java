@@ -230,7 +230,7 @@ final class AreaSearch {
             for (int i = from; i < to; i++) {
                 fleet.labels.fetchLater(table.labels(slots[i]));
             }
-            fleet.labels.fetchTags();
+            fleet.labels.fetch();
         }
         int mismatches = 0;
         int mismatchedSet = 0;

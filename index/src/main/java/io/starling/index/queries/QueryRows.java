@@ -1,11 +1,11 @@
 package io.starling.index.queries;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import io.starling.index.QueryCost;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slab;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
  * What a query's usual turn reads and writes, in a row of a few cache lines. All rows are in one array, and a query is

@@ -1,6 +1,5 @@
 package io.starling.index.queries;
 
-import java.util.stream.IntStream;
 import io.starling.index.labels.Filters;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
@@ -9,6 +8,7 @@ import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A region's queries by number, and their subscribers by handle. Subscribers to equal nearest queries share one. */

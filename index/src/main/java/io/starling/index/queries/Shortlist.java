@@ -132,7 +132,7 @@ final class Shortlist {
             for (int i = from; i < size; i++) {
                 fleet.labels.fetchLater(table.labels(Packed.low(entries[i])));
             }
-            fleet.labels.fetchTags();
+            fleet.labels.fetch();
         }
         int before = size;
         size = from;

@@ -31,12 +31,14 @@ final class ChangeEncoder {
     }
 
     void whole(int slot, double meters, boolean enters, ChangeBuffer change) {
-        byte[] encoded = labels.encoding(table.labels(slot));
-        int at = change.addReport(report(slot, meters), enters, true, ID_ROOM_BYTES + encoded.length);
+        int set = table.labels(slot);
+        int labelBytes = labels.encodedBytes(set);
+        int at = change.addReport(report(slot, meters), enters, true, ID_ROOM_BYTES + labelBytes);
         if (enters) {
             at = ids.write(slot, change.array(), at);
         }
-        change.endAt(PackedMember.writeState(change.array(), at, table.epoch(slot), encoded));
+        at = PackedMember.beginState(change.array(), at, table.epoch(slot), labelBytes);
+        change.endAt(labels.encode(set, change.array(), at));
     }
 
     private PackedMember report(int slot, double meters) {

@@ -140,7 +140,7 @@ public final class ChangeWriter {
     public int bytes() {
         for (; fleet.labels.areLong() && countedEvents < events; countedEvents++) {
             if (kinds[countedEvents] != LEFT) {
-                labelBytes += fleet.labels.encoding(fleet.table.labels(slots[countedEvents])).length;
+                labelBytes += fleet.labels.encodedBytes(fleet.table.labels(slots[countedEvents]));
             }
         }
         return USUAL_BYTES * events() + labelBytes;
@@ -283,7 +283,7 @@ public final class ChangeWriter {
                     fleet.labels.fetchLater(fleet.table.labels(slots[event]));
                 }
             }
-            fleet.labels.fetchEncodings();
+            fleet.labels.fetch();
         }
         for (int i = 0; i < unmeasured.size(); i++) {
             int event = Packed.high(unmeasured.getLong(i));

@@ -7,30 +7,34 @@ import io.starling.index.objects.ChangeLog;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
- * many tags, filters and grids the region has. A route is a grid's root and its speed class.
+ * many tags, filters and grids the region has. A route is a grid's root and its speed class. Each list of routes is
+ * kept once, and is known by where it starts in one array.
  */
 public final class GridRoutes {
-    private static final int[] UNKNOWN = {0};
+    /** Follows the last route of a list. */
+    public static final int END = 0;
+
+    private static final int UNKNOWN = 0;
 
     private static final int CLASS_BITS = 3;
-    private static final int MOST_SHARED = 1 << 12;
+    private static final int SPARE_LISTS = 1 << 12;
 
     private final SelectionTree tree;
     private final LabelTable sets;
     private final IntArrayList found = new IntArrayList();
 
-    /** Recent routes, so that sets with the same ones share an array that is likely to be in the cache. */
-    private final Map<IntArrayList, int[]> shared = new HashMap<>();
+    private final IntArrayList lists = IntArrayList.of(END);
+    private final Object2IntMap<IntArrayList> starts = new Object2IntOpenHashMap<>();
 
     /** By set plus 1, so that an absent object has a place. */
-    private int[][] bySet = {};
+    private int[] bySet = {};
 
     /** By set plus 1: its generation and the version of the grids when its routes were last known to be right. */
     private long[] stamps = {};
@@ -57,21 +61,28 @@ public final class GridRoutes {
 
     /** This comes before any of these changes is routed. */
     public void fetch(ChangeLog log, int from, int to) {
-        int known = bySet.length;
-        if (known <= sets.limit()) {
+        if (starts.size() > SPARE_LISTS + 2 * sets.size()) {
+            forgetAll();
+        }
+        if (bySet.length <= sets.limit()) {
             bySet = Arrays.copyOf(bySet, 2 + sets.limit() + sets.limit() / 2);
-            Arrays.fill(bySet, known, bySet.length, UNKNOWN);
             stamps = Arrays.copyOf(stamps, bySet.length);
         }
         long sum = 0;
         for (int change = from; change < to; change++) {
-            sum += bySet[log.labels(change) + 1].length;
+            sum += bySet[log.labels(change) + 1] | bySet[log.oldLabels(change) + 1];
         }
         Prefetch.keep(sum);
     }
 
-    public int[] of(int set, int slot) {
-        int[] routes = bySet[set + 1];
+    /** Returns the route at a place in a list, or {@link #END}. */
+    public int at(int place) {
+        return lists.elements()[place];
+    }
+
+    /** Returns where the object's list starts. That is valid until the next {@link #fetch}. */
+    public int of(int set, int slot) {
+        int routes = bySet[set + 1];
         if (routes == UNKNOWN) {
             routes = find(set);
         }
@@ -103,6 +114,8 @@ public final class GridRoutes {
 
     void forgetAll() {
         Arrays.fill(bySet, UNKNOWN);
+        starts.clear();
+        lists.size(1);
     }
 
     List<Grid> filling() {
@@ -118,29 +131,41 @@ public final class GridRoutes {
         filledSlots = grids.isEmpty() ? Integer.MAX_VALUE : slots;
     }
 
-    private int[] withoutUnfilled(int[] routes) {
+    private int withoutUnfilled(int routes) {
         found.clear();
-        for (int route : routes) {
-            if (filling.stream().noneMatch(grid -> grid.root == root(route))) {
-                found.add(route);
+        for (int place = routes; at(place) != END; place++) {
+            if (!isFilling(root(at(place)))) {
+                found.add(at(place));
             }
         }
-        return found.size() == routes.length ? routes : found.toIntArray();
+        return keepFound();
     }
 
-    private int[] find(int set) {
+    private boolean isFilling(int root) {
+        for (int i = 0; i < filling.size(); i++) {
+            if (filling.get(i).root == root) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int find(int set) {
         found.clear();
         addRoutes(tree.everything, set);
-        int[] routes = shared.get(found);
-        if (routes == null) {
-            if (shared.size() == MOST_SHARED) {
-                shared.clear();
-            }
-            routes = found.toIntArray();
-            shared.put(IntArrayList.wrap(routes), routes);
+        bySet[set + 1] = keepFound();
+        return bySet[set + 1];
+    }
+
+    private int keepFound() {
+        int start = starts.getInt(found);
+        if (start == UNKNOWN) {
+            start = lists.size();
+            lists.addAll(found);
+            lists.add(END);
+            starts.put(found.clone(), start);
         }
-        bySet[set + 1] = routes;
-        return routes;
+        return start;
     }
 
     private void addRoutes(Selection selection, int set) {
@@ -152,9 +177,8 @@ public final class GridRoutes {
                 found.add(route);
             }
         }
-        int[] tags = sets.tags(set);
-        for (int i = 0; selection.childrenHaving > 0 && i < tags.length; i++) {
-            Selection child = tree.child(selection, Condition.having(tags[i]));
+        for (int i = 0; selection.childrenHaving > 0 && i < sets.tagCount(set); i++) {
+            Selection child = tree.child(selection, Condition.having(sets.tag(set, i)));
             if (child != null) {
                 addRoutes(child, set);
             }

@@ -185,7 +185,7 @@ public final class Grids {
         for (int slot = from; slot < to; slot++) {
             fleet.labels.fetchLater(fleet.table.labels(slot));
         }
-        fleet.labels.fetchTags();
+        fleet.labels.fetch();
     }
 
     private void insert(Grid grid, IntArrayList selected, SearchBudget budget) {

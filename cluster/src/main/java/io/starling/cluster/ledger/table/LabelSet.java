@@ -25,7 +25,7 @@ final class LabelSet {
     private static final int COUNT = 4;
     private static final int HEAD = 6;
 
-    /** An array's own head, and the set's places in {@link LabelSetPool}. */
+    /** The set's spare room and its places in {@link LabelSetPool}. */
     private static final int OVERHEAD_BYTES = 48;
 
     private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
@@ -81,13 +81,17 @@ final class LabelSet {
         return gone == 0 ? this : without(gone, expiring ? gone : -1, held ? gone : -1, dated ? gone : -1);
     }
 
-    /** Takes a set's {@link #bytes}, since every report may ask. */
-    static boolean hasTags(byte[] set, byte[] tags, int offset, int length) {
-        return (char) CHAR.get(set, TAGS_END) == HEAD + length && IdBytes.equal(set, HEAD, tags, offset, length);
+    /** Takes a set's {@link #bytes} where they lie, since every report may ask. */
+    static boolean hasTags(byte[] page, int at, byte[] tags, int offset, int length) {
+        return (char) CHAR.get(page, at + TAGS_END) == HEAD + length && IdBytes.equal(page, at + HEAD, tags, offset, length);
+    }
+
+    static boolean hasMarks(byte[] page, int at) {
+        return (char) CHAR.get(page, at + MARKS_END) > (char) CHAR.get(page, at + TAGS_END);
     }
 
     boolean hasMarks() {
-        return head(MARKS_END) > head(TAGS_END);
+        return hasMarks(bytes, 0);
     }
 
     ByteString encoded() {

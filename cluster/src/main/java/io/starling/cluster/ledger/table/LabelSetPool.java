@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger.table;
 
+import java.util.AbstractList;
+import java.util.List;
+import io.starling.model.ByteShelf;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -14,7 +17,7 @@ final class LabelSetPool implements IdIndex.Names {
     private final DistinctLabels distinctLabels;
     private final SetCopies copies = new SetCopies();
     private final BitSet unused = new BitSet();
-    private byte[][] sets = {LabelSet.EMPTY.bytes};
+    private final ByteShelf sets = new ByteShelf();
     private int[] holders = new int[1];
     private int numbers = 1;
     private int firstUnused;
@@ -25,12 +28,20 @@ final class LabelSetPool implements IdIndex.Names {
 
     LabelSetPool(long hashSeed) {
         index = new IdIndex(this, hashSeed);
-        index.add(EMPTY);
+        keep(EMPTY, LabelSet.EMPTY);
         distinctLabels = new DistinctLabels(hashSeed);
     }
 
     LabelSet get(int number) {
-        return new LabelSet(sets[number]);
+        return new LabelSet(sets.toArray(number));
+    }
+
+    boolean hasTags(int number, byte[] tags, int offset, int length) {
+        return LabelSet.hasTags(sets.page(number), sets.offset(number), tags, offset, length);
+    }
+
+    boolean hasMarks(int number) {
+        return LabelSet.hasMarks(sets.page(number), sets.offset(number));
     }
 
     /** Whether a step is likely to meet most of its sets only once, so that fetching them ahead pays. */
@@ -38,20 +49,8 @@ final class LabelSetPool implements IdIndex.Names {
         return numbers > FEW;
     }
 
-    /** Fetches these sets. Each loop's reads depend on the last one's, and not on each other. */
     int touch(int[] setNumbers, int count) {
-        int sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += sets[setNumbers[i]] == null ? 1 : 0;
-        }
-        for (int i = 0; i < count; i++) {
-            sum += sets[setNumbers[i]].length;
-        }
-        for (int i = 0; i < count; i++) {
-            byte[] set = sets[setNumbers[i]];
-            sum += set[set.length / 2] + set[set.length - 1];
-        }
-        return sum;
+        return sets.touch(setNumbers, count);
     }
 
     boolean hasOneHolder(int number) {
@@ -99,7 +98,7 @@ final class LabelSetPool implements IdIndex.Names {
         if (holders[number] == 0) {
             count(get(number), -1);
             index.remove(number);
-            sets[number] = LabelSet.EMPTY.bytes;
+            sets.remove(number);
             unused.set(number);
             firstUnused = Math.min(firstUnused, number);
         }
@@ -127,24 +126,36 @@ final class LabelSetPool implements IdIndex.Names {
         return copies.weight();
     }
 
-    /** The bytes of each {@link LabelSet}, by number. */
-    byte[][] all() {
-        return Arrays.copyOf(sets, numbers);
+    /** The sets as they are now, by number. A number that is not in use has the empty one. */
+    List<LabelSet> all() {
+        ByteShelf frozen = sets.frozen();
+        int size = numbers;
+        return new AbstractList<>() {
+            @Override
+            public LabelSet get(int number) {
+                return frozen.length(number) == 0 ? LabelSet.EMPTY : new LabelSet(frozen.toArray(number));
+            }
+
+            @Override
+            public int size() {
+                return size;
+            }
+        };
     }
 
     @Override
     public byte[] idBytes(int number) {
-        return sets[number];
+        return sets.page(number);
     }
 
     @Override
     public int idOffset(int number) {
-        return 0;
+        return sets.offset(number);
     }
 
     @Override
     public int idLength(int number) {
-        return sets[number].length;
+        return sets.length(number);
     }
 
     private int find(LabelSet set) {
@@ -156,16 +167,20 @@ final class LabelSetPool implements IdIndex.Names {
         if (number < 0) {
             number = numbers++;
         }
-        if (number == sets.length) {
-            sets = Arrays.copyOf(sets, 2 * number);
+        if (number == holders.length) {
             holders = Arrays.copyOf(holders, 2 * number);
         }
         unused.clear(number);
         firstUnused = number + 1;
-        sets[number] = set.bytes;
-        index.add(number);
+        keep(number, set);
         count(set, 1);
         return number;
+    }
+
+    private void keep(int number, LabelSet set) {
+        sets.add(number, set.bytes.length);
+        System.arraycopy(set.bytes, 0, sets.page(number), sets.offset(number), set.bytes.length);
+        index.add(number);
     }
 
     private void count(LabelSet set, int sign) {

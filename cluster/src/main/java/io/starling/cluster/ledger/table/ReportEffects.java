@@ -198,7 +198,7 @@ final class ReportEffects {
                 : 0;
         if (!ObjectRecord.areBehind(page, at, behind)) {
             table.versions.beforeReport(
-                    slot, !row.hasPayload, table.labels(slot).hasMarks());
+                    slot, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
         }
         ObjectRecord.place(page, at, row, applied, expires, behind);
     }
@@ -221,7 +221,7 @@ final class ReportEffects {
 
     static boolean changesTags(Table table, int labels, Row row, byte[] bytes) {
         return row.hasPayload
-                && !LabelSet.hasTags(table.labelSets.idBytes(labels), bytes, row.payloadOffset, row.payloadLength);
+                && !table.labelSets.hasTags(labels, bytes, row.payloadOffset, row.payloadLength);
     }
 
     static boolean isNewer(Table table, int found, Row row) {

@@ -28,7 +28,7 @@ public final class TableImage implements AutoCloseable {
     private final ImageHead head;
     private final Pages pages;
     private final KeptRecords records;
-    private final byte[][] labels;
+    private final List<LabelSet> labels;
     private final List<ByteString> keys;
     private final Versions versions;
     private final List<ImageForgotten> forgotten;
@@ -44,7 +44,7 @@ public final class TableImage implements AutoCloseable {
         versions = table.versions.frozen(records::record);
         forgotten = table.horizon.save();
         fences = table.fences.image();
-        labelParts = (labels.length + LABELS_PER_PART - 1) / LABELS_PER_PART;
+        labelParts = (labels.size() + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = table.markClock
                 .addTo(ImageHead.newBuilder())
@@ -82,7 +82,7 @@ public final class TableImage implements AutoCloseable {
             return Optional.empty();
         }
         var clock = MarkClock.of(head);
-        LabelSet set = new LabelSet(labels[record.labels()]).at(clock.timeAt(snapshot));
+        LabelSet set = labels.get(record.labels()).at(clock.timeAt(snapshot));
         return Optional.of(new LabelDraft(set).addTo(fences.addTo(versions.stored(slot, set.hasMarks()), slot), clock));
     }
 
@@ -91,7 +91,7 @@ public final class TableImage implements AutoCloseable {
     }
 
     LabelSet labelSet(int number) {
-        return new LabelSet(labels[number]);
+        return labels.get(number);
     }
 
     public int keyRuns() {
@@ -118,9 +118,9 @@ public final class TableImage implements AutoCloseable {
             part.setVisits(fences.page(number - (partCount() - fences.pageCount())));
         } else if (page < 0) {
             for (int set = (number - 1) * LABELS_PER_PART;
-                    set < Math.min(labels.length, number * LABELS_PER_PART);
+                    set < Math.min(labels.size(), number * LABELS_PER_PART);
                     set++) {
-                part.getLabelsBuilder().addSets(new LabelSet(labels[set]).encoded());
+                part.getLabelsBuilder().addSets(labels.get(set).encoded());
             }
         } else if (page < pageParts) {
             part.getPageBuilder().setRecords(records.page(page, scratch)).addAllVersions(versions.save(page));
