@@ -70,8 +70,11 @@ final class StatusReport {
     private record Dear(String gateway, DearQuery query) {
         List<String> row() {
             String state = query.getResting().isEmpty() ? "served" : "set aside: " + query.getResting();
-            String others = query.getOthersLikeIt() == 0 ? "" : " and about %,d like it".formatted(query.getOthersLikeIt());
-            String busy = query.getBusy() == 0 ? "-" : query.getBusy() < 0.1 ? "%.2g%%".formatted(100 * query.getBusy()) : percent(query.getBusy());
+            String others =
+                    query.getOthersLikeIt() == 0 ? "" : " and about %,d like it".formatted(query.getOthersLikeIt());
+            String busy = query.getBusy() == 0
+                    ? "-"
+                    : query.getBusy() < 0.1 ? "%.2g%%".formatted(100 * query.getBusy()) : percent(query.getBusy());
             return List.of(BadInput.quote(query.getName()) + others, gateway, busy, state);
         }
     }

@@ -61,7 +61,8 @@ class StatusReportTest {
     void showsASmallShareAndHowManyQueriesHaveIt() {
         cluster.getNodesBuilder(0)
                 .getGatewayBuilder()
-                .addDearest(DearQuery.newBuilder().setName("rider").setBusy(0.0034).setOthersLikeIt(1200));
+                .addDearest(
+                        DearQuery.newBuilder().setName("rider").setBusy(0.0034).setOthersLikeIt(1200));
 
         assertThat(report(20)).contains("and about 1,200 like it", "0.34%");
     }

@@ -1,16 +1,15 @@
 package io.starling.cluster.queries;
 
-import io.starling.cluster.wire.EntryBatch;
-import io.starling.cluster.region.PartialEntries.Kind;
-import io.starling.cluster.region.PartialEntries;
-import java.util.EnumSet;
-import java.util.Set;
-import static io.starling.cluster.queries.Callers.OBJECTS;
 import static io.starling.cluster.queries.Callers.nearest;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.DearQuery;
+import io.starling.cluster.region.PartialEntries;
+import io.starling.cluster.region.PartialEntries.Kind;
+import io.starling.cluster.wire.EntryBatch;
+import java.util.EnumSet;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DearQueriesTest {

@@ -83,7 +83,8 @@ final class LabelSet {
 
     /** Takes a set's {@link #bytes} where they lie, since every report may ask. */
     static boolean hasTags(byte[] page, int at, byte[] tags, int offset, int length) {
-        return (char) CHAR.get(page, at + TAGS_END) == HEAD + length && IdBytes.equal(page, at + HEAD, tags, offset, length);
+        return (char) CHAR.get(page, at + TAGS_END) == HEAD + length
+                && IdBytes.equal(page, at + HEAD, tags, offset, length);
     }
 
     static boolean hasMarks(byte[] page, int at) {

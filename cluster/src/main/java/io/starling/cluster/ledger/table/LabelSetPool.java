@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
-import java.util.AbstractList;
-import java.util.List;
 import io.starling.model.ByteShelf;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 
 /** Numbers the distinct sets of labels in a table, and forgets each one when its last object lets go of it. */
 final class LabelSetPool implements IdIndex.Names {

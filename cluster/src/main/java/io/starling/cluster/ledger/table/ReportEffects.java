@@ -197,8 +197,7 @@ final class ReportEffects {
                 ? ObjectRecord.MARKS_BEHIND | (row.hasPayload ? 0 : ObjectRecord.TAGS_BEHIND)
                 : 0;
         if (!ObjectRecord.areBehind(page, at, behind)) {
-            table.versions.beforeReport(
-                    slot, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
+            table.versions.beforeReport(slot, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
         }
         ObjectRecord.place(page, at, row, applied, expires, behind);
     }
@@ -220,8 +219,7 @@ final class ReportEffects {
     }
 
     static boolean changesTags(Table table, int labels, Row row, byte[] bytes) {
-        return row.hasPayload
-                && !table.labelSets.hasTags(labels, bytes, row.payloadOffset, row.payloadLength);
+        return row.hasPayload && !table.labelSets.hasTags(labels, bytes, row.payloadOffset, row.payloadLength);
     }
 
     static boolean isNewer(Table table, int found, Row row) {

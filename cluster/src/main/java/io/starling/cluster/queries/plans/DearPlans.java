@@ -1,18 +1,18 @@
 package io.starling.cluster.queries.plans;
 
-import io.starling.index.QueryCost;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Collection;
 import io.starling.api.v1.DearQuery;
 import io.starling.api.v1.GatewayStatus;
+import io.starling.index.QueryCost;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Knows which plans cost most, at the gateway and at the hosts. Nearest queries that differ only in their place may be
@@ -127,7 +127,8 @@ final class DearPlans {
             if (passed >= LOAD_PER_SAMPLE && load > 0) {
                 passed -= LOAD_PER_SAMPLE;
                 Plan plan = table.plan(slot);
-                Kind kind = kinds.computeIfAbsent(plan.search.isNearest() ? plan.search.encoded : plan, same -> new Kind(plan));
+                Kind kind = kinds.computeIfAbsent(
+                        plan.search.isNearest() ? plan.search.encoded : plan, same -> new Kind(plan));
                 double parts = Math.max(1, LOAD_PER_SAMPLE / load);
                 kind.load += parts * load;
                 kind.queries += parts / activeParts(plan, slot);
