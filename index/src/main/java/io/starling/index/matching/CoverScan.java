@@ -26,6 +26,9 @@ final class CoverScan {
      */
     private static final int FLOOD_VISITS = 2 * Cells.MOST_OBJECTS;
 
+    /** An object that is new to the grid counts for more. When a tag turns common, a few dozen replace every result. */
+    private static final int VISITS_PER_JOINER = 6;
+
     /** With no more nearest queries than this, a leaf's visits are not worth counting. */
     private static final int FEW_WORDS = 32 * Cover.WORDS;
 
@@ -71,8 +74,9 @@ final class CoverScan {
         }
         for (int i = 0; i < nearestCount; i++) {
             int leaf = visits.leaf(nearestVisits[i]);
-            if (!isFlooded(leaf)) {
-                scanNearest(leaf, visits.subject(nearestVisits[i]));
+            int subject = visits.subject(nearestVisits[i]);
+            if (!isFlooded(leaf, subject)) {
+                scanNearest(leaf, subject);
             }
         }
     }
@@ -88,7 +92,7 @@ final class CoverScan {
         for (int i = 0; i < nearestCount; i++) {
             int leaf = visits.leaf(nearestVisits[i]);
             int subject = visits.subject(nearestVisits[i]);
-            if (!isFlooded(leaf)) {
+            if (!isFlooded(leaf, subject)) {
                 int heard = (subject & HELD) == 0 ? subject & ~FROM : subject;
                 scanTracks(covers.areasEnd(leaf), covers.end(leaf), heard, nearestHits);
             }
@@ -129,8 +133,8 @@ final class CoverScan {
         nearestCount = nearest;
     }
 
-    private boolean isFlooded(int leaf) {
-        return (covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS && countVisit(leaf) >= FLOOD_VISITS)
+    private boolean isFlooded(int leaf, int subject) {
+        return (covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS && countVisit(leaf, subject) > FLOOD_VISITS)
                 || floodIfFull(covers.areasEnd(leaf), covers.end(leaf), nearestHits);
     }
 
@@ -159,19 +163,21 @@ final class CoverScan {
         }
     }
 
-    /** Returns how many came before it. */
-    private int countVisit(int leaf) {
+    /** Returns the leaf's count with it. */
+    private int countVisit(int leaf, int subject) {
         if (leaf >= visitCounts.length) {
             visitCounts = Arrays.copyOf(visitCounts, leaf + leaf / 2 + 1);
         }
-        int before = visitCounts[leaf]++;
+        int before = visitCounts[leaf];
+        boolean joins = (subject & FROM) == 0 && log.relabeled(subject >>> FLAG_BITS) != 0;
+        visitCounts[leaf] += joins ? VISITS_PER_JOINER : 1;
         if (before == 0) {
             counted.add(leaf);
         }
-        if (before == FLOOD_VISITS) {
+        if (before <= FLOOD_VISITS && visitCounts[leaf] > FLOOD_VISITS) {
             flood(covers.areasEnd(leaf), covers.end(leaf), nearestHits);
         }
-        return before;
+        return visitCounts[leaf];
     }
 
     /** A place matters unless the other one is in the core. The visit to that one's leaf then has the hit, if any. */

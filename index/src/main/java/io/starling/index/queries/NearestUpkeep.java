@@ -60,6 +60,11 @@ final class NearestUpkeep {
             settlement.sendPutOff(row, members);
             return false;
         }
+        if (ranking.guard(row) != guard && plans.refit((NearestQuery) table.at(row)) && known && !mayRelist()) {
+            roster.clear();
+            settlement.sendPutOff(row, members);
+            return false;
+        }
         if (count > 1 || !known) {
             roster.write(row);
         }
@@ -70,10 +75,16 @@ final class NearestUpkeep {
             }
             settlement.send(row, ranking.members(row), ranking.lastMeters(row));
         }
-        if (ranking.guard(row) != guard) {
-            plans.refit((NearestQuery) table.at(row));
-        }
         return true;
+    }
+
+    /**
+     * A guard that has closed in so far is likely to go on, as its matches multiply. If that happens to more queries than
+     * there is time for, one search a little later is cheaper than following each step.
+     */
+    private boolean mayRelist() {
+        settlement.budget.spend(Settlement.SEARCH_NANOS);
+        return !settlement.budget.isSpent();
     }
 
     /** Returns their number, or -1 if that is over the most. */

@@ -24,7 +24,7 @@ final class QueryGrids {
     private static final int MISMATCHES_PER_LOOK = 64;
 
     /** A hit costs as much as this many objects read by a search. */
-    private static final int WASTE_PER_HIT = 4;
+    private static final int WASTE_PER_HIT = 10;
 
     /** A listed disc may be this much wider than needed before the query is listed anew. */
     private static final double LOOSEST_DISC = 1.4;
@@ -53,6 +53,12 @@ final class QueryGrids {
 
     private int mismatches;
     private boolean wasteful;
+
+    // The round through all queries that follows each new selection.
+    private long additionsSeen;
+    private long improvedAt;
+    private int toImprove;
+    private int nextToImprove;
 
     /** @param refuse gets each live query whose covers find no room */
     QueryGrids(Settlement settlement, QueryTable table, Room room, Consumer<RegionQuery> refuse) {
@@ -152,24 +158,47 @@ final class QueryGrids {
     void afterTurn(int row) {
         if (wasteful) {
             wasteful = false;
-            RegionQuery query = table.at(row);
-            if (query.live
-                    && !query.isGathering()
-                    && !table.rows.is(row, QueryRows.LEAVING)
-                    && !settlement.budget.isSpent()) {
-                replan(query);
+            improve(table.at(row));
+        }
+    }
+
+    /**
+     * Does the same for the next few queries in turn, once all hits have been judged. A query that nothing ever hits
+     * would otherwise keep a wide grid alive that all others have left.
+     */
+    void improveSome() {
+        long micros = Math.min(WasteAccounts.PERIOD_MICROS, settlement.snapshot - improvedAt);
+        long due = micros * table.limit() / WasteAccounts.PERIOD_MICROS;
+        improvedAt = due > 0 ? settlement.snapshot : improvedAt;
+        if (tree.additions() != additionsSeen) {
+            additionsSeen = tree.additions();
+            toImprove = table.limit();
+        }
+        for (; due > 0 && toImprove > 0 && inexact > 0 && !settlement.budget.isSpent(); due--, toImprove--) {
+            nextToImprove = (nextToImprove + 1) % table.limit();
+            RegionQuery query = table.find(nextToImprove);
+            if (query != null && !query.isExact()) {
+                improve(query);
             }
         }
     }
 
-    /** Lists it afresh unless the disc under which it is listed still fits its guard. */
-    void refit(NearestQuery query) {
+    private void improve(RegionQuery query) {
+        if (query.live && !query.isGathering() && !table.rows.is(query.row, QueryRows.LEAVING) && !settlement.budget.isSpent()) {
+            replan(query);
+        }
+    }
+
+    /** Lists it afresh unless the disc under which it is listed still fits its guard. Returns whether it will. */
+    boolean refit(NearestQuery query) {
         double meters = query.reachMeters();
         boolean shifted = query.listedMeters != RegionQuery.UNLISTED && query.listedPlace != query.place();
         double shift = shifted ? query.metersTo(query.listedPlace) + Ranking.ROUNDING_METERS : 0;
-        if (meters + shift > query.listedMeters || meters * LOOSEST_DISC < query.listedMeters) {
+        boolean misfits = meters + shift > query.listedMeters || meters * LOOSEST_DISC < query.listedMeters;
+        if (misfits) {
             relist(query);
         }
+        return misfits;
     }
 
     /** Lists it afresh before the next matching, if it is live then. */

@@ -145,6 +145,7 @@ public final class RegionQueries {
         plans.matchChanges();
         settlement.budget.renew(upkeepNanos);
         turns.takeAll(sink);
+        plans.improveSome();
         settlement.budget.renew(startingNanos);
         while (!waiting.isEmpty() && !settlement.isSpent()) {
             startNext(waiting, true, sink);

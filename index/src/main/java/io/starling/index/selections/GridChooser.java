@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * Chooses the grids in which a query searches and is listed: those of the narrowest selections that together hold every
- * match. It makes a selection at once for a tag that is plainly rare. All others come from {@link WasteAccounts}.
+ * match. It makes a selection at once for a tag that is plainly rare, or that spares it a grid of all objects. All others come from {@link WasteAccounts}.
  */
 public final class GridChooser {
     private static final int NONE = -1;
@@ -106,8 +106,9 @@ public final class GridChooser {
         }
         // One search for so rare a tag would read more objects than have it.
         long having = fleet.tagLists.count(Condition.tag(condition));
-        boolean rare = Condition.isHaving(condition) && (having + 4) * (having + 4) <= 4L * tree.objects(selection);
-        return rare ? (int) having : UNAVAILABLE;
+        boolean rare = (having + 4) * (having + 4) <= 4L * tree.objects(selection);
+        boolean sparesWidest = selection.parent == null && !selection.hasGrid(looksAhead) && having < fleet.size();
+        return Condition.isHaving(condition) && (rare || sparesWidest) ? (int) having : UNAVAILABLE;
     }
 
     private Selection child(Selection selection, int condition) {

@@ -18,6 +18,7 @@ public final class SelectionTree {
     private final Numbers numbers = new Numbers();
     private final Long2ObjectOpenHashMap<Selection> children = new Long2ObjectOpenHashMap<>(0);
     private @Nullable Selection[] byNumber;
+    private long additions;
 
     public SelectionTree(RegionObjects fleet) {
         this.fleet = fleet;
@@ -28,6 +29,11 @@ public final class SelectionTree {
     /** Counts them, with the root. */
     public int size() {
         return numbers.inUse();
+    }
+
+    /** How many it has ever made. */
+    public long additions() {
+        return additions;
     }
 
     /** Every selection's number is below this. */
@@ -52,6 +58,7 @@ public final class SelectionTree {
     Selection add(Selection parent, int condition, long snapshot) {
         Selection child = new Selection(numbers.take(), parent, condition);
         child.wantedAt = snapshot;
+        additions++;
         if (child.number == byNumber.length) {
             byNumber = Arrays.copyOf(byNumber, 2 * child.number);
         }
@@ -89,6 +96,11 @@ public final class SelectionTree {
             }
         }
         return selection.parent == null ? fleet.size() : mostObjects(selection.parent, selection.lastCondition());
+    }
+
+    /** How many objects such a child would have, if its condition has nothing to do with its parent's. */
+    int likelyObjects(Selection parent, int condition) {
+        return (int) ((long) objects(parent) * mostObjects(everything, condition) / Math.max(1, fleet.size()));
     }
 
     /** Returns at least the number of objects that such a child would have. */

@@ -111,7 +111,7 @@ public final class WasteAccounts {
 
     private boolean blame(Selection selection, int condition, int amount) {
         int filling = filling(selection, filling(condition));
-        int price = UPKEEP_PER_OBJECT * tree.mostObjects(selection, condition) + filling;
+        int price = UPKEEP_PER_OBJECT * tree.likelyObjects(selection, condition) + filling;
         if (tree.child(selection, condition) != null || !pays(selection, condition, amount, price)) {
             return false;
         }
