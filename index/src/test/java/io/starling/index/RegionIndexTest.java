@@ -384,7 +384,9 @@ class RegionIndexTest {
             }
             region.settle(snapshot);
         }
-        assertThat(region.index.dearest(5)).extracting(QueryCost::tag).containsExactly(large, small);
+        assertThat(region.index.dearest(5))
+                .extracting(cost -> cost.tag() & ~PartialSink.LEAN_MOVES)
+                .containsExactly(large, small);
         region.settle(30_000_000);
         assertThat(region.index.dearest(1)).isEmpty();
         assertThat(region.index.queryNanosPerSecond()).isZero();

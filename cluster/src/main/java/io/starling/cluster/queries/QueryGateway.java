@@ -199,6 +199,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void publish() {
         long beganNanos = env.nanos();
+        plans.consultScouts();
         plans.publishFollowed();
         oneShots.reply();
         if (newsDue || (news && hosts.areLevel())) {

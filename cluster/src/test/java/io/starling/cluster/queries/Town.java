@@ -40,6 +40,9 @@ final class Town {
     /** Whether each object's long tags differ from the others'. */
     boolean uniqueTags;
 
+    /** How often a new tag is "odd", which no object has at first. */
+    double oddShare;
+
     private final SplittableRandom random;
     private final Row[] rows;
     private final Map<Integer, List<String>> moreTags = new HashMap<>();
@@ -211,6 +214,9 @@ final class Town {
     }
 
     private String tag() {
+        if (oddShare > 0 && random.nextDouble() < oddShare) {
+            return "odd";
+        }
         return random.nextInt(100) == 0 ? "rare" : random.nextBoolean() ? "free" : "busy, with a longer name";
     }
 

@@ -184,7 +184,10 @@ final class QueryGrids {
     }
 
     private void improve(RegionQuery query) {
-        if (query.live && !query.isGathering() && !table.rows.is(query.row, QueryRows.LEAVING) && !settlement.budget.isSpent()) {
+        if (query.live
+                && !query.isGathering()
+                && !table.rows.is(query.row, QueryRows.LEAVING)
+                && !settlement.budget.isSpent()) {
             replan(query);
         }
     }

@@ -15,6 +15,7 @@ public final class RegionMap {
     private final Map<Box, Twins> byBox = new LinkedHashMap<>();
     private final BoxTree<Twins> tree;
     private final boolean whole;
+    private final List<Twins> globe;
 
     RegionMap(Collection<Route> serving) {
         for (Route route : serving) {
@@ -24,6 +25,12 @@ public final class RegionMap {
         }
         tree = new BoxTree<>(List.copyOf(byBox.values()), Twins::box);
         whole = tree.allMatch(cell -> true, leaf -> leaf.items().size() == 1);
+        globe = List.copyOf(tile(cell -> true));
+    }
+
+    /** Like {@link #tile}, for every place. */
+    public List<Twins> tileGlobe() {
+        return globe;
     }
 
     /** Returns boxes that hold every place of the footprint exactly once, or none if it touches a hole. */

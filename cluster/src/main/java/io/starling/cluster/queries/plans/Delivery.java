@@ -43,7 +43,11 @@ final class Delivery {
         if (!whole) {
             placer.pause(plan, snapshot);
         }
-        if (plan.search.counts) {
+        if (plan instanceof Scout scout) {
+            if (whole) {
+                scout.survey(snapshot);
+            }
+        } else if (plan.search.counts) {
             concludeCount(plan, snapshot, whole);
         } else if (!plan.search.isNearest()) {
             deliver(plan, snapshot, bytes, offset, length, !whole);
@@ -129,6 +133,9 @@ final class Delivery {
             plan.urgent = true;
             for (HostLink host : snapshots.hosts(plan)) {
                 plan.onTied(host.reported, snapshot);
+            }
+            if (plan.scout != null) {
+                plan.onTied(plan.scout.vouched, snapshot);
             }
         }
         plan.onLive(snapshot);

@@ -3,9 +3,11 @@ package io.starling.cluster.queries.plans;
 import static io.starling.cluster.queries.plans.PartTable.NONE;
 
 import io.starling.cluster.queries.hosts.HostLink;
+import io.starling.cluster.queries.hosts.Reported;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Tells how far a plan's parts have come together. A plan may ask at every cut while it waits, so one with several parts
@@ -31,9 +33,10 @@ final class PartSnapshots {
     /** The oldest snapshot from this one on that all its hosts have reported, or 0. */
     long commonFrom(Plan plan, long snapshot) {
         HostLink[] hosts = hosts(plan);
+        int count = hosts.length + (plan.scout == null ? 0 : 1);
         long common = snapshot;
-        for (int agreed = 0, i = 0; agreed < hosts.length && common != 0; i = i + 1 == hosts.length ? 0 : i + 1) {
-            long reported = hosts[i].reported.from(common);
+        for (int agreed = 0, i = 0; agreed < count && common != 0; i = i + 1 == count ? 0 : i + 1) {
+            long reported = reported(plan, hosts, i).from(common);
             agreed = reported == common ? agreed + 1 : 1;
             common = reported;
         }
@@ -43,9 +46,10 @@ final class PartSnapshots {
     /** The newest snapshot below this one at which a live plan's reader is exact, given all changes before it. */
     long exactBefore(Plan plan, long snapshot) {
         HostLink[] hosts = hosts(plan);
+        int count = hosts.length + (plan.scout == null ? 0 : 1);
         long common = snapshot - 1;
-        for (int agreed = 0, i = 0; agreed < hosts.length && common > plan.exactAt; i = (i + 1) % hosts.length) {
-            long reported = hosts[i].reported.before(common + 1);
+        for (int agreed = 0, i = 0; agreed < count && common > plan.exactAt; i = (i + 1) % count) {
+            long reported = reported(plan, hosts, i).before(common + 1);
             agreed = reported == common ? agreed + 1 : 1;
             common = reported;
         }
@@ -62,7 +66,14 @@ final class PartSnapshots {
         return last;
     }
 
-    /** One of its parts on that host, or any if none is installed. */
+    /** The number of that host, or of its scout if that has come even less far. */
+    int lastNumber(Plan plan) {
+        HostLink host = lastHost(plan);
+        Scout scout = plan.scout;
+        return scout != null && scout.vouched.newest() < host.reported.newest() ? scout.number : host.number;
+    }
+
+    /** One of its parts on the last host, or any if none is installed. */
     int lastPart(Plan plan) {
         int part = plan.firstPart;
         while (hosts(plan).length > 0 && !table.route(part).link.equals(lastHost(plan))) {
@@ -89,5 +100,10 @@ final class PartSnapshots {
             }
         }
         return plan.hosts;
+    }
+
+    /** Its scout follows its hosts. */
+    private static Reported reported(Plan plan, HostLink[] hosts, int index) {
+        return index < hosts.length ? hosts[index].reported : Objects.requireNonNull(plan.scout).vouched;
     }
 }

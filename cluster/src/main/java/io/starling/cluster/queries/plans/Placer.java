@@ -30,6 +30,7 @@ final class Placer {
     final Backlogs backlogs;
     final Parts parts;
     final FirstResults firstResults;
+    final Scouts scouts;
 
     private final Env env;
     private final Hosts hosts;
@@ -43,6 +44,7 @@ final class Placer {
         this.env = env;
         this.hosts = hosts;
         this.timeline = timeline;
+        scouts = new Scouts(env, this, heapBytes);
         parts = new Parts(env, table);
         firstResults = new FirstResults(table, parts, env.nanos());
         replans = env.meters().counter("replans_total", "Plans placed again: to widen, narrow, move or recover them.");
@@ -68,6 +70,9 @@ final class Placer {
             for (HostLink host : snapshots.hosts(plan)) {
                 plan.onUntied(host.reported);
             }
+            if (plan.scout != null) {
+                plan.onUntied(plan.scout.vouched);
+            }
         }
     }
 
@@ -89,6 +94,7 @@ final class Placer {
     /** Takes away all its parts. It is not live. */
     void clear(Plan plan, Plan.State state) {
         plan.merge = null;
+        scouts.dismiss(plan);
         parts.endAll(plan);
         backlogs.clear(plan);
         plan.enter(state);
@@ -99,6 +105,7 @@ final class Placer {
     void tidy() {
         backlogs.tidy();
         firstResults.tidy();
+        scouts.tidy();
         queue.tidy();
     }
 
@@ -138,7 +145,9 @@ final class Placer {
             }
         }
         plan.enter(Plan.State.STARTING);
-        if (plan.search.isNearest()) {
+        if (plan instanceof Scout) {
+            startScout(plan);
+        } else if (plan.search.isNearest()) {
             startNearest(plan);
         } else {
             startArea(plan);
@@ -153,23 +162,42 @@ final class Placer {
         double insideMeters = home == null
                 ? -1
                 : Surroundings.metersInside(home.box(), plan.lonE7, plan.latE7) - plan.search.travelMeters();
-        List<Twins> boxes =
-                home != null && insideMeters >= plan.idealMeters ? List.of(home) : map.tile(plan.boxesNeeded());
+        Scout scout = scouts.readyFor(plan);
+        if (scout != null) {
+            Reach.consult(plan, scout);
+        }
+        List<Twins> boxes = home != null && insideMeters >= plan.idealMeters
+                ? List.of(home)
+                : plan.idealMeters == Double.POSITIVE_INFINITY ? map.tileGlobe() : map.tile(plan.boxesNeeded());
         plan.reachMeters = plan.idealMeters;
         plan.wastefulChanges = 0;
         plan.clearMeters =
                 map.isCoveredBy(boxes.size()) ? Double.POSITIVE_INFINITY : Math.max(insideMeters, plan.idealMeters);
-        return boxes;
+        List<Twins> fewer = home == null ? null : scouts.relieve(plan, map, home, boxes.size());
+        if (fewer == null) {
+            scouts.dismiss(plan);
+        }
+        return fewer == null ? boxes : fewer;
+    }
+
+    private void startScout(Plan plan) {
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            if (table.state(part) == PartTable.State.UNSENT) {
+                table.setReachMeters(part, Double.POSITIVE_INFINITY);
+                parts.send(part);
+            }
+        }
     }
 
     /** Its reader needs a reset unless the members were merged before and still are. */
     private void startNearest(Plan plan) {
-        NearestMerge merge = plan.parts == 1 ? null : plan.merge;
+        boolean alone = plan.parts == 1 && plan.scout == null;
+        NearestMerge merge = alone ? null : plan.merge;
         boolean overfull = merge != null && merge.horizonMeters() < Double.POSITIVE_INFINITY;
         if (merge == null) {
             plan.exactAt = 0;
             backlogs.clear(plan);
-            plan.merge = plan.parts == 1 ? null : new NearestMerge();
+            plan.merge = alone ? null : new NearestMerge();
         } else {
             merge.forgetHorizon();
         }

@@ -73,7 +73,7 @@ public abstract class Plan {
     /** Its row in {@link Backlogs}. */
     int backlog = Backlogs.NONE;
 
-    /** The number of the host whose next frame may let it publish, or 0. */
+    /** The number of the host or scout whose next snapshot may let it publish, or 0. */
     int awaited;
 
     /** A snapshot at which its reader's result was exact, or 0 if it needs a reset. While it is live, so are later ones. */
@@ -82,9 +82,13 @@ public abstract class Plan {
     /** It publishes at no earlier snapshot. Its parts' entries have been applied no further. */
     long floor;
 
-    /** Only a nearest query with several parts keeps members. */
+    /** Only a nearest query with several parts, or with a scout, keeps members. */
     @Nullable
     NearestMerge merge;
+
+    /** What guards the boxes within its reach in which it has no part, if there are any. */
+    @Nullable
+    Scout scout;
 
     /** How far a nearest query's boxes were chosen to reach, and how far they should if it were placed now. */
     double reachMeters;

@@ -155,7 +155,7 @@ public final class Plans implements Hosts.Listener {
 
     @Override
     public void onReported(HostLink link) {
-        publisher.onReported(link);
+        publisher.onReported(link.number);
         notices.forEach(this::onNotice);
         notices.clear();
     }
@@ -208,7 +208,12 @@ public final class Plans implements Hosts.Listener {
         publisher.publish(audience);
     }
 
-    /** The same for the queries by id. */
+    /** Lets the queries that wait for a scout go on. It comes before the plans are published. */
+    public void consultScouts() {
+        placer.scouts.publish(publisher);
+    }
+
+    /** Like {@link #publishAll}, for the queries by id. */
     public void publishFollowed() {
         idQueries.publish(env.nanos());
     }

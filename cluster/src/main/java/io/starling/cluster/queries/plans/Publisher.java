@@ -5,7 +5,6 @@ import static io.starling.cluster.queries.plans.PartTable.NONE;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
 import io.starling.cluster.changes.NetChange;
-import io.starling.cluster.queries.hosts.HostLink;
 import io.starling.cluster.queries.hosts.Route;
 import io.starling.cluster.region.PartialEntries;
 import io.starling.model.Invariant;
@@ -124,11 +123,12 @@ final class Publisher {
         }
     }
 
-    void onReported(HostLink link) {
-        List<Plan> plans = awaiting.remove(link.number);
+    /** Takes the number of a host or of a scout. */
+    void onReported(int number) {
+        List<Plan> plans = awaiting.remove(number);
         for (int i = 0; plans != null && i < plans.size(); i++) {
             Plan plan = plans.get(i);
-            if (plan.awaited == link.number) {
+            if (plan.awaited == number) {
                 plan.awaited = 0;
                 touch(plan);
             }
@@ -229,7 +229,7 @@ final class Publisher {
 
     /** Hosts can come to have a new snapshot in common only when the last of them goes on. */
     private void await(Plan plan) {
-        int last = snapshots.lastHost(plan).number;
+        int last = snapshots.lastNumber(plan);
         if (plan.awaited != last) {
             plan.awaited = last;
             awaiting.computeIfAbsent(last, host -> new ArrayList<>()).add(plan);
@@ -267,6 +267,10 @@ final class Publisher {
                 continue;
             }
             table.apply(part, held);
+            if (plan instanceof Scout) {
+                usual &= table.isWhole(part);
+                continue;
+            }
             usual &= table.isWhole(part) && !table.isDisplaced(part);
             if (merge == null) {
                 netChange.add(part, held.changeOffset(), held.changeOffset() + held.changeLength(), writtenAt);

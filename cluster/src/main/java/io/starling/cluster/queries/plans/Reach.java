@@ -18,6 +18,9 @@ final class Reach {
     private static final double LEAST_WIDENED_METERS = 1_000;
     private static final int BLIND_WIDENINGS = 3;
 
+    /** To search this many costs less than a try in vain. */
+    private static final int FEW_BOXES = 2;
+
     /** A reach this many times the ideal is worth a new placing. */
     private static final double WASTEFUL = 3;
 
@@ -67,6 +70,20 @@ final class Reach {
         }
         boolean wasteful = table.count(part) > 0 && meters > WASTEFUL * ofPart(plan, table.route(part).box);
         return !wasteful && (reaches || table.count(part) >= search.k);
+    }
+
+    /** Corrects the reach of a plan that has no members, by what the scout for its filter knows. */
+    static void consult(Plan plan, Scout scout) {
+        if (plan.merge == null ? !plan.exploring : plan.merge.size() > 0) {
+            return;
+        }
+        if (scout.occupiedBoxes() <= FEW_BOXES) {
+            plan.idealMeters = plan.search.limitMeters;
+        } else if (plan.scout != null && !plan.exploring) {
+            plan.exploring = true;
+            plan.blindTries = 0;
+            plan.idealMeters = Math.min(plan.search.limitMeters, UNKNOWN_METERS);
+        }
     }
 
     /** Gives a query that has had no result here its place and a reach. */

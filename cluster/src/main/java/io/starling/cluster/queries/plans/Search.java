@@ -1,6 +1,7 @@
 package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Box;
@@ -37,6 +38,9 @@ public final class Search {
     /** The query as hosts get it, which is without {@link #largeArea}. */
     final ByteString encoded;
 
+    /** A nearest query's filter, encoded. */
+    final ByteString filter;
+
     /** That of a circle or an area. */
     final @Nullable Footprint footprint;
 
@@ -67,6 +71,7 @@ public final class Search {
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);
         aheadSeconds = query.getAheadSeconds();
         k = query.getNearest().getK();
+        filter = query.hasNearest() ? query.getFilter().toByteString() : ByteString.EMPTY;
         double maxMeters =
                 query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
         limitMeters = canMatch(query.getFilter()) ? maxMeters : 0;
@@ -80,8 +85,20 @@ public final class Search {
                 + CANDIDATE_BYTES * k * (aheadSeconds > 0 ? 2 : 1);
         heapBytes = SEARCH_BYTES
                 + encoded.size()
+                + filter.size()
                 + (long) FOLLOWED_BYTES * query.getIds().getValuesCount()
                 + (polygons == null ? 0 : polygons.bytes());
+    }
+
+    /** The search for one match of a nearest query's {@link #filter}, however far. */
+    static Search ofAnyMatch(ByteString filter) {
+        try {
+            Query.Builder query = Query.newBuilder().setFilter(Filter.parseFrom(filter));
+            query.getNearestBuilder().setK(1);
+            return new Search(query.build(), true);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("A gateway cannot read a filter that it has encoded", e);
+        }
     }
 
     public boolean isNearest() {

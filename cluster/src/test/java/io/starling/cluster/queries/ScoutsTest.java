@@ -1,0 +1,118 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Query;
+import io.starling.model.geo.Degrees;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Queries for a tag that comes and goes. {@code -Dseed=N} and {@code -Dseeds=N} run other seeds. */
+class ScoutsTest {
+    private static final int NAMES = 20;
+
+    private final Callers callers = new Callers();
+
+    static LongStream seeds() {
+        long first = Long.getLong("seed", 1);
+        return LongStream.range(first, first + Long.getLong("seeds", 6));
+    }
+
+    @Test
+    void queriesForAMissingTagHaveOnePartEachAndFindItWhenItComes() {
+        Rig rig = new Rig(3, 100);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 120; i++) {
+            subscriber.watch("q" + i % 100, odd(rig).build(), false, 0);
+            rig.world.runFor(millis(i < 20 ? 30 : 1));
+        }
+        rig.world.runFor(millis(600));
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(parts(rig)).isEqualTo(100 + Rig.HOSTS.size());
+
+        int results = subscriber.results;
+        rig.town.oddShare = 0.02;
+        rig.world.runFor(millis(1000));
+        assertThat(subscriber.results).isGreaterThan(results + 100);
+        assertThat(subscriber.mostBehindMicros).isLessThan(150_000);
+
+        subscriber.stream.close();
+        rig.world.runFor(millis(6000));
+        assertThat(parts(rig)).isZero();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void answersStayExactThroughFaultsAndChangesOfTheMap(long seed) {
+        Rig rig = seed % 3 == 0 ? new Rig(seed, 60) : new Rig(seed, 60).withTwins();
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, seed % 2 == 0);
+        for (int round = 0; round < 14; round++) {
+            String host = rig.anyHost();
+            rig.town.oddShare = new double[] {0, 0, 0.01, 0.03, 0.5}[rig.random.nextInt(5)];
+            switch (rig.random.nextInt(8)) {
+                case 0 -> rig.restart(host);
+                case 1 -> rig.world.node(host).pause();
+                case 2 -> rig.world.network().hold(host, Rig.GATEWAY);
+                case 3 -> rig.world.network().cut(Rig.GATEWAY, host);
+                case 4 -> subscriber.backlogBytes = 1 << 30;
+                case 5 -> rig.shuffleShares();
+                default -> letBoxesFallVacant(rig);
+            }
+            rig.changeMap();
+            churn(rig, subscriber, rig.random.nextInt(20, 80));
+            rig.world.node(host).resume();
+            rig.world.network().heal();
+            subscriber.backlogBytes = 0;
+        }
+        assertThat(rig.world.runUntil(
+                        () -> rig.settled() && subscriber.allFresh() && callers.outcomes.size() == callers.asked,
+                        millis(10_000)))
+                .as("fresh again, with last progress %s", subscriber.progress)
+                .isTrue();
+        assertThat(callers.outcomes).contains("answered");
+    }
+
+    private static void letBoxesFallVacant(Rig rig) {
+        double share = rig.town.oddShare;
+        int changes = rig.changesPerCut;
+        rig.town.oddShare = 0;
+        rig.changesPerCut = 1000;
+        rig.world.runFor(millis(50));
+        rig.changesPerCut = 0;
+        rig.world.runFor(millis(5500));
+        rig.changesPerCut = changes;
+        rig.town.oddShare = share;
+    }
+
+    private void churn(Rig rig, CheckingSubscriber subscriber, int steps) {
+        for (int step = 0; step < steps; step++) {
+            Query.Builder query = odd(rig).setAheadSeconds(rig.random.nextInt(4) == 0 ? 10 : 0);
+            if (rig.random.nextInt(4) == 0) {
+                query.getNearestBuilder().setMaxMeters(1500);
+            }
+            if (rig.random.nextBoolean()) {
+                subscriber.watch("q" + rig.random.nextInt(NAMES), query.build(), false, 0);
+            } else {
+                callers.ask(rig, query.build());
+            }
+            rig.world.runFor(rig.random.nextLong(millis(15)));
+        }
+    }
+
+    private static Query.Builder odd(Rig rig) {
+        Query.Builder query = Query.newBuilder();
+        query.getFilterBuilder().addAll("odd");
+        query.getNearestBuilder()
+                .setLon(Degrees.fromE7(rig.town.place()))
+                .setLat(Degrees.fromE7(rig.town.place()))
+                .setK(rig.random.nextInt(4) == 0 ? 1 : 3);
+        return query;
+    }
+
+    private static int parts(Rig rig) {
+        return rig.parts().stream().mapToInt(Integer::intValue).sum();
+    }
+}
