@@ -354,6 +354,58 @@ class RegionIndexTest {
     }
 
     @Test
+    void whenATagTurnsCommonTheRidersThatFindNoTimeArePutOff() {
+        for (int key = 0; key < 10; key++) {
+            put(key, LON + 900_000 + key, LAT, "free");
+        }
+        for (int i = 0; i < 25; i++) {
+            Query.Builder query = nearest(2).toBuilder();
+            query.getNearestBuilder().setLat(52.5 + i * 1e-6);
+            region.watch(query.build(), ANYWHERE, false);
+        }
+        region.settle(0);
+        for (int key = 10; key < 20; key++) {
+            putWithin(key, 9_000);
+        }
+        region.settle(1, 20_000, 0);
+        assertThat(region.subscribers.values())
+                .filteredOn(subscriber -> subscriber.complete)
+                .hasSizeBetween(5, 15);
+        region.settle(2);
+        assertThat(region.subscribers.values()).allMatch(subscriber -> subscriber.complete);
+    }
+
+    @Test
+    void aQueryThatNothingHitsDoesNotKeepAWideGridAlive() {
+        long[] bytes = new long[2];
+        for (int stragglers = 0; stragglers < 2; stragglers++) {
+            var room = new SmallRoom(1 << 30);
+            var checked = new CheckedRegion(Box.GLOBE, room);
+            for (int key = 0; key < 400; key++) {
+                checked.put(Report.still(key, LON + 100 * key, LAT, 1, key % 4 == 0 ? "free" : "busy"), true);
+            }
+            long wide = checked.watch(nearest(1).toBuilder().setAheadSeconds(30).build(), ANYWHERE, false);
+            checked.settle(0);
+            Query free = lookAhead("free").toBuilder().addExclude("nobody").build();
+            List<Long> riders = new ArrayList<>();
+            for (int i = 0; i < 60; i++) {
+                riders.add(checked.watch(free, ANYWHERE, false));
+            }
+            checked.settle(1);
+            // The first started before the others had paid for a grid of free cars, and the last after.
+            riders.remove(stragglers == 1 ? 0 : riders.size() - 1);
+            riders.remove(riders.size() - 1);
+            riders.forEach(checked::unwatch);
+            checked.unwatch(wide);
+            for (int second = 1; second < 20; second++) {
+                checked.settle(second * 1_000_000L);
+            }
+            bytes[stragglers] = room.usedBytes;
+        }
+        assertThat(bytes[1]).isEqualTo(bytes[0]);
+    }
+
+    @Test
     void equalNearestQueriesShareTheirWorkUntilTheyMoveOrEnd() {
         for (int key = 0; key < 200; key++) {
             putWithin(key, 1_000);

@@ -29,6 +29,9 @@ final class Scout extends Plan {
 
     final Set<Plan> wards = new ObjectLinkedOpenHashSet<>();
 
+    /** The plans that have spread over the map while it had no result yet. */
+    final ObjectLinkedOpenHashSet<Plan> applicants = new ObjectLinkedOpenHashSet<>();
+
     /** When it last spared a plan any parts, or was opened. */
     long usedNanos;
 
@@ -59,7 +62,7 @@ final class Scout extends Plan {
         latE7 = request.latE7();
         idealMeters = Double.POSITIVE_INFINITY;
         urgent = true;
-        salt = -number;
+        salt = number & Integer.MAX_VALUE;
     }
 
     /** A ward that is placed now may publish from this snapshot on. It is 0 until the scout has had a result. */
@@ -95,6 +98,7 @@ final class Scout extends Plan {
 
     /** Forgets the boxes that have long had no match. */
     void tidy() {
+        applicants.removeIf(plan -> plan.state() == State.IDLE);
         if (isLive()) {
             long newest = Math.max(floor, vouched.newest());
             noteOccupied(newest);

@@ -20,10 +20,13 @@ final class Scouts implements Audience {
     /** Each is one more host for the streams of its wards to keep track of. */
     private static final int MOST = 64;
 
-    /** A filter gets one when this many plans have been placed over most of the map within a period. */
-    private static final int PLACINGS_TO_OPEN = 8;
+    /** A filter gets one when this many plans have spread over most of the map for want of matches. */
+    private static final int SPREADS_TO_OPEN = 8;
 
-    private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int MOST_COUNTED_FILTERS = 1 << 12;
+
+    /** One-shot queries that come less often are no reason to keep it. */
+    private static final long LINGER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A few milliseconds' work. */
     private static final int CHECKS_PER_TURN = 4000;
@@ -36,8 +39,7 @@ final class Scouts implements Audience {
     private final FirstResultPace pace;
     private final Touched touched = new Touched();
     private final Map<ByteString, Scout> byFilter = new LinkedHashMap<>();
-    private final Int2IntOpenHashMap placingsByHash = new Int2IntOpenHashMap(0);
-    private long periodNanos;
+    private final Int2IntOpenHashMap spreadsByHash = new Int2IntOpenHashMap(0);
     private int opened;
 
     Scouts(Env env, Placer placer, long heapBytes) {
@@ -45,7 +47,6 @@ final class Scouts implements Audience {
         this.placer = placer;
         room = new QueryRoom(env.room(), heapBytes / HEAP_PARTS);
         pace = new FirstResultPace(env.nanos());
-        periodNanos = env.nanos();
     }
 
     /** The one for a nearest query's filter, if it has had a result. */
@@ -107,6 +108,12 @@ final class Scouts implements Audience {
                     publisher.interrupt(ward, Upset.WIDENED);
                 }
             }
+            for (; checks > 0 && scout.since() != 0 && !scout.applicants.isEmpty(); checks--) {
+                Plan plan = scout.applicants.removeFirst();
+                if (plan.isPlaced() && plan.scout == null && plan.parts > 1 + scout.occupiedBoxes()) {
+                    publisher.interrupt(plan, Upset.NARROWED);
+                }
+            }
             scout.vouchBefore(Long.MAX_VALUE);
             if (scout.hasNews()) {
                 publisher.onReported(scout.number);
@@ -116,15 +123,10 @@ final class Scouts implements Audience {
 
     void tidy() {
         long now = env.nanos();
-        if (now - periodNanos > PERIOD_NANOS) {
-            periodNanos = now;
-            placingsByHash.clear();
-            placingsByHash.trim();
-        }
         for (Scout scout : List.copyOf(byFilter.values())) {
             scout.tidy();
-            if (scout.wards.isEmpty() && now - scout.usedNanos > PERIOD_NANOS) {
-                byFilter.remove(scout.search.filter);
+            if (scout.wards.isEmpty() && scout.applicants.isEmpty() && now - scout.usedNanos > LINGER_NANOS) {
+                byFilter.values().remove(scout);
                 placer.untie(scout);
                 placer.clear(scout, Plan.State.IDLE);
             }
@@ -171,17 +173,33 @@ final class Scouts implements Audience {
     }
 
     private void consider(Plan plan, RegionMap map) {
+        if (plan.idealMeters < plan.search.limitMeters
+                || 2 * plan.parts > map.all().size()) {
+            return;
+        }
         ByteString filter = plan.search.filter;
+        if (spreadsByHash.size() == MOST_COUNTED_FILTERS) {
+            spreadsByHash.clear();
+        }
         if (byFilter.size() < MOST
                 && !byFilter.containsKey(filter)
-                && placingsByHash.addTo(filter.hashCode(), 1) >= PLACINGS_TO_OPEN
+                && spreadsByHash.addTo(filter.hashCode(), 1) >= SPREADS_TO_OPEN
                 && room.fits((long) plan.search.partBytes * map.all().size())) {
-            var request = new Request(Search.ofAnyMatch(filter), plan.lonE7, plan.latE7);
-            var scout = new Scout(this, - ++opened, request, placer);
-            scout.floor = plan.floor;
-            scout.usedNanos = env.nanos();
-            byFilter.put(filter, scout);
-            placer.enqueue(scout);
+            spreadsByHash.remove(filter.hashCode());
+            open(plan);
         }
+        Scout scout = byFilter.get(filter);
+        if (scout != null && !plan.once) {
+            scout.applicants.add(plan);
+        }
+    }
+
+    private void open(Plan plan) {
+        var request = new Request(Search.ofAnyMatch(plan.search.filter), plan.lonE7, plan.latE7);
+        var scout = new Scout(this, Integer.MIN_VALUE | ++opened, request, placer);
+        scout.floor = plan.floor;
+        scout.usedNanos = env.nanos();
+        byFilter.put(plan.search.filter, scout);
+        placer.enqueue(scout);
     }
 }
