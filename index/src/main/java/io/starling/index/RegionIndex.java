@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,11 @@ public final class RegionIndex {
     /** Drops an object, if it is held. */
     public void remove(int key) {
         fleet.remove(key);
+    }
+
+    /** Drops the objects with such keys. It reads them all. */
+    public void removeIf(IntPredicate key) {
+        fleet.removeIf(key);
     }
 
     /**

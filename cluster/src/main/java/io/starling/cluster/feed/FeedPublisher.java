@@ -5,8 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeRoom;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedOffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -59,8 +63,19 @@ public final class FeedPublisher implements ShardWatcher {
     }
 
     public void onMessage(Address from, FeedMessage message) {
-        subscriptions.onMessage(from, message);
-        scheduleStep();
+        if (message.hasProbe()) {
+            offer(from, message);
+        } else {
+            subscriptions.onMessage(from, message);
+            scheduleStep();
+        }
+    }
+
+    public void onRoom(Address to) {
+        subscriptions.of(to).ifPresent(session -> {
+            session.outbox.reviewLink();
+            scheduleStep();
+        });
     }
 
     @Override
@@ -121,7 +136,24 @@ public final class FeedPublisher implements ShardWatcher {
         }
     }
 
-    /** A session that has lost its last shard ends only here, once its host has been told. */
+    private void offer(Address host, FeedMessage message) {
+        long[] reached = new long[Shards.COUNT];
+        Masks.forEach(message.getProbe().getShards(), shard -> {
+            ShardFeed feed = feeds[shard];
+            reached[shard] = feed == null ? 0 : feed.history.reached();
+        });
+        FeedOffer.Builder offer = FeedOffer.newBuilder()
+                .setProbeNanos(message.getProbe().getSentNanos())
+                .setBusy(!env.hasRoom(host, Traffic.LIVE)
+                        || subscriptions.of(host).filter(Subscription::isLate).isPresent());
+        Progress.tell(message.getProbe().getShards(), reached, offer::addReached);
+        env.send(
+                host,
+                Envelope.newBuilder()
+                        .setFeed(message.toBuilder().setOffer(offer))
+                        .build());
+    }
+
     private void sendAll() {
         List<Subscription> listed = subscriptions.listed();
         for (int i = 0; i < listed.size(); i++) {
@@ -135,8 +167,10 @@ public final class FeedPublisher implements ShardWatcher {
             router.moveTo(changes);
         }
         for (int i = 0; i < listed.size(); i++) {
-            listed.get(i)
-                    .send(listed.size(), newSnapshots.list(), changes.bytes, starts.getInt(i), starts.getInt(i + 1));
+            Subscription session = listed.get(i);
+            session.outbox.reviewLink();
+            session.send(listed.size(), newSnapshots.list(), changes.bytes, starts.getInt(i), starts.getInt(i + 1));
+            session.sendContents();
         }
         changes.clear();
         starts.clear();

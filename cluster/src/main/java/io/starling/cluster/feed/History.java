@@ -17,7 +17,9 @@ final class History {
 
     static final int LABELS_CHANGED = 4;
 
-    private static final int FLAG_BITS = 3;
+    static final int FLAG_BITS = 3;
+    static final int FLAGS = (1 << FLAG_BITS) - 1;
+
     private static final int CHANGE_INTS = 3;
     private static final int RUN_LONGS = 3;
     private static final int FROM = 1;
@@ -66,13 +68,12 @@ final class History {
             return ints[index * CHANGE_INTS] >>> FLAG_BITS;
         }
 
-        boolean has(int index, int flag) {
-            return (ints[index * CHANGE_INTS] & flag) != 0;
+        int flags(int index) {
+            return ints[index * CHANGE_INTS] & FLAGS;
         }
 
-        /** Whether the object was present before, and has kept its labels. */
-        boolean isOnlyMove(int index) {
-            return (ints[index * CHANGE_INTS] & (WAS_PRESENT | LABELS_CHANGED)) == WAS_PRESENT;
+        boolean has(int index, int flag) {
+            return (ints[index * CHANGE_INTS] & flag) != 0;
         }
 
         int oldLonE7(int index) {
@@ -88,6 +89,11 @@ final class History {
         start = snapshot;
         previous = snapshot;
         reached = snapshot;
+    }
+
+    /** Whether the object was present before, and has kept its labels. */
+    static boolean isOnlyMove(int flags) {
+        return (flags & (WAS_PRESENT | LABELS_CHANGED)) == WAS_PRESENT;
     }
 
     /** Every change after this snapshot is held. */

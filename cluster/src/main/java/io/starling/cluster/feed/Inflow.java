@@ -2,185 +2,222 @@ package io.starling.cluster.feed;
 
 import io.starling.api.Bytes;
 import io.starling.cluster.bounds.Boxes;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Masks;
-import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
-import io.starling.cluster.wire.FeedProgress;
+import io.starling.cluster.wire.FeedOrder;
+import io.starling.cluster.wire.FeedProbe;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.Shard;
-import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 
 /**
- * Keeps a host subscribed at one copy of every shard, and puts what comes into its regions' queues.
- *
- * <p>There is one remedy for a shard that has left a node and for a lost message: a new session, which says what the
- * host has. The ledger node goes on from there, and what was on its way is wasted. So other regions or more shards only
- * amend a session, and silence never ends one: on a full link, sending again would keep it full.
+ * Keeps a host subscribed at one copy of every shard, and puts what comes into its regions' queues. While a shard changes
+ * its source both may send, and each snapshot's changes are taken from the first that brings them. Only a lost message takes a new session.
  */
 final class Inflow {
     private final Env env;
     private final Long2ObjectMap<RegionFeed> regions;
-    private final int contentsWindowBytes;
-    private final IntConsumer onForgotten;
-    private final Sources sources = new Sources();
-    private final Openings openings = new Openings();
+    private final long[] through;
+    private final int windowBytes;
+    private final Sources sources;
+    private final Timer probing;
     private final Map<String, LedgerSession> sessions = new TreeMap<>();
-
-    /** By shard, the snapshot up to which the queues have had the changes. */
-    private final long[] through = new long[Shards.COUNT];
-
-    private long lastSession;
+    private long lastAmendment;
     private boolean regionsChanged;
 
-    /** @param onForgotten gets a shard of which no copy has the changes that the regions need */
-    Inflow(Env env, Long2ObjectMap<RegionFeed> regions, int contentsWindowBytes, IntConsumer onForgotten) {
+    /**
+     * @param through gets, by shard, the snapshot up to which the queues have had the changes
+     * @param windowBytes how much each node may send before the host has had a say
+     */
+    Inflow(Env env, Long2ObjectMap<RegionFeed> regions, long[] through, int windowBytes) {
         this.env = env;
         this.regions = regions;
-        this.contentsWindowBytes = contentsWindowBytes;
-        this.onForgotten = onForgotten;
+        this.through = through;
+        this.windowBytes = windowBytes;
+        sources = new Sources(through);
+        probing = new Timer(env, this::probe);
     }
 
     void onShards(List<Shard> shards) {
-        sources.onShards(shards);
+        sources.onShards(shards, env.nanos());
         reconcile();
+        sessions.keySet()
+                .removeIf(node -> shards.stream()
+                        .noneMatch(shard -> shard.getReplicasList().contains(node)));
     }
 
-    void onRegionsChanged() {
+    /** Returns the number of the first amendment that will tell of it. */
+    long onRegionsChanged() {
         regionsChanged = true;
+        return lastAmendment + 1;
+    }
+
+    /** Returns whether it has brought any shard further. Its bytes are not needed afterwards. */
+    boolean onMessage(String node, FeedMessage message) {
+        LedgerSession session = sessions.get(node);
+        if (message.hasOffer()) {
+            if (sources.onOffer(node, message.getOffer(), env.nanos())) {
+                reconcile();
+            }
+        } else if (message.hasContents()) {
+            for (FeedRows run : message.getContents().getRunsList()) {
+                RegionFeed region = regions.get(run.getRegion());
+                if (region != null) {
+                    region.addContents(run);
+                }
+            }
+            if (session != null && session.owns(message)) {
+                session.onContents(message.getContents());
+            }
+        } else if (session != null && session.owns(message)) {
+            if (session.receive(message)) {
+                return message.hasData() && take(session, message.getData());
+            }
+            subscribe(node, session.shards);
+        }
+        return false;
+    }
+
+    /** Later changes than this may concern contents that are still on their way. */
+    long contentsFrom() {
+        long from = LedgerSession.NO_CONTENTS;
+        for (LedgerSession session : sessions.values()) {
+            if (session.contentsFrom < from
+                    && (session.shards & ~Progress.before(session.contentsFrom + 1, through)) != 0) {
+                from = session.contentsFrom;
+            }
+        }
+        return from;
     }
 
     /**
-     * For a host that has no region left. New ones will load from copies that have reached the snapshot, and not from
-     * one that was away as long as the host, and is about to be replaced.
+     * Ends a turn of the host.
+     *
+     * @param hasRoom whether it keeps up with the changes that it has got
      */
-    void startOver(long snapshot) {
-        reconcile();
-        Arrays.setAll(through, shard -> Math.max(through[shard], snapshot));
-    }
-
-    /** Returns whether the message counts. Its bytes are not needed afterwards. */
-    boolean onData(String node, FeedMessage message) {
-        if (message.hasData() && message.getIncarnation() == env.incarnation()) {
-            openings.onData(node, message.getSession(), env.nanos());
-        }
-        LedgerSession session = sessions.get(node);
-        if (session == null) {
-            return false;
-        } else if (!session.owns(message)) {
-            sources.onAsked(session.shards, env.nanos()); // The present session's data is queued behind this.
-            return false;
-        } else if (!session.receive(message)) {
-            subscribe(node, session.shards);
-            return false;
-        } else if (!message.hasData()) {
-            return false;
-        }
-        FeedData data = message.getData();
-        Bytes changes = session.changesOf(data);
-        if (changes != null) {
-            sources.onCrowd(data.getHosts());
-        }
-        sources.onAsked(changes == null ? session.shards : session.pendingShards() | data.getBehind(), env.nanos());
-        if (changes != null) {
-            Changes.deliver(changes.array(), changes.from(), changes.to(), regions);
-            take(session, data);
-        }
-        return true;
-    }
-
-    /** The snapshot up to which the changes of all shards have come. */
-    long complete() {
-        long complete = Long.MAX_VALUE;
-        for (long snapshot : through) {
-            complete = Math.min(complete, snapshot);
-        }
-        return complete;
-    }
-
-    /** Ends a turn of the host. */
-    void review(boolean contentsApplied) {
-        long now = env.nanos();
-        if ((!regions.isEmpty() && sources.review(through, now)) || regionsChanged) {
+    void review(boolean hasRoom) {
+        if (regionsChanged) {
             reconcile();
+        }
+        long lacking = 0;
+        long contentsBytes = 0;
+        for (RegionFeed region : regions.values()) {
+            lacking |= ~region.received.whole();
+            contentsBytes += region.contentsBytes();
         }
         for (LedgerSession session : sessions.values()) {
-            session.confirm(contentsApplied, now);
+            if (session.shards == 0) {
+                continue;
+            }
+            if (session.isHeldBack()) {
+                sources.excuse(session.shards, env.nanos());
+            }
+            session.grant(hasRoom, env.nanos());
+            if ((session.shards & lacking) != 0
+                    && session.contentsFrom == LedgerSession.NO_CONTENTS
+                    && contentsBytes < windowBytes) {
+                session.order(lacks(session.shards), Progress.least(session.shards & lacking, through));
+            }
+        }
+        probe();
+    }
+
+    private void probe() {
+        if (regions.isEmpty()) {
+            return;
+        }
+        long now = env.nanos();
+        for (Map.Entry<String, Long> asked : sources.review(now).entrySet()) {
+            FeedMessage.Builder message = FeedMessage.newBuilder()
+                    .setIncarnation(env.incarnation())
+                    .setProbe(FeedProbe.newBuilder().setShards(asked.getValue()).setSentNanos(now));
+            env.send(
+                    new Address(asked.getKey(), Address.LEDGER),
+                    Envelope.newBuilder().setFeed(message).build(),
+                    Traffic.URGENT);
+            probing.setAt(now + sources.reviewNanos());
         }
     }
 
-    private void take(LedgerSession session, FeedData data) {
-        for (FeedRows contents : data.getContentsList()) {
-            RegionFeed region = regions.get(contents.getRegion());
-            if (region != null) {
-                region.addContents(contents);
-            }
+    private boolean take(LedgerSession session, FeedData data) {
+        sources.onHeard(session.shards, env.nanos());
+        Bytes changes = session.changesOf(data);
+        if (changes == null) {
+            return false;
         }
-        long now = env.nanos();
+        sources.onCrowd(data.getHosts());
+        Changes.deliver(changes, regions, snapshot -> Progress.before(snapshot, through) & ~data.getGone());
+        boolean advanced = false;
         for (int i = 0; i < data.getThroughCount(); i++) {
-            FeedProgress progress = data.getThrough(i);
-            for (long rest = progress.getShards(); rest != 0; rest &= rest - 1) {
-                int shard = Long.numberOfTrailingZeros(rest);
-                Invariant.check(progress.getSnapshot() >= through[shard], "A shard's feed has gone back");
-                if (progress.getSnapshot() > through[shard]) {
-                    through[shard] = progress.getSnapshot();
-                    sources.onProgress(shard, now);
-                }
+            long snapshot = data.getThrough(i).getSnapshot();
+            long shards = data.getThrough(i).getShards() & Progress.before(snapshot, through);
+            for (RegionFeed region : regions.values()) {
+                region.onGap(data.getAmendment() < region.firstAmendment ? shards : shards & data.getGone(), snapshot);
             }
+            for (long rest = shards; rest != 0; rest &= rest - 1) {
+                through[Long.numberOfTrailingZeros(rest)] = snapshot;
+            }
+            advanced |= shards != 0;
         }
-        if (data.getGone() != 0) {
-            session.shards &= ~data.getGone();
-            Masks.forEach(data.getGone(), shard -> {
-                if (!regions.isEmpty() && !sources.turnFromGone(shard, env.nanos())) {
-                    onForgotten.accept(shard);
-                }
-            });
-            reconcile();
-        }
+        return advanced;
     }
 
     /** Makes the sessions match the regions and the sources. */
     private void reconcile() {
-        Map<String, Long> wanted = regions.isEmpty() ? Map.of() : sources.shardsByNode();
-        for (String node : List.copyOf(sessions.keySet())) {
-            if (!wanted.containsKey(node)) {
-                subscribe(node, 0);
-                sessions.remove(node);
-            }
+        Map<String, Long> wanted = regions.isEmpty() ? new TreeMap<>() : sources.shardsByNode();
+        sessions.keySet().forEach(node -> wanted.putIfAbsent(node, 0L));
+        if (sessions.values().stream().allMatch(session -> session.shards == 0)) {
+            sources.excuse(Masks.ALL, env.nanos());
         }
         wanted.forEach((node, shards) -> {
             LedgerSession session = sessions.get(node);
-            if (session == null || !session.canGrowTo(shards)) {
+            if (session != null && session.shards != 0) {
+                if (session.shards != shards || regionsChanged) {
+                    session.amend(shards, wanted(shards));
+                }
+            } else if (shards != 0) {
                 subscribe(node, shards);
-            } else if (session.shards != shards || regionsChanged) {
-                session.amend(shards, wanted(shards));
             }
         });
         regionsChanged = false;
     }
 
     private void subscribe(String node, long shards) {
-        LedgerSession before = sessions.put(node, new LedgerSession(env, node, ++lastSession, shards, wanted(shards)));
-        if (shards != 0) {
-            // Each copy that moves off a node takes a new session. A dead node must not get more time with each.
-            long unanswered = before == null ? 0 : before.unansweredShards();
-            sources.onOpened(shards & ~unanswered, openings.onOpened(node, lastSession, env.nanos()), env.nanos());
-        }
+        sessions.put(node, new LedgerSession(env, node, shards, wanted(shards), windowBytes));
     }
 
     private FeedSubscribe.Builder wanted(long shards) {
-        FeedSubscribe.Builder wanted = FeedSubscribe.newBuilder().setContentsWindowBytes(contentsWindowBytes);
+        FeedSubscribe.Builder wanted =
+                FeedSubscribe.newBuilder().setNumber(++lastAmendment).setEmpty(shards);
         Progress.tell(shards, through, wanted::addSince);
-        regions.forEach((id, region) ->
-                wanted.addRegions(region.loaded.toWire().setId(id).setBounds(Boxes.toWire(region.box))));
+        regions.forEach((id, region) -> {
+            wanted.addRegionsBuilder().setId(id).setBounds(Boxes.toWire(region.box));
+            wanted.setEmpty(wanted.getEmpty() & ~region.received.begun());
+        });
         return wanted;
+    }
+
+    /** Regions that queries wait for come first, and alone. */
+    private FeedOrder.Builder lacks(long shards) {
+        FeedOrder.Builder order = FeedOrder.newBuilder()
+                .setBytes(windowBytes / 2)
+                .setPressing(
+                        regions.values().stream().anyMatch(region -> region.isPressing() && region.lacksAnyOf(shards)));
+        regions.forEach((id, region) -> {
+            if (region.lacksAnyOf(shards) && region.isPressing() == order.getPressing()) {
+                order.addRegions(region.received.toWire().setRegion(id));
+            }
+        });
+        return order;
     }
 }

@@ -5,71 +5,65 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.api.Bytes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.FeedAmendment;
-import io.starling.cluster.wire.FeedCount;
+import io.starling.cluster.wire.FeedContents;
 import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedGrant;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedOrder;
 import io.starling.cluster.wire.FeedSubscribe;
 import org.jspecify.annotations.Nullable;
 
 /** A host's end of its session with one ledger node. */
 final class LedgerSession {
-    private static final long KEEP_NANOS = MILLISECONDS.toNanos(500);
+    static final long NO_CONTENTS = Long.MAX_VALUE;
 
-    final String node;
+    private static final long KEEP_NANOS = MILLISECONDS.toNanos(500);
+    private static final int GRANTS_PER_WINDOW = 4;
+
+    /** Without any it has ended, but what is still on its way counts. */
     long shards;
 
+    /** The earliest snapshot that the contents of its open order may have. */
+    long contentsFrom = NO_CONTENTS;
+
     private final Env env;
+    private final Address node;
     private final long number;
-    private final int contentsWindowBytes;
-    private long everShards;
-    private long takenShards;
+    private final int windowBytes;
     private long amendment;
+    private long order;
     private long received;
-    private boolean answered;
 
     /** The changes of messages that are continued. They count only once they are whole. */
     private @Nullable Buffer fragments;
 
     private long bytes;
-    private long contentsBytes;
-    private long appliedContentsBytes;
-    private FeedCount confirmed = FeedCount.getDefaultInstance();
-    private long confirmedNanos;
+    private long grantedBytes;
+    private long grantedNanos;
 
     /** Opens the session, which ends any before it. */
-    LedgerSession(Env env, String node, long number, long shards, FeedSubscribe.Builder wanted) {
+    LedgerSession(Env env, String node, long shards, FeedSubscribe.Builder wanted, int windowBytes) {
         this.env = env;
-        this.node = node;
-        this.number = number;
+        this.node = new Address(node, Address.LEDGER);
         this.shards = shards;
-        contentsWindowBytes = wanted.getContentsWindowBytes();
-        everShards = shards;
-        takenShards = shards;
-        confirmedNanos = env.nanos();
-        send(FeedMessage.newBuilder().setSubscribe(wanted));
+        this.windowBytes = windowBytes;
+        number = wanted.getNumber();
+        amendment = number;
+        grantedBytes = windowBytes;
+        grantedNanos = env.nanos();
+        send(FeedMessage.newBuilder().setSubscribe(wanted.setGrantedBytes(grantedBytes)));
     }
 
     boolean owns(FeedMessage message) {
-        return message.getIncarnation() == env.incarnation() && message.getSession() == number;
+        return message.getSession() == number;
     }
 
     /** Returns false if a message has been lost. */
     boolean receive(FeedMessage message) {
-        answered = true;
-        if (!message.hasData()) {
-            return message.getLastNumber() == received;
-        }
-        FeedData data = message.getData();
-        if (data.getNumber() != ++received) {
-            return false;
-        }
-        takenShards = data.getAmendment() == amendment ? shards : takenShards;
-        long contents = Outbox.contentsBytesOf(data);
-        contentsBytes += contents;
-        bytes += data.getChanges().size() + contents;
-        return true;
+        bytes += message.getData().getChanges().size();
+        return message.hasData() ? message.getData().getNumber() == ++received : message.getLastNumber() == received;
     }
 
     /** Returns the changes that this message completes, or null if they go on. */
@@ -84,48 +78,45 @@ final class LedgerSession {
         return data.getContinued() ? null : new Bytes(all.bytes, 0, all.size);
     }
 
-    /** All its shards until the node has said anything in this session, and then none. */
-    long unansweredShards() {
-        return answered ? 0 : shards;
+    void amend(long next, FeedSubscribe.Builder wanted) {
+        shards = next;
+        amendment = wanted.getNumber();
+        contentsFrom = NO_CONTENTS;
+        send(FeedMessage.newBuilder().setAmendment(wanted));
     }
 
-    /** The shards of amendments that the node had not taken when it sent its last data. */
-    long pendingShards() {
-        return shards & ~takenShards;
+    void order(FeedOrder.Builder wanted, long fromSnapshot) {
+        contentsFrom = fromSnapshot;
+        send(FeedMessage.newBuilder().setOrder(wanted.setNumber(++order)));
     }
 
-    /** No shard can be taken out of a session, since its rows may be on their way among the others. */
-    boolean canGrowTo(long wanted) {
-        return (wanted & everShards) == shards;
-    }
-
-    void amend(long grown, FeedSubscribe.Builder wanted) {
-        shards = grown;
-        everShards |= grown;
-        send(FeedMessage.newBuilder()
-                .setAmendment(FeedAmendment.newBuilder().setNumber(++amendment).setWanted(wanted)));
-    }
-
-    /** Tells the node how much the host has taken, when it needs to know or should be reminded of the session. */
-    void confirm(boolean contentsApplied, long nowNanos) {
-        appliedContentsBytes = contentsApplied ? contentsBytes : appliedContentsBytes;
-        if (bytes - confirmed.getBytes() >= Outbox.CONFIRMED_BYTES
-                || appliedContentsBytes - confirmed.getContentsBytes() >= contentsWindowBytes / 2
-                || nowNanos - confirmedNanos > KEEP_NANOS) {
-            confirmed = FeedCount.newBuilder()
-                    .setBytes(bytes)
-                    .setContentsBytes(appliedContentsBytes)
-                    .setAmendment(amendment)
-                    .build();
-            confirmedNanos = nowNanos;
-            send(FeedMessage.newBuilder().setKeep(confirmed));
+    void onContents(FeedContents contents) {
+        if (contents.getOrder() == order && contentsFrom != NO_CONTENTS) {
+            contentsFrom = contents.getMoreFrom() == 0 ? NO_CONTENTS : contents.getMoreFrom();
         }
+    }
+
+    /** Grants the node another window if the host has room for one, and reminds it of the session in any case. */
+    void grant(boolean hasRoom, long nowNanos) {
+        long more = hasRoom ? bytes + windowBytes - grantedBytes : 0;
+        if (more >= windowBytes / GRANTS_PER_WINDOW || nowNanos - grantedNanos > KEEP_NANOS) {
+            grantedBytes += more;
+            grantedNanos = nowNanos;
+            send(FeedMessage.newBuilder()
+                    .setGrant(FeedGrant.newBuilder()
+                            .setBytes(grantedBytes)
+                            .setAmendment(amendment)
+                            .setOrder(contentsFrom == NO_CONTENTS ? 0 : order)));
+        }
+    }
+
+    /** Whether it is the host that keeps the node from sending. */
+    boolean isHeldBack() {
+        return bytes >= grantedBytes;
     }
 
     private void send(FeedMessage.Builder message) {
         message.setIncarnation(env.incarnation()).setSession(number);
-        env.send(
-                new Address(node, Address.LEDGER),
-                Envelope.newBuilder().setFeed(message).build());
+        env.send(node, Envelope.newBuilder().setFeed(message).build(), Traffic.URGENT);
     }
 }

@@ -2,19 +2,22 @@ package io.starling.cluster.feed;
 
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
-import io.starling.cluster.wire.FeedRegion;
+import io.starling.cluster.wire.FeedLack;
 
-/**
- * How much of each shard's contents a region has: its slots up to some point. It gets the changes of those slots, so
- * the rest can follow at later snapshots, and from another copy.
- */
+/** How much of each shard's contents a region has: its slots up to some point. The rest can follow at later snapshots, and from another copy. */
 final class Loaded {
     private final int[] nextSlots = new int[Shards.COUNT];
     private long whole;
+    private long begun;
 
     /** The shards that it has in full. */
     long whole() {
         return whole;
+    }
+
+    /** Those that it has in full or in part. */
+    long begun() {
+        return begun;
     }
 
     /** The first slot that it lacks. */
@@ -22,25 +25,34 @@ final class Loaded {
         return Masks.has(whole, shard) ? Integer.MAX_VALUE : nextSlots[shard];
     }
 
-    /** @param nextSlot 0 if there is none */
-    void advance(int shard, int nextSlot) {
-        nextSlots[shard] = nextSlot;
-        whole |= nextSlot == 0 ? Masks.of(shard) : 0;
-    }
-
-    FeedRegion.Builder toWire() {
-        FeedRegion.Builder region = FeedRegion.newBuilder().setLoaded(whole);
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            if (nextSlots[shard] != 0) {
-                region.putPartlyLoaded(shard, nextSlots[shard]);
-            }
+    /** Takes a run of slots, whose end is 0 if it is the last. Returns false if it leaves a gap, or brings nothing new. */
+    boolean advance(int shard, int firstSlot, int endSlot) {
+        if (Masks.has(whole, shard) || firstSlot > nextSlots[shard] || (endSlot != 0 && endSlot <= nextSlots[shard])) {
+            return false;
         }
-        return region;
+        nextSlots[shard] = endSlot;
+        begun |= Masks.of(shard);
+        whole |= endSlot == 0 ? Masks.of(shard) : 0;
+        return true;
     }
 
-    /** Takes the host's word for these shards. */
-    void take(FeedRegion region, long shards) {
-        whole |= region.getLoaded() & shards;
-        Masks.forEach(shards & ~whole, shard -> nextSlots[shard] = region.getPartlyLoadedOrDefault(shard, 0));
+    void forget(long shards) {
+        whole &= ~shards;
+        begun &= ~shards;
+        Masks.forEach(shards, shard -> nextSlots[shard] = 0);
+    }
+
+    FeedLack.Builder toWire() {
+        FeedLack.Builder lack = FeedLack.newBuilder().setShards(~whole);
+        Masks.forEach(begun & ~whole, shard -> lack.putNextSlots(shard, nextSlots[shard]));
+        return lack;
+    }
+
+    /** Takes the host's word. */
+    void take(FeedLack lack) {
+        forget(Masks.ALL);
+        whole = ~lack.getShards();
+        begun = whole;
+        lack.getNextSlotsMap().forEach((shard, slot) -> advance(shard, 0, slot));
     }
 }

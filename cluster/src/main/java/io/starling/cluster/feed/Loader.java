@@ -82,7 +82,7 @@ final class Loader {
         List<Target> takers = loading.stream()
                 .filter(target -> Masks.has(target.lacking(), shard)
                         && target.subscription.isAt(shard, snapshot)
-                        && target.subscription.outbox.hasRoomForContents())
+                        && target.subscription.order.hasRoom())
                 .toList();
         if (takers.isEmpty() || snapshot == 0) {
             return true;
@@ -143,8 +143,9 @@ final class Loader {
                         .setSnapshot(snapshot)
                         .setRows(UnsafeByteOperations.unsafeWrap(rows, at, size))
                         .setShard(shard)
+                        .setFirstSlot(from)
                         .setNextSlot(end < slots ? end : 0)
-                        .setShare(slots == 0 ? 1 : (float) (end - from) / slots);
+                        .setShare(slots == 0 ? 1 : (float) end / slots);
                 taker.subscription.add(taker, run.build());
             }
             at += size;

@@ -1,106 +1,115 @@
 package io.starling.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.FeedCount;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
-import io.starling.cluster.wire.FeedRows;
 import java.util.ArrayDeque;
 
-/** Sends one session's data in messages of bounded size, and no faster than the host takes them. */
+/** Sends one session's messages. Its changes go in messages of bounded size, and no faster than the link and the host take them. */
 final class Outbox {
-    /** A host confirms at least this often. */
-    static final int CONFIRMED_BYTES = 2 << 20;
-
     private static final int CHANGES_BYTES = 1 << 20;
-    private static final int WINDOW_BYTES = 6 * CONFIRMED_BYTES;
 
-    /** Contents must not bury the changes that the host's other regions wait for. */
-    static final int MOST_CONTENTS_WINDOW_BYTES = 2 * CONFIRMED_BYTES;
+    /** Catching up fills the link, and a host that waited long for one message would take its source for silent. */
+    private static final int MERGED_CHANGES_BYTES = 128 << 10;
+
+    /** Results are stale by the time that such changes arrive, so further ones had better be merged. */
+    private static final long LONGEST_QUEUE_NANOS = MILLISECONDS.toNanos(500);
 
     private final Env env;
     private final Address host;
     private final long incarnation;
     private final long session;
-    private final int contentsWindowBytes;
     private final ArrayDeque<FeedData.Builder> waiting = new ArrayDeque<>();
-    private FeedCount confirmed = FeedCount.getDefaultInstance();
     private long messages;
-    private long messagesAtConfirmation;
-    private long bytes;
-    private long contentsBytes;
+    private long messagesAtGrant;
+    private long changesBytes;
+    private long grantedBytes;
 
-    Outbox(Env env, Address host, long incarnation, long session, int contentsWindowBytes) {
+    /** A time when something waited for the link that still does, and what has been sent since. */
+    private long queuedNanos;
+
+    private long bytesSinceQueued;
+    private boolean linkIsShort;
+
+    Outbox(Env env, Address host, long incarnation, long session) {
         this.env = env;
         this.host = host;
         this.incarnation = incarnation;
         this.session = session;
-        this.contentsWindowBytes = contentsWindowBytes;
+        queuedNanos = env.nanos();
     }
 
-    static long contentsBytesOf(FeedData data) {
-        long sum = 0;
-        for (int i = 0; i < data.getContentsCount(); i++) {
-            sum += data.getContents(i).getRows().size();
-        }
-        return sum;
-    }
-
-    /** Nothing should be gathered for a full one. It gets what it has missed from the history later. */
+    /** Nothing should be gathered for a full one. It gets what it has missed from the history later. Any thread may ask. */
     boolean isFull() {
-        return bytes - confirmed.getBytes() >= WINDOW_BYTES;
+        return linkIsShort || changesBytes >= grantedBytes;
     }
 
-    boolean hasRoomForContents() {
-        return !isFull() && contentsBytes - confirmed.getContentsBytes() < contentsWindowBytes;
+    /** Whether more would leave at once. */
+    boolean hasRoom(Traffic traffic) {
+        return env.hasRoom(host, traffic) && !isFull();
     }
 
-    void onGathered(FeedRows contents) {
-        contentsBytes += contents.getRows().size();
-    }
-
-    void onConfirmed(FeedCount count) {
-        confirmed = count;
-        sendWaiting();
-        if (messages == messagesAtConfirmation) {
-            post(FeedMessage.newBuilder().setLastNumber(messages));
+    /** Comes before each round's changes, and when the link has room again. */
+    void reviewLink() {
+        boolean room = env.hasRoom(host, Traffic.LIVE);
+        if (room || env.backlog(host, Traffic.LIVE) <= bytesSinceQueued) {
+            queuedNanos = env.nanos();
+            bytesSinceQueued = 0;
         }
-        messagesAtConfirmation = messages;
+        linkIsShort = !room && (linkIsShort || env.nanos() - queuedNanos > LONGEST_QUEUE_NANOS);
+    }
+
+    void grant(long bytes) {
+        grantedBytes = Math.max(grantedBytes, bytes);
+        sendWaiting();
+    }
+
+    /** Lets a host that hears nothing find out whether something was lost. */
+    void answerGrant() {
+        if (messages == messagesAtGrant) {
+            post(FeedMessage.newBuilder().setLastNumber(messages), Traffic.LIVE);
+        }
+        messagesAtGrant = messages;
     }
 
     /** The array may be reused afterwards. */
     void send(byte[] changes, int from, int to, FeedData.Builder rest) {
-        if (to - from <= CHANGES_BYTES && waiting.isEmpty()) {
+        int most = rest.getSkipTo() == 0 ? CHANGES_BYTES : MERGED_CHANGES_BYTES;
+        if (to - from <= most && waiting.isEmpty()) {
             post(rest.setChanges(UnsafeByteOperations.unsafeWrap(changes, from, to - from)));
             return;
         }
         int at = from;
-        for (; to - at > CHANGES_BYTES; at += CHANGES_BYTES) {
-            ByteString fragment = ByteString.copyFrom(changes, at, CHANGES_BYTES);
+        for (; to - at > most; at += most) {
+            ByteString fragment = ByteString.copyFrom(changes, at, most);
             waiting.add(FeedData.newBuilder().setChanges(fragment).setContinued(true));
         }
         waiting.add(rest.setChanges(ByteString.copyFrom(changes, at, to - at)));
         sendWaiting();
     }
 
+    void post(FeedMessage.Builder message, Traffic traffic) {
+        message.setIncarnation(incarnation).setSession(session);
+        Envelope envelope = Envelope.newBuilder().setFeed(message).build();
+        bytesSinceQueued += traffic == Traffic.LIVE ? envelope.getSerializedSize() : 0;
+        env.send(host, envelope, traffic);
+    }
+
     private void sendWaiting() {
-        while (!waiting.isEmpty() && !isFull()) {
+        while (!waiting.isEmpty() && changesBytes < grantedBytes) {
             post(waiting.removeFirst());
         }
     }
 
-    private void post(FeedData.Builder next) {
-        FeedData data = next.setNumber(++messages).build();
-        bytes += data.getChanges().size() + contentsBytesOf(data);
-        post(FeedMessage.newBuilder().setData(data));
-    }
-
-    private void post(FeedMessage.Builder message) {
-        message.setIncarnation(incarnation).setSession(session);
-        env.send(host, Envelope.newBuilder().setFeed(message).build());
+    private void post(FeedData.Builder data) {
+        changesBytes += data.getChanges().size();
+        post(FeedMessage.newBuilder().setData(data.setNumber(++messages)), Traffic.LIVE);
     }
 }

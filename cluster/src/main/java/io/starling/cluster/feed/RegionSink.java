@@ -1,6 +1,7 @@
 package io.starling.cluster.feed;
 
 import io.starling.model.ObjectState;
+import java.util.function.IntPredicate;
 
 /** Where a feed puts one region's objects. */
 public interface RegionSink {
@@ -9,4 +10,6 @@ public interface RegionSink {
 
     /** The key need not be held. */
     void remove(int key);
+
+    void removeIf(IntPredicate key);
 }

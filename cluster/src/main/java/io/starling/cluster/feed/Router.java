@@ -4,6 +4,7 @@ import io.starling.cluster.bounds.BoxTree;
 import io.starling.cluster.feed.ShardWatcher.Contents;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.ObjectState;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,8 @@ import java.util.List;
  *
  * <p>A row always has the object's state at the reached snapshot. So a subscriber that is several snapshots behind gets
  * their changes as that one's, and is told to pass over the others. No earlier snapshot would do, even if no change was
- * told since: an expired object's marks change untold.
+ * told since: an expired object's marks change untold. It gets each object once, with a leave for every
+ * region that the object has been in meanwhile. So those rows are right on top of any snapshot that they pass over.
  */
 final class Router {
     /** A short write can move an object with long labels, so those are the one thing that the writes do not bound. */
@@ -28,6 +30,8 @@ final class Router {
     private final long enoughLongLabelsBytes;
     private final long mostLongLabelsBytes;
     private final RowSorter sorter = new RowSorter();
+    private final Trails trails = new Trails();
+    private final IntArrayList formerCells = new IntArrayList();
     private final ObjectState stored = new ObjectState();
     private final BoxTree.Batch places = new BoxTree.Batch();
     private final History.Batch changes = new History.Batch(BoxTree.Batch.PLACES);
@@ -38,10 +42,8 @@ final class Router {
     private List<Target> targets = List.of();
     private long longLabelsBytes;
 
-    // While one shard's changes are routed. By target: the first change that it needs, and the first slot that it
-    // lacks.
+    // While one shard's changes are routed. By target, the first change that it needs.
     private long[] firstChanges = {};
-    private int[] nextSlots = {};
     private long snapshot;
     private int firstPiece;
 
@@ -55,7 +57,6 @@ final class Router {
     void onTargets(List<Target> numbered) {
         targets = numbered;
         firstChanges = new long[numbered.size()];
-        nextSlots = new int[numbered.size()];
     }
 
     /** Whether it should route no other shard until its rows have been sent. */
@@ -71,18 +72,26 @@ final class Router {
     long route(ShardFeed feed, List<Subscription> subscribers, Routes routes, boolean catchingUp) {
         History history = feed.history;
         long from = history.end();
-        Arrays.fill(nextSlots, 0);
+        Arrays.fill(firstChanges, Subscription.NO_CHANGE);
         for (int i = 0; i < subscribers.size(); i++) {
             Subscription subscriber = subscribers.get(i);
             long first = subscriber.advance(feed.shard, history, catchingUp);
             if (first < history.end()) {
                 from = Math.min(from, first);
-                subscriber.tellNeeds(feed.shard, first, firstChanges, nextSlots);
+                Arrays.fill(
+                        firstChanges,
+                        subscriber.firstTarget,
+                        subscriber.firstTarget + subscriber.regions.length,
+                        first);
             }
         }
         long read = history.end() - from;
         if (read > 0) {
             begin(history.reached());
+        }
+        if (history.isEarlier(from)) {
+            routeMerged(feed, from, routes);
+            return read;
         }
         for (; from < history.end(); from += changes.size()) {
             history.read(from, changes);
@@ -128,49 +137,83 @@ final class Router {
         routes.locate(places, changes.size());
         for (int i = 0; i < changes.size(); i++) {
             int cell = routes.cellOf(places, i);
-            if (!changes.isOnlyMove(i) || !routes.contains(cell, changes.oldLonE7(i), changes.oldLatE7(i))) {
-                cross(feed, from, i, cell, routes);
-            } else if (routes.holders(cell) > 0) {
-                contents.readReport(changes.slot(i), stored);
-                sorter.write(stored, snapshot);
-                for (int j = 0; j < routes.holders(cell); j++) {
-                    if (needs(routes.holder(cell, j), from + i, changes.slot(i))) {
-                        sorter.putLast(firstPiece + routes.holder(cell, j));
-                    }
+            if (!History.isOnlyMove(changes.flags(i))
+                    || !routes.contains(cell, changes.oldLonE7(i), changes.oldLatE7(i))) {
+                formerCells.clear();
+                formerCells.add(
+                        changes.has(i, History.HAD_PLACE)
+                                ? routes.cellAt(changes.oldLonE7(i), changes.oldLatE7(i))
+                                : Routes.NOWHERE);
+                cross(feed, changes.slot(i), from + i, changes.flags(i), cell, routes);
+            } else {
+                move(contents, changes.slot(i), from + i, cell, routes);
+            }
+        }
+    }
+
+    /** It reads the table in the order of its memory. */
+    private void routeMerged(ShardFeed feed, long from, Routes routes) {
+        Contents contents = feed.contents;
+        trails.read(feed, from, routes, changes, places);
+        for (int slot = trails.nextSlot(0); slot >= 0; slot = trails.nextSlot(slot + 1)) {
+            int lonE7 = contents.lonE7(slot, snapshot);
+            int latE7 = contents.latE7(slot);
+            int visit = trails.newestVisit(slot);
+            if (History.isOnlyMove(trails.flags(slot))
+                    && trails.before(visit) == Trails.END
+                    && lonE7 != Contents.ABSENT
+                    && routes.contains(trails.cell(visit), lonE7, latE7)) {
+                move(contents, slot, trails.newestChange(slot), trails.cell(visit), routes);
+                continue;
+            }
+            formerCells.clear();
+            for (; visit != Trails.END; visit = trails.before(visit)) {
+                formerCells.add(trails.cell(visit));
+            }
+            int after = lonE7 == Contents.ABSENT ? Routes.NOWHERE : routes.cellAt(lonE7, latE7);
+            cross(feed, slot, trails.newestChange(slot), trails.flags(slot), after, routes);
+        }
+    }
+
+    private void move(Contents contents, int slot, long change, int cell, Routes routes) {
+        if (routes.holders(cell) > 0) {
+            contents.readReport(slot, stored);
+            sorter.write(stored, snapshot);
+            for (int i = 0; i < routes.holders(cell); i++) {
+                if (change >= firstChanges[routes.holder(cell, i)]) {
+                    sorter.putLast(firstPiece + routes.holder(cell, i));
                 }
             }
         }
     }
 
-    /** Any change but a move within one cell. */
-    private void cross(ShardFeed feed, long from, int index, int after, Routes routes) {
-        int slot = changes.slot(index);
-        int before = changes.has(index, History.HAD_PLACE)
-                ? routes.cellAt(changes.oldLonE7(index), changes.oldLatE7(index))
-                : Routes.NOWHERE;
-        for (int i = 0; i < routes.holders(before); i++) {
-            int target = routes.holder(before, i);
-            if (needs(target, from + index, slot) && !routes.holds(target, after)) {
-                sorter.writeLeave(slot * Shards.COUNT + feed.shard);
-                sorter.putLast(firstPiece + target);
+    /** Anything but moves within one cell, for an object that has been in the former cells. */
+    private void cross(ShardFeed feed, int slot, long change, int flags, int after, Routes routes) {
+        for (int former = 0; former < formerCells.size(); former++) {
+            int before = formerCells.getInt(former);
+            for (int i = 0; i < routes.holders(before); i++) {
+                int target = routes.holder(before, i);
+                if (change >= firstChanges[target] && !routes.holds(target, after)) {
+                    sorter.writeLeave(slot * Shards.COUNT + feed.shard);
+                    sorter.putLast(firstPiece + target);
+                }
             }
         }
         if (routes.holders(after) > 0) {
             feed.contents.readReport(slot, stored);
             feed.contents.readIdAndLabels(slot, stored);
         }
-        int labels = changes.has(index, History.LABELS_CHANGED) ? Rows.HAS_LABELS : 0;
+        int labels = (flags & History.LABELS_CHANGED) != 0 ? Rows.HAS_LABELS : 0;
         for (int i = 0; i < routes.holders(after); i++) {
             int target = routes.holder(after, i);
-            if (needs(target, from + index, slot)) {
-                boolean held = changes.has(index, History.WAS_PRESENT) && routes.holds(target, before);
+            if (change >= firstChanges[target]) {
+                boolean held = (flags & History.WAS_PRESENT) != 0;
+                for (int former = 0; former < formerCells.size(); former++) {
+                    held &= routes.holds(target, formerCells.getInt(former));
+                }
                 put(target, held ? labels : Rows.HAS_ID | Rows.HAS_LABELS);
             }
         }
-    }
-
-    private boolean needs(int target, long change, int slot) {
-        return slot < nextSlots[target] && change >= firstChanges[target];
     }
 
     private void put(int target, int names) {
@@ -179,7 +222,7 @@ final class Router {
             longLabelsBytes += bytes;
             if (longLabelsBytes > mostLongLabelsBytes) {
                 targets.get(target).subscription.overflow();
-                nextSlots[target] = 0;
+                firstChanges[target] = Subscription.NO_CHANGE;
             }
         }
     }

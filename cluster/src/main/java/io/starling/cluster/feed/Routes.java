@@ -47,6 +47,11 @@ final class Routes {
         return places.lonE7(index) == ShardWatcher.Contents.ABSENT ? NOWHERE : cellByLeaf[places.leaf(index)];
     }
 
+    /** All cells are below it. */
+    int cellLimit() {
+        return cells.length;
+    }
+
     int cellAt(int lonE7, int latE7) {
         return cellByLeaf[tree.leafAt(lonE7, latE7)];
     }

@@ -1,109 +1,98 @@
 package io.starling.cluster.feed;
 
-import io.starling.model.ObjectState;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
-/** One region's rows in the order of their snapshots, which is the order in which they apply. It reuses its buffers. */
+/** One region's pieces in the order of their snapshots, and else of their arrival, which is the order in which they apply. It reuses their buffers. */
 final class RowQueue {
-    /** A steady feed needs no more. Those of a backlog are left to the collector. */
-    private static final int KEPT_BUFFERS = 4;
+    /** A steady feed needs no more. The buffers of a backlog are left to the collector. */
+    private static final int MOST_SPARE_BYTES = 1 << 20;
 
-    /** Further rows of the same snapshot go into another buffer, so that no large one is copied to grow, or kept. */
-    private static final int FULL_BYTES = 256 << 10;
+    private static final int MOST_SPARE_PIECES = 64;
+    private static final int PIECE_BYTES = 128;
 
-    private static final byte[] NO_ID = {};
+    private final PriorityQueue<Piece> pieces = new PriorityQueue<>((one, other) -> one.snapshot != other.snapshot
+            ? Long.compare(one.snapshot, other.snapshot)
+            : Long.compare(one.number, other.number));
+    private final ArrayDeque<Piece> spare = new ArrayDeque<>();
+    private int spareBytes;
+    private long lastNumber;
+    private long bytes;
 
-    private final ObjectState scratch = new ObjectState();
+    enum Kind {
+        /** Those of its rows count that belong to its shards. */
+        CHANGES,
+        /** The objects in a run of one shard's slots. */
+        CONTENTS,
+        /** The objects of its shards are void. */
+        GAP
+    }
 
-    /** Those in use, and after them the spare ones. */
-    private Bucket[] all = {new Bucket()};
-
-    private int size;
-
-    private static final class Bucket {
+    static final class Piece {
         final Buffer rows = new Buffer();
+        Kind kind = Kind.CHANGES;
         long snapshot;
+        long shards;
+
+        /** How many of its bytes have been applied. */
         int read;
 
-        int unreadBytes() {
-            return rows.size - read;
-        }
+        // Of contents.
+        int firstSlot;
+        int endSlot;
+        float share;
+
+        private long number;
     }
 
-    boolean hasThrough(long snapshot) {
-        return size > 0 && all[0].snapshot <= snapshot;
+    Piece add(Kind kind, long snapshot, long shards, byte[] rows, int from, int length) {
+        Piece piece = spare.isEmpty() ? new Piece() : spare.removeLast();
+        spareBytes -= piece.rows.bytes.length;
+        piece.kind = kind;
+        piece.snapshot = snapshot;
+        piece.shards = shards;
+        piece.read = 0;
+        piece.number = ++lastNumber;
+        piece.rows.add(rows, from, length);
+        bytes += PIECE_BYTES + length;
+        pieces.add(piece);
+        return piece;
     }
 
-    /** Gives the rows up to the snapshot to the sink, but stops once it has had enough bytes. */
-    void apply(long snapshot, long enoughBytes, RegionSink sink) {
-        for (long left = enoughBytes; left > 0 && hasThrough(snapshot); ) {
-            Bucket first = all[0];
-            int stop = first.read + (int) Math.min(first.unreadBytes(), left);
-            int at = first.read;
-            while (at < stop) {
-                at = Rows.apply(first.rows.bytes, at, first.snapshot, scratch, sink);
-            }
-            left -= at - first.read;
-            first.read = at;
-            if (first.unreadBytes() == 0) {
-                removeFirst();
-            }
-        }
-        scratch.idBytes = NO_ID; // It would keep a buffer from the collector.
+    /** The first piece, unless it is later. */
+    @Nullable
+    Piece firstThrough(long snapshot) {
+        Piece first = pieces.peek();
+        return first != null && first.snapshot <= snapshot ? first : null;
     }
 
-    void clear() {
-        while (size > 0) {
-            removeFirst();
-        }
-    }
-
-    /** Where to add a piece of this snapshot's rows. */
-    Buffer at(long snapshot) {
-        int after = size;
-        while (after > 0 && all[after - 1].snapshot > snapshot) {
-            after--;
-        }
-        return after > 0 && all[after - 1].snapshot == snapshot && all[after - 1].rows.size < FULL_BYTES
-                ? all[after - 1].rows
-                : insert(after, snapshot).rows;
-    }
-
-    private void removeFirst() {
-        Bucket spent = all[0].rows.bytes.length > 2 * FULL_BYTES ? new Bucket() : all[0];
+    void removeFirst() {
+        Piece spent = pieces.remove();
+        bytes -= PIECE_BYTES + spent.rows.size;
         spent.rows.clear();
-        spent.read = 0;
-        size--;
-        System.arraycopy(all, 1, all, 0, size);
-        all[size] = spent;
-        if (size == 0 && all.length > KEPT_BUFFERS) {
-            all = new Bucket[] {new Bucket()};
-        }
-        for (int i = 1; size == 0 && i < all.length; i++) {
-            all[i] = all[i].rows.bytes.length > FULL_BYTES / 2 ? new Bucket() : all[i];
+        if (spare.size() < MOST_SPARE_PIECES && spareBytes + spent.rows.bytes.length <= MOST_SPARE_BYTES) {
+            spareBytes += spent.rows.bytes.length;
+            spare.add(spent);
         }
     }
 
-    long bytesThrough(long snapshot) {
-        long bytes = 0;
-        for (int i = 0; i < size && all[i].snapshot <= snapshot; i++) {
-            bytes += all[i].unreadBytes();
-        }
-        return bytes;
+    long bytes() {
+        return pieces.isEmpty() ? 0 : bytes - pieces.element().read;
     }
 
-    private Bucket insert(int index, long snapshot) {
-        if (size == all.length) {
-            all = Arrays.copyOf(all, size + 1);
-            all[size] = new Bucket();
+    /** Whether more than so many bytes of rows wait up to the snapshot. */
+    boolean exceeds(long mostBytes, long snapshot) {
+        if (bytes <= mostBytes) {
+            return false;
         }
-        Bucket bucket = all[size];
-        if (index < size) {
-            System.arraycopy(all, index, all, index + 1, size - index);
-            all[index] = bucket;
+        long left = mostBytes;
+        for (Piece piece : pieces) {
+            left -= piece.snapshot <= snapshot ? piece.rows.size - piece.read : 0;
+            if (left < 0) {
+                return true;
+            }
         }
-        size++;
-        bucket.snapshot = snapshot;
-        return bucket;
+        return false;
     }
 }

@@ -73,12 +73,15 @@ final class Rows {
         LONG.set(out, to + EXPIRES, (long) LONG.get(in, from + EXPIRES));
     }
 
-    /** Gives the row at this offset to the sink, and returns where the next one starts. */
-    static int apply(byte[] in, int at, long snapshot, ObjectState scratch, RegionSink sink) {
+    static boolean isLeave(byte[] in, int at) {
+        return (in[at] & LEFT) != 0;
+    }
+
+    /** Reads the row at this offset, or the key of a leave, and returns where the next one starts. */
+    static int read(byte[] in, int at, long snapshot, ObjectState scratch) {
         int flags = in[at];
         scratch.key = (int) INT.get(in, at + KEY);
         if ((flags & LEFT) != 0) {
-            sink.remove(scratch.key);
             return at + LON;
         }
         scratch.lonE7 = (int) INT.get(in, at + LON);
@@ -91,9 +94,7 @@ final class Rows {
         scratch.reported = snapshot;
         scratch.idLength = 0;
         scratch.labels = null;
-        int next = flags == 0 ? at + EXTRAS : readExtras(in, at + EXTRAS, flags, scratch);
-        sink.put(scratch);
-        return next;
+        return flags == 0 ? at + EXTRAS : readExtras(in, at + EXTRAS, flags, scratch);
     }
 
     private static void writeExtras(Buffer buffer, ObjectState object, int flags) {

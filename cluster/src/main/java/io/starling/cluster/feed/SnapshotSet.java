@@ -15,6 +15,10 @@ final class SnapshotSet {
         return snapshots.isEmpty();
     }
 
+    boolean isFull() {
+        return snapshots.size() == MOST;
+    }
+
     LongList list() {
         return snapshots;
     }

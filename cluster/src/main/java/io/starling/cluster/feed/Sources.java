@@ -2,22 +2,23 @@ package io.starling.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.FeedOffer;
+import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Shard;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node that a host reads each shard from: the first of its copies that has not lately kept the host waiting.
- * Sources are compared with each other, so a pause in the cuts turns nobody away.
- *
- * <p>A turn has the missed changes sent again. That is cheap for one lost node, and harmful when the whole cluster or
- * the host itself is late. So the more sources have been left, the longer it waits.
+ * Chooses the node that a host reads each shard from. Lateness alone moves nothing: it makes the host probe another copy,
+ * and the shard goes there only if the answer proves that copy better. The same answer brings it back to the first of its
+ * copies. So a pause in the cuts, or a shortage that all share, turns nobody away, and a dead node is never tried.
  */
 final class Sources {
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
@@ -25,178 +26,188 @@ final class Sources {
     /** All hosts of a late node turn at once. The more they are, the more that burdens the next one. */
     private static final long PATIENCE_NANOS_PER_HOST = MICROSECONDS.toNanos(400);
 
-    /** It doubles with each further node that is shunned, but never so often that results would go stale. */
-    private static final int MOST_DOUBLINGS = 2;
+    /** Longer than an idle cluster takes between cuts, and short enough for results to stay fresh. */
+    private static final long MOST_PATIENCE_NANOS = 3 * PATIENCE_NANOS;
 
-    private static final long SHUN_NANOS = SECONDS.toNanos(4);
+    /** A shard counts as settled once it has been on time for so long, and only then goes back to its first copy. */
+    private static final long SETTLED_NANOS = SECONDS.toNanos(4);
 
-    private final Map<String, Shunned> shunned = new TreeMap<>();
-    /** By shard: a snapshot that another shard had reached, and since when the host has waited for it. */
-    private final long[] awaited = new long[Shards.COUNT];
+    private static final int MOST_DOUBLINGS = 5;
 
-    private final long[] awaitedNanos = new long[Shards.COUNT];
-    private final long[] movedNanos = new long[Shards.COUNT];
+    private final long[] through;
+    private final Choice[] choices = new Choice[Shards.COUNT];
+    private long newest;
+    private long patienceNanos = PATIENCE_NANOS;
 
-    /** By shard: how much longer it is waited for until its new session brings something. */
-    private final long[] openingNanos = new long[Shards.COUNT];
+    private static final class Choice {
+        List<String> copies = List.of();
+        String node = "";
 
-    /** By shard: where it is read while all its copies are shunned. That changes only when it fails there. */
-    private final @Nullable String[] lastResorts = new String[Shards.COUNT];
+        /** A snapshot that is known to exist, and since when the host has waited for it. */
+        long awaited;
 
-    private final int[] gone = new int[Shards.COUNT];
+        long awaitedNanos;
+        long heardNanos;
 
-    private List<Shard> shards = List.of();
+        /** When it was last overdue, and how often it has turned since it was settled. */
+        long overdueNanos;
 
-    /** Whether all shards are read from one node, which can be compared with no other. */
-    private boolean single;
+        int turns;
 
-    /** How many nodes are shunned now. */
-    private int unsteady;
+        /** The probes since it last moved on, and when the next one may go. */
+        int probes;
 
-    private long crowdNanos;
+        long probeNanos;
 
-    /** The shards that are not read from one node, and how often in a row it has failed. */
-    private record Shunned(long shards, long sinceNanos, int times) {
-        long endNanos() {
-            return sinceNanos + (times > 1 ? 2 : 1) * SHUN_NANOS;
-        }
+        /** When its first copy may next be asked whether it can take the shard back. */
+        long returnNanos;
+    }
+
+    /** @param through by shard, the snapshot up to which the host has the changes. The caller keeps it up to date. */
+    Sources(long[] through) {
+        this.through = through;
+        Arrays.setAll(choices, shard -> new Choice());
     }
 
     /** Takes how many hosts a source feeds. */
     void onCrowd(int hosts) {
-        crowdNanos = Math.min(PATIENCE_NANOS << MOST_DOUBLINGS, PATIENCE_NANOS + PATIENCE_NANOS_PER_HOST * (hosts - 1));
+        patienceNanos = Math.min(MOST_PATIENCE_NANOS, PATIENCE_NANOS + PATIENCE_NANOS_PER_HOST * (hosts - 1));
     }
 
-    void onShards(List<Shard> next) {
-        shards = next;
+    void onShards(List<Shard> shards, long nowNanos) {
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Choice choice = choices[shard];
+            List<String> copies = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
+            if (!copies.equals(choice.copies)) {
+                choice.probeNanos = nowNanos;
+                choice.returnNanos = nowNanos;
+            }
+            choice.copies = copies;
+            if (!copies.contains(choice.node)) {
+                move(choice, copies.isEmpty() ? "" : copies.get(0), nowNanos);
+            }
+        }
     }
 
-    /**
-     * Leaves the copies that keep the host waiting, tries again those that were left long ago, and returns whether any
-     * source may have changed.
-     *
-     * @param through by shard, the snapshot up to which the host has the changes
-     */
-    boolean review(long[] through, long nowNanos) {
-        long newest = 0;
+    /** The source of these shards has sent something. */
+    void onHeard(long shards, long nowNanos) {
+        for (long rest = shards; rest != 0; rest &= rest - 1) {
+            choices[Long.numberOfTrailingZeros(rest)].heardNanos = nowNanos;
+        }
+    }
+
+    /** These shards have been late through the host's own doing. */
+    void excuse(long shards, long nowNanos) {
+        Masks.forEach(shards, shard -> move(choices[shard], choices[shard].node, nowNanos));
+    }
+
+    /** Returns the shards about which each node should be probed now. */
+    Map<String, Long> review(long nowNanos) {
         for (long snapshot : through) {
             newest = Math.max(newest, snapshot);
         }
-        long overdue = 0;
-        for (int shard = 0; shard < shards.size(); shard++) {
-            if (through[shard] >= awaited[shard]) {
-                awaited[shard] = single ? newest + 1 : newest;
-                awaitedNanos[shard] = nowNanos;
-            } else if (isOverdue(shard, through[shard] == newest, nowNanos)) {
-                overdue |= Masks.of(shard);
+        Map<String, Long> probes = Map.of();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Choice choice = choices[shard];
+            if (through[shard] >= choice.awaited) {
+                choice.probes = newest > choice.awaited ? 0 : choice.probes;
+                choice.awaited = newest;
+                choice.awaitedNanos = nowNanos - choice.awaitedNanos > 0 ? nowNanos : choice.awaitedNanos;
+            }
+            String node = choice.copies.size() > 1 && nowNanos - choice.probeNanos >= 0 ? toProbe(shard, nowNanos) : "";
+            if (!node.isEmpty()) {
+                probes = probes.isEmpty() ? new TreeMap<>() : probes;
+                probes.merge(node, Masks.of(shard), Masks::or);
             }
         }
-        if (overdue != 0) {
-            turn(overdue, nowNanos);
-        }
-        return (!shunned.isEmpty() && forgive(nowNanos)) || overdue != 0;
+        return probes;
     }
 
-    /** Goes on to the next copy of each of these shards. A silent node is no choice for any other shard either. */
-    private void turn(long from, long nowNanos) {
-        shardsByNode().forEach((node, read) -> {
-            if ((read & from) != 0) {
-                shun(node, read & from, (read & ~from) == 0, nowNanos);
+    /** Returns whether any shard has gone to that node. */
+    boolean onOffer(String node, FeedOffer offer, long nowNanos) {
+        boolean moved = false;
+        for (FeedProgress reached : offer.getReachedList()) {
+            newest = Math.max(newest, reached.getSnapshot());
+            for (long rest = reached.getShards(); rest != 0; rest &= rest - 1) {
+                int shard = Long.numberOfTrailingZeros(rest);
+                Choice choice = choices[shard];
+                if (!node.equals(choice.node)
+                        && choice.copies.contains(node)
+                        && isBetter(shard, node, reached.getSnapshot(), offer)) {
+                    choice.turns += isOverdue(shard, offer.getProbeNanos()) ? 1 : 0;
+                    // Its first changes will take as long as its answer has.
+                    move(choice, node, nowNanos + (nowNanos - offer.getProbeNanos()));
+                    moved = true;
+                }
             }
-        });
-        onAsked(from, nowNanos);
-    }
-
-    /** Turns from a copy that has forgotten the changes needed. Returns false once all copies have said so. */
-    boolean turnFromGone(int shard, long nowNanos) {
-        shun(nodeOf(shard), Masks.of(shard), false, nowNanos);
-        onAsked(Masks.of(shard), nowNanos);
-        return ++gone[shard] < shards.get(shard).getReplicasCount();
-    }
-
-    /** These shards start over, or their node is working its way to them. They must not be left for the time that takes. */
-    void onAsked(long asked, long nowNanos) {
-        for (long rest = asked; rest != 0; rest &= rest - 1) {
-            awaitedNanos[Long.numberOfTrailingZeros(rest)] = nowNanos;
         }
+        return moved;
     }
 
-    /** These shards have a new session, whose first answer may take this long. */
-    void onOpened(long opened, long answerNanos, long nowNanos) {
-        onAsked(opened, nowNanos);
-        Masks.forEach(opened, shard -> openingNanos[shard] = answerNanos);
-    }
-
-    void onProgress(int shard, long nowNanos) {
-        openingNanos[shard] = 0;
-        movedNanos[shard] = nowNanos;
-        gone[shard] = 0;
+    /** How soon to review again while probes are out. */
+    long reviewNanos() {
+        return patienceNanos / 2;
     }
 
     Map<String, Long> shardsByNode() {
         Map<String, Long> masks = new TreeMap<>();
-        for (int shard = 0; shard < shards.size(); shard++) {
-            masks.merge(nodeOf(shard), Masks.of(shard), Masks::or);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            masks.merge(choices[shard].node, Masks.of(shard), Masks::or);
         }
         masks.remove("");
-        single = masks.size() == 1;
         return masks;
     }
 
+    /** The other copies take turns. Returns "" for none. */
+    private String toProbe(int shard, long nowNanos) {
+        Choice choice = choices[shard];
+        // If all sources are lost together, only another copy can show that the cuts go on.
+        if (isOverdue(shard, nowNanos) || nowNanos - choice.heardNanos > MOST_PATIENCE_NANOS) {
+            List<String> others = choice.copies.stream()
+                    .filter(node -> !node.equals(choice.node))
+                    .toList();
+            choice.overdueNanos = nowNanos;
+            choice.probeNanos =
+                    nowNanos + Math.min(MOST_PATIENCE_NANOS, reviewNanos() * (1 + choice.probes / others.size()));
+            return others.get(choice.probes++ % others.size());
+        }
+        choice.turns = nowNanos - choice.overdueNanos > SETTLED_NANOS ? 0 : choice.turns;
+        if (choice.turns > 0 || choice.node.equals(choice.copies.get(0)) || nowNanos - choice.returnNanos < 0) {
+            return "";
+        }
+        choice.returnNanos = nowNanos + SETTLED_NANOS / 4;
+        return choice.copies.get(0);
+    }
+
     /**
-     * A source that is late but moves is left only while the others look sound.
-     *
-     * @param level whether no other shard is ahead, so that the cuts may only have paused
+     * To leave a source that still sends has some changes sent twice, so each such turn takes twice the lateness of the one
+     * before. A silent source has nothing under way that is worth waiting for.
      */
-    private boolean isOverdue(int shard, boolean level, long nowNanos) {
-        int doublings = level ? MOST_DOUBLINGS : Math.min(MOST_DOUBLINGS, Math.max(0, unsteady - 1));
-        long patienceNanos = Math.max(crowdNanos, PATIENCE_NANOS << doublings) + openingNanos[shard];
-        return nowNanos - awaitedNanos[shard] > patienceNanos
-                && (unsteady <= 1 || nowNanos - movedNanos[shard] > patienceNanos);
+    private boolean isOverdue(int shard, long atNanos) {
+        Choice choice = choices[shard];
+        int doublings = isSilent(choice, atNanos) ? 0 : Math.min(MOST_DOUBLINGS, choice.turns);
+        return through[shard] < choice.awaited && atNanos - choice.awaitedNanos >= patienceNanos << doublings;
     }
 
-    private void shun(String node, long left, boolean silent, long nowNanos) {
-        Shunned before = shunned.getOrDefault(node, new Shunned(0, 0, 0));
-        int times = before.times + (before.shards == 0 ? 1 : 0);
-        shunned.put(node, new Shunned(silent ? Masks.ALL : before.shards | left, nowNanos, times));
-        Masks.forEach(left, shard -> lastResorts[shard] = leftFirst(shard));
-        unsteady =
-                (int) shunned.values().stream().filter(each -> each.shards != 0).count();
+    private boolean isSilent(Choice choice, long atNanos) {
+        return atNanos - choice.heardNanos >= patienceNanos;
     }
 
-    /** A node is on trial for a while after its time is up. */
-    private boolean forgive(long nowNanos) {
-        boolean changed = false;
-        for (Map.Entry<String, Shunned> entry : shunned.entrySet()) {
-            Shunned node = entry.getValue();
-            if (node.shards != 0 && nowNanos - node.endNanos() > 0) {
-                entry.setValue(new Shunned(0, node.sinceNanos, node.times));
-                unsteady--;
-                changed = true;
-            }
+    private boolean isBetter(int shard, String node, long reached, FeedOffer offer) {
+        Choice choice = choices[shard];
+        long lagMicros = newest - reached;
+        if (isOverdue(shard, offer.getProbeNanos())) {
+            boolean farAhead = !offer.getBusy() && reached - through[shard] > 2 * lagMicros;
+            return reached >= choice.awaited && (farAhead || isSilent(choice, offer.getProbeNanos()));
         }
-        shunned.values().removeIf(node -> nowNanos - node.endNanos() > SHUN_NANOS / 2);
-        return changed;
+        boolean onTime = !offer.getBusy() && reached > 0 && lagMicros <= NANOSECONDS.toMicros(patienceNanos / 2);
+        return onTime && choice.turns == 0 && node.equals(choice.copies.get(0));
     }
 
-    private String nodeOf(int shard) {
-        List<String> copies = shards.get(shard).getReplicasList();
-        for (String node : copies) {
-            Shunned left = shunned.get(node);
-            if (left == null || !Masks.has(left.shards, shard)) {
-                return node;
-            }
-        }
-        String lastResort = lastResorts[shard];
-        return lastResort != null && copies.contains(lastResort) ? lastResort : leftFirst(shard);
-    }
-
-    private String leftFirst(int shard) {
-        List<String> copies = shards.get(shard).getReplicasList();
-        return shunned.entrySet().stream()
-                .filter(node -> copies.contains(node.getKey()))
-                .min((one, other) -> Long.signum(one.getValue().sinceNanos - other.getValue().sinceNanos))
-                .map(Map.Entry::getKey)
-                .orElse("");
+    private static void move(Choice choice, String node, long fromNanos) {
+        choice.node = node;
+        choice.awaitedNanos = fromNanos;
+        choice.heardNanos = fromNanos;
+        choice.probes = 0;
     }
 }

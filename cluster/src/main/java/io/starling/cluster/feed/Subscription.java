@@ -2,13 +2,15 @@ package io.starling.cluster.feed;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
-import io.starling.cluster.wire.FeedAmendment;
 import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedGrant;
+import io.starling.cluster.wire.FeedLack;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.cluster.wire.FeedOrder;
 import io.starling.cluster.wire.FeedProgress;
-import io.starling.cluster.wire.FeedRegion;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -16,14 +18,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * One host's session at a ledger node: what it wants, and how far it has come. Several threads may advance it at once,
  * each in a shard of its own.
  */
 final class Subscription {
-    private static final long NO_CHANGE = Long.MAX_VALUE;
+    static final long NO_CHANGE = Long.MAX_VALUE;
 
     final Address host;
     final long incarnation;
@@ -37,17 +38,16 @@ final class Subscription {
     int firstTarget;
     long shards;
     long heardNanos;
+    Order order;
 
     /** By shard, the snapshot up to which the host has the changes, counting those being gathered. */
     private final long[] through = new long[Shards.COUNT];
 
-    private final List<FeedRows> contents = new ArrayList<>();
-    private FeedAmendment offered = FeedAmendment.getDefaultInstance();
-    private long amendment;
-    private long everWanted;
+    /** By shard, whether the host has none of its contents, and so no use for past changes. */
+    private final boolean[] empty = new boolean[Shards.COUNT];
 
-    /** The shards that all targets have in full. */
-    private long whole;
+    private FeedSubscribe offered;
+    private long amendment;
 
     /** The shards of which the host may have missed changes. It gets those between the rounds, a few shards at a time. */
     private long behind;
@@ -57,7 +57,7 @@ final class Subscription {
     /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
     private long skipTo;
 
-    /** The shards of which the copy no longer has the changes that the host needs. */
+    /** The shards of which some changes are left out, so that the host must load them anew. */
     private long gone;
 
     /** Some changes did not fit, so nothing that has been gathered may be sent. */
@@ -67,17 +67,30 @@ final class Subscription {
         this.host = host;
         incarnation = message.getIncarnation();
         session = message.getSession();
-        outbox = new Outbox(
-                env, host, incarnation, session, message.getSubscribe().getContentsWindowBytes());
+        outbox = new Outbox(env, host, incarnation, session);
+        order = new Order(outbox, FeedOrder.getDefaultInstance());
         heardNanos = env.nanos();
-        want(message.getSubscribe());
+        offered = message.getSubscribe();
+        outbox.grant(offered.getGrantedBytes());
     }
 
-    /** Keeps the newest amendment for {@link #amend}, and returns false if this one is older. */
-    boolean offer(FeedAmendment next) {
-        boolean newer = next.getNumber() > offered.getNumber();
-        offered = newer ? next : offered;
-        return newer;
+    /** Keeps an amendment for {@link #amend}. */
+    void offer(FeedSubscribe next) {
+        offered = next;
+        onOrder(FeedOrder.getDefaultInstance());
+    }
+
+    /** No contents may be gathered until the next {@link #amend}. */
+    void onOrder(FeedOrder next) {
+        order = new Order(outbox, next);
+    }
+
+    void onGrant(FeedGrant grant) {
+        outbox.grant(grant.getBytes());
+        outbox.answerGrant();
+        if (grant.getOrder() != 0) {
+            order.onAwaited(grant.getOrder());
+        }
     }
 
     boolean hasBeenOffered(long number) {
@@ -88,8 +101,16 @@ final class Subscription {
     void amend() {
         if (amendment < offered.getNumber()) {
             amendment = offered.getNumber();
-            want(offered.getWanted());
+            want(offered);
         }
+        Map<Long, FeedLack> lacks = new HashMap<>();
+        order.wanted.getRegionsList().forEach(lack -> lacks.put(lack.getRegion(), lack));
+        targets.forEach(target -> target.loaded.take(lacks.getOrDefault(target.region, FeedLack.getDefaultInstance())));
+    }
+
+    /** Whether the host is owed changes that have had to wait. */
+    boolean isLate() {
+        return outbox.isFull() || (behind & shards) != 0;
     }
 
     /** Whether the host has the shard's changes up to exactly this snapshot. */
@@ -99,7 +120,7 @@ final class Subscription {
 
     /** The shards that it can catch up in now. */
     long behind() {
-        return outbox.isFull() ? 0 : behind & shards;
+        return (behind & shards) != 0 && outbox.hasRoom(Traffic.LIVE) ? behind & shards : 0;
     }
 
     /** It must catch up in this shard later. It still hears of the snapshot. */
@@ -123,33 +144,19 @@ final class Subscription {
             return NO_CHANGE;
         }
         hasNews = true;
-        long first = NO_CHANGE;
-        if (follows(shard)) {
-            if (from < history.start()) {
-                onGone(shard);
-                onSkip(history.reached()); // Any other copy must merge as much.
-                return NO_CHANGE;
-            }
-            first = history.firstAfter(from);
-            if (history.isEarlier(first) && !catchingUp) {
-                onBehind(shard);
-                return NO_CHANGE;
-            } else if (history.isEarlier(first)) {
-                onSkip(history.reached());
-            }
+        long first = history.firstAfter(from);
+        if (from < history.start() || (empty[shard] && history.isEarlier(first))) {
+            onGone(shard);
+            first = NO_CHANGE;
+        } else if (history.isEarlier(first) && !catchingUp) {
+            onBehind(shard);
+            return NO_CHANGE;
+        } else if (history.isEarlier(first)) {
+            onSkip(history.reached());
         }
+        empty[shard] = false;
         through[shard] = history.reached();
         return first;
-    }
-
-    /** Fills in its targets' elements. */
-    void tellNeeds(int shard, long firstChange, long[] firstChanges, int[] nextSlots) {
-        for (int i = 0; i < regions.length; i++) {
-            firstChanges[firstTarget + i] = firstChange;
-            nextSlots[firstTarget + i] = Masks.has(whole, shard)
-                    ? Integer.MAX_VALUE
-                    : targets.get(i).loaded.nextSlot(shard);
-        }
     }
 
     void overflow() {
@@ -157,12 +164,14 @@ final class Subscription {
     }
 
     void add(Target target, FeedRows run) {
-        target.loaded.advance(run.getShard(), run.getNextSlot());
-        contents.add(run);
-        outbox.onGathered(run);
-        hasNews = true;
-        if (run.getNextSlot() == 0) {
-            findWhole();
+        target.loaded.advance(run.getShard(), run.getFirstSlot(), run.getNextSlot());
+        order.add(run);
+    }
+
+    void sendContents() {
+        if (order.hasGathered()) {
+            long lacking = targets.stream().mapToLong(Target::lacking).reduce(0, Masks::or);
+            order.send(lacking == 0 ? 0 : Math.max(1, Progress.least(lacking, through)));
         }
     }
 
@@ -177,21 +186,15 @@ final class Subscription {
             return;
         }
         gone |= overflowed ? shards : 0;
-        FeedData.Builder data = FeedData.newBuilder()
-                .setHosts(hosts)
-                .setGone(gone)
-                .setBehind(behind & shards)
-                .setAmendment(amendment);
+        FeedData.Builder data =
+                FeedData.newBuilder().setHosts(hosts).setGone(gone).setAmendment(amendment);
+
         for (int i = 0; i < snapshots.size(); i++) {
             data.addSnapshots(snapshots.getLong(i));
         }
-        if (!overflowed) {
-            Progress.tell(shards, through, data::addThrough);
-            data.setSkipTo(skipTo).addAllContents(contents);
-        }
-        outbox.send(changes, from, overflowed ? from : to, data);
-        shards &= ~gone;
-        contents.clear();
+        Progress.tell(shards, through, data::addThrough);
+        outbox.send(changes, from, overflowed ? from : to, data.setSkipTo(skipTo));
+        overflowed = false;
         hasNews = false;
         skipTo = 0;
         gone = 0;
@@ -209,37 +212,19 @@ final class Subscription {
         skipTo = Math.max(skipTo, snapshot);
     }
 
-    /** Whether any region has some of the shard's contents, and so needs every later change. */
-    private boolean follows(int shard) {
-        return Masks.has(whole, shard) || targets.stream().anyMatch(target -> target.loaded.nextSlot(shard) > 0);
-    }
-
-    private void findWhole() {
-        whole = targets.stream()
-                .mapToLong(target -> target.loaded.whole())
-                .reduce((some, others) -> some & others)
-                .orElse(0);
-    }
-
     private void want(FeedSubscribe wanted) {
-        long added = 0;
+        shards = 0;
         for (FeedProgress since : wanted.getSinceList()) {
-            long fresh = since.getShards() & ~everWanted;
-            added |= fresh;
-            Masks.forEach(fresh, shard -> through[shard] = since.getSnapshot());
+            shards |= since.getShards();
+            Masks.forEach(since.getShards(), shard -> {
+                // What the host lacks up to here is on its way.
+                through[shard] = Math.max(through[shard], since.getSnapshot());
+                empty[shard] = Masks.has(wanted.getEmpty(), shard);
+            });
         }
-        everWanted |= added;
-        shards |= added;
         behind = shards;
-        Map<Long, Target> kept = new HashMap<>();
-        targets.forEach(target -> kept.put(target.region, target));
         targets.clear();
-        for (FeedRegion region : wanted.getRegionsList()) {
-            Target target = Objects.requireNonNullElseGet(kept.get(region.getId()), () -> new Target(this, region));
-            target.loaded.take(region, added);
-            targets.add(target);
-        }
+        wanted.getRegionsList().forEach(region -> targets.add(new Target(this, region)));
         regions = targets.stream().mapToLong(target -> target.region).toArray();
-        findWhole();
     }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -57,11 +58,15 @@ final class Subscriptions {
         } else if (present != null
                 && sameHost
                 && present.session == message.getSession()
-                && present.hasBeenOffered(message.getKeep().getAmendment())) {
+                && present.hasBeenOffered(message.getGrant().getAmendment())) {
             present.heardNanos = env.nanos();
-            if (message.hasKeep()) {
-                present.outbox.onConfirmed(message.getKeep());
-            } else if (present.offer(message.getAmendment())) {
+            if (message.hasGrant()) {
+                present.onGrant(message.getGrant());
+            } else if (message.hasOrder()) {
+                present.onOrder(message.getOrder());
+                resume(present);
+            } else {
+                present.offer(message.getAmendment());
                 resume(present);
             }
         } else {
@@ -71,6 +76,10 @@ final class Subscriptions {
                             .setFeed(message.toBuilder().setLastNumber(-1))
                             .build());
         }
+    }
+
+    Optional<Subscription> of(Address host) {
+        return Optional.ofNullable(byHost.get(host));
     }
 
     List<Subscription> listed() {
@@ -99,7 +108,7 @@ final class Subscriptions {
         long longAgo = env.nanos() - SESSION_NANOS;
         for (int i = 0; i < listed.size(); i++) {
             Subscription each = listed.get(i);
-            if (each.shards == 0 || each.heardNanos - longAgo < 0) {
+            if ((each.shards == 0 && !resuming.containsKey(each.host)) || each.heardNanos - longAgo < 0) {
                 each.end();
                 changed |= byHost.remove(each.host, each);
             }

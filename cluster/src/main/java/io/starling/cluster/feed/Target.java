@@ -20,8 +20,8 @@ final class Target {
         box = Boxes.of(wanted.getBounds());
     }
 
-    /** The shards whose contents it still lacks. */
+    /** The shards whose contents are still to be sent. */
     long lacking() {
-        return subscription.shards & ~loaded.whole();
+        return subscription.order.isOpen() ? subscription.shards & ~loaded.whole() : 0;
     }
 }

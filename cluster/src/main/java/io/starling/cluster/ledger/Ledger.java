@@ -87,6 +87,11 @@ public final class Ledger implements Actor {
     }
 
     @Override
+    public void onRoom(Address to) {
+        feeds.onRoom(to);
+    }
+
+    @Override
     public void onIdle() {
         if (open != null) {
             open.work();

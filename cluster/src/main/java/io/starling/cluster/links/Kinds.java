@@ -10,7 +10,7 @@ public final class Kinds {
     public static String of(Envelope message) {
         return switch (message.getBodyCase()) {
             case LEDGER -> of(message.getLedger());
-            case FEED -> message.getFeed().getData().getContentsCount() > 0 ? "contents" : "feeds";
+            case FEED -> message.getFeed().hasContents() ? "contents" : "feeds";
             case REGION -> message.getRegion().hasOrders() ? "orders" : "results";
             case BUNDLE -> "relayed";
             case CUTS, CONSENSUS -> "cuts";

@@ -7,10 +7,11 @@ import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
-import java.util.Arrays;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Region;
+import io.starling.cluster.wire.RegionRecord;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
@@ -31,9 +32,6 @@ final class Pace {
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
-    /** A host that its queries make late ends the dearest. It holds up writes only before it would lose its feeds. */
-    private static final long LAG_FOR_QUERIES_MICROS = 1_500_000;
-
     private long roundMillis = LEAST_MILLIS;
     private long hostLagMicros;
 
@@ -42,7 +40,7 @@ final class Pace {
         return MILLISECONDS.toNanos(roundMillis);
     }
 
-    /** How far most hosts are behind, beyond what is usual. */
+    /** How far the latest box is behind at its quickest host, beyond what is usual. Writes are held back for that. */
     long hostLagMicros() {
         return hostLagMicros;
     }
@@ -53,7 +51,7 @@ final class Pace {
 
     void review(Configuration configuration, Roll roll, long timeOffsetMicros) {
         Map<String, Integer> coresByMachine = new HashMap<>();
-        LongStream.Builder lags = LongStream.builder();
+        Map<Peer, Long> lagByHost = new HashMap<>();
         long hosts = 0;
         for (NodeRecord member : configuration.members()) {
             Contact node = roll.of(member).orElse(null);
@@ -62,8 +60,8 @@ final class Pace {
                 coresByMachine.merge(member.getMachine(), member.getMachineCores(), Math::max);
                 HostReport host = node.host();
                 if (host != null) {
-                    long ownAffair = host.getMostlyQueries() ? LAG_FOR_QUERIES_MICROS : 0;
-                    lags.add(Math.max(0, lateMicros(node, timeOffsetMicros) - ownAffair));
+                    // A host that its queries make late ends the dearest, and refusing writes would not help it.
+                    lagByHost.put(member.getPeer(), host.getMostlyQueries() ? 0 : lateMicros(node, timeOffsetMicros));
                 }
             }
         }
@@ -71,8 +69,13 @@ final class Pace {
         long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
         long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores);
         roundMillis = Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
-        long[] sorted = lags.build().toArray();
-        Arrays.sort(sorted);
-        hostLagMicros = sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+        Map<String, Long> lagByBox = new HashMap<>();
+        for (RegionRecord record : configuration.regions()) {
+            Long lag = lagByHost.get(record.getRegion().getOwner());
+            if (lag != null && record.getRegion().getPhase() == Region.Phase.SERVING) {
+                lagByBox.merge(record.getPath(), lag, Math::min);
+            }
+        }
+        hostLagMicros = lagByBox.values().stream().reduce(0L, Math::max);
     }
 }

@@ -51,7 +51,8 @@ final class Regions {
         placement = new Placement(nowNanos);
     }
 
-    void plan(Reconfiguration.Builder change, Relays relays, long nowNanos) {
+    void plan(Reconfiguration.Builder change, Relays relays, Pace pace, long nowNanos) {
+        placement.onLateBox(pace.hostLagMicros() > 0);
         twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
         placement.allowTwins(twins);
         round = placement.plan(

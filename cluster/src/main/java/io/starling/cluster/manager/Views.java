@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class Views {
             Peer peer,
             List<Shard> shards,
             List<Region> regions,
+            List<Long> awaited,
             List<Peer> gateways,
             List<Relay> relays,
             Format1End format1,
@@ -68,6 +70,7 @@ final class Views {
                 .toList();
         Map<String, List<Region>> regionsByOwner = regions.stream()
                 .collect(Collectors.groupingBy(region -> region.getOwner().getNode()));
+        Map<String, List<Long>> awaitedByOwner = awaitedByOwner();
         List<Peer> gateways =
                 configuration.gateways().stream().map(NodeRecord::getPeer).toList();
         List<String> apis = configuration.gateways().stream()
@@ -87,6 +90,7 @@ final class Views {
                     Configuration.isGateway(member)
                             ? regionsByZone.computeIfAbsent(member.getZone(), zone -> shares.seenFrom(zone, regions))
                             : regionsByOwner.getOrDefault(name, List.of()),
+                    awaitedByOwner.getOrDefault(name, List.of()),
                     gateways,
                     Relays.isCentral(member, configuration) ? groups.all() : groups.of(name),
                     configuration.format1(),
@@ -101,6 +105,20 @@ final class Views {
             }
         }
         return changed;
+    }
+
+    private Map<String, List<Long>> awaitedByOwner() {
+        Set<String> served = configuration.regions().stream()
+                .filter(each -> each.getRegion().getPhase() == Region.Phase.SERVING
+                        && configuration.isMember(each.getRegion().getOwner()))
+                .map(RegionRecord::getPath)
+                .collect(Collectors.toSet());
+        return configuration.regions().stream()
+                .filter(each -> !each.hasRedraws() && !served.contains(each.getPath()))
+                .map(RegionRecord::getRegion)
+                .filter(region -> region.getPhase() == Region.Phase.BUILDING)
+                .collect(Collectors.groupingBy(
+                        region -> region.getOwner().getNode(), Collectors.mapping(Region::getId, Collectors.toList())));
     }
 
     /** A lost region may stay on record for a while, and a gateway has only one link to each node's host. */
@@ -130,6 +148,7 @@ final class Views {
                 .setCluster(configuration.cluster())
                 .addAllShards(content.shards)
                 .addAllRegions(content.regions)
+                .addAllAwaitedRegions(content.awaited)
                 .addAllGateways(content.gateways)
                 .addAllRelays(content.relays)
                 .setOutage(content.outage)

@@ -21,6 +21,9 @@ final class Copy {
     /** How long it has been in its phase, and with or without a share. */
     double seconds;
 
+    /** How much of that time has passed since it last loaded anything. */
+    double stuckSeconds;
+
     RegionRecord record;
 
     /** The copy that is to take its share and its place. */

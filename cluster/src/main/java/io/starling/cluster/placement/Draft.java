@@ -28,7 +28,7 @@ final class Draft {
     /** The new and the old map of what is being redrawn may have a box in common. */
     private record TileKey(Box box, String path, boolean incoming) {}
 
-    private record Since(Region.Phase phase, boolean active, long nanos) {}
+    private record Since(Region.Phase phase, boolean active, long nanos, float loadedShare, long loadedNanos) {}
 
     final List<Worker> workers = new ArrayList<>();
 
@@ -241,7 +241,7 @@ final class Draft {
             tile.redraws = record.hasRedraws() ? record.getRedraws() : null;
             Worker worker = byId.get(region.getOwner());
             Copy copy = new Copy(tile, record, worker, reportOf(region.getId(), worker));
-            copy.seconds = secondsUnchanged(region, sinceBefore.get(region.getId()), nowNanos);
+            time(copy, sinceBefore.get(region.getId()), nowNanos);
             if (region.getPhase() == Region.Phase.RETIRING) {
                 tile.retiring.add(copy);
             } else {
@@ -254,13 +254,21 @@ final class Draft {
         return gathered.values();
     }
 
-    private double secondsUnchanged(Region region, @Nullable Since before, long nowNanos) {
-        boolean active = region.getShare() > 0;
-        Since now = before != null && before.phase == region.getPhase() && before.active == active
-                ? before
-                : new Since(region.getPhase(), active, nowNanos);
-        since.put(region.getId(), now);
-        return (nowNanos - now.nanos) / 1e9;
+    private void time(Copy copy, @Nullable Since before, long nowNanos) {
+        Region.Phase phase = copy.record.getRegion().getPhase();
+        boolean active = copy.share() > 0;
+        float loaded = copy.report == null ? 0 : copy.report.getLoadedShare();
+        Since now = before != null && before.phase == phase && before.active == active
+                ? new Since(
+                        phase,
+                        active,
+                        before.nanos,
+                        loaded,
+                        loaded == before.loadedShare ? before.loadedNanos : nowNanos)
+                : new Since(phase, active, nowNanos, loaded, nowNanos);
+        since.put(copy.id(), now);
+        copy.seconds = (nowNanos - now.nanos) / 1e9;
+        copy.stuckSeconds = (nowNanos - now.loadedNanos) / 1e9;
     }
 
     private static @Nullable RegionReport reportOf(long region, @Nullable Worker worker) {

@@ -52,8 +52,9 @@ final class Lifecycle {
         return copy.seconds > NOTICE_SECONDS && copy.report != null && copy.report.getQueries() == 0;
     }
 
+    /** Loading takes only what is spare, so it may be slow, and to begin anew would be slower. */
     static boolean hasFailed(Copy copy) {
-        return copy.isLost() || (copy.builds() && !copy.isReady() && copy.seconds > GIVE_UP_SECONDS);
+        return copy.isLost() || (copy.builds() && !copy.isReady() && copy.stuckSeconds > GIVE_UP_SECONDS);
     }
 
     private void dropRetired(Tile tile) {

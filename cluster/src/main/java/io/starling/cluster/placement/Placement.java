@@ -21,6 +21,7 @@ public final class Placement {
     private final Levelling levelling;
     private long plannedNanos;
     private boolean twins = true;
+    private boolean boxIsLate;
 
     public Placement(long nowNanos) {
         plannedNanos = nowNanos;
@@ -62,6 +63,8 @@ public final class Placement {
             redundancy.trim();
             if (whole) {
                 levelling.makeRoom();
+            }
+            if (whole && !boxIsLate) {
                 levelling.level(seconds);
                 levelling.gather();
                 redrawing.join(seconds);
@@ -71,6 +74,11 @@ public final class Placement {
             draft.check();
         }
         return new Round(draft.edits(), lifecycle.hasHoles(), redundancy.problems(), redundancy.undrained());
+    }
+
+    /** While all hosts of some box are late, something is short, and no work is spent on mere balance. */
+    public void onLateBox(boolean any) {
+        boxIsLate = any;
     }
 
     /** Whether the hosts have the memory for a second region of each box. It holds from the next round on. */

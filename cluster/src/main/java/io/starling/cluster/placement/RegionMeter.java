@@ -24,6 +24,7 @@ public final class RegionMeter {
     private long readyNanos;
     private boolean ready;
     private int expectedObjects = -1;
+    private float loadedShare;
     private int placesWanted;
     private @Nullable PlaceSample sample;
     private int sampledSize;
@@ -50,6 +51,7 @@ public final class RegionMeter {
 
     /** Ids are spread over the shards by a hash, so each shard is a fair sample of the region. */
     public void onFilled(double share) {
+        loadedShare = (float) share;
         expectedObjects = (int) Math.min(Integer.MAX_VALUE, index.objects() / share);
     }
 
@@ -82,7 +84,7 @@ public final class RegionMeter {
         if (ready) {
             addTimes(report, nowNanos);
         } else if (expectedObjects >= 0) {
-            report.setExpectedObjects(expectedObjects);
+            report.setExpectedObjects(expectedObjects).setLoadedShare(loadedShare);
         }
         if (placesWanted > 0) {
             report.setSample(sample(nowNanos));

@@ -10,6 +10,7 @@ import io.starling.index.RegionIndex;
 import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One region's index, with its feed and what it costs. It shares nothing with other regions. */
@@ -58,6 +59,11 @@ final class HostedRegion implements RegionSink {
         index.remove(key);
     }
 
+    @Override
+    public void removeIf(IntPredicate key) {
+        index.removeIf(key);
+    }
+
     /** About the most that one of its objects can take in a result. */
     int longestMemberBytes() {
         return BARE_MEMBER_BYTES + index.longestLabelsBytes();
@@ -81,13 +87,17 @@ final class HostedRegion implements RegionSink {
         return ready && !feed.isLost();
     }
 
-    boolean canLoad(long position) {
-        return !ready && feed.canLoad(position);
+    void setAwaited(boolean byQueries) {
+        feed.setAwaited(byQueries);
     }
 
-    void load(long position, long enoughBytes) {
-        feed.load(position, enoughBytes, this);
-        if (feed.loadedShare() > 0) {
+    boolean canLoad() {
+        return feed.canLoad();
+    }
+
+    void load(long enoughBytes) {
+        feed.load(enoughBytes, this);
+        if (!ready && feed.loadedShare() > 0) {
             meter.onFilled(feed.loadedShare());
         }
     }

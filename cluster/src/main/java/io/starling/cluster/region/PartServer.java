@@ -75,8 +75,7 @@ final class PartServer {
         standingBy = crew.newShift(sessions, (region, sink) -> region.reach(snapshot, searchNanos, sink));
         searching = crew.newShift(sessions, (region, sink) -> region.settle(snapshot, searchNanos, sink));
         loading = crew.newShift(
-                sessions,
-                (region, sink) -> region.load(snapshot, LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
+                sessions, (region, sink) -> region.load(LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
         threads = crew.size();
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
@@ -170,13 +169,27 @@ final class PartServer {
         return true;
     }
 
+    /** Takes the place of {@link #serve} while the regions are between snapshots, and applies a slice of what has come. */
+    void passOver() {
+        for (HostedRegion region : regions.values()) {
+            if (region.canLoad()) {
+                loading.add(region);
+            }
+        }
+        if (loading.size() > 0) {
+            loading.run();
+            askForTurn();
+        }
+        sessions.all().forEach(session -> session.sendIfPressing(load));
+    }
+
     /** Does a slice of the work that has had to wait. */
     void serve() {
         startParts();
         for (HostedRegion region : regions.values()) {
             if (region.hasWork()) {
                 searching.add(region);
-            } else if (region.canLoad(snapshot) && loading.hasIdleThread()) {
+            } else if (region.canLoad() && loading.hasIdleThread()) {
                 loading.add(region);
             }
         }
@@ -188,7 +201,7 @@ final class PartServer {
         }
         loading.run();
         for (HostedRegion region : regions.values()) {
-            unfinished |= region.hasWork() || region.canLoad(snapshot);
+            unfinished |= region.hasWork() || region.canLoad();
         }
         if (unfinished) {
             askForTurn();

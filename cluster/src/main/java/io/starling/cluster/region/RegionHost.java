@@ -43,6 +43,10 @@ public final class RegionHost implements Actor {
     private final long dataBudgetBytes;
     private long chargedBytes;
     private boolean reportDue;
+    private long reportedNanos;
+
+    /** Since the last report. */
+    private long workedNanos;
 
     /** The snapshot that the regions are on their way to, or 0. */
     private long nextSnapshot;
@@ -60,6 +64,7 @@ public final class RegionHost implements Actor {
         regionGauge = env.meters().gauge("host_regions", "Regions on this node.");
         objectGauge = env.meters().gauge("host_objects", "Objects in this node's regions.");
         partGauge = env.meters().gauge("host_queries", "Queries in this node's regions, once for each region.");
+        reportedNanos = env.nanos();
         env.schedule(REPORT_NANOS, this::tick);
     }
 
@@ -78,10 +83,13 @@ public final class RegionHost implements Actor {
 
     @Override
     public void onIdle() {
+        long beganNanos = env.nanos();
         boolean served = server.finishSnapshot();
         nextSnapshot = nextSnapshot == 0 ? feeds.next() : nextSnapshot;
         if (nextSnapshot == 0) {
-            if (!served) {
+            if (feeds.isPassingOver()) {
+                server.passOver();
+            } else if (!served) {
                 server.serve();
             }
         } else if (!server.approach(nextSnapshot)) {
@@ -90,6 +98,7 @@ public final class RegionHost implements Actor {
         }
         keepWithinHeap();
         feeds.endTurn();
+        workedNanos += env.nanos() - beganNanos;
         if (reportDue) {
             report();
         }
@@ -110,6 +119,8 @@ public final class RegionHost implements Actor {
                 if (!regions.containsKey(region.getId())) {
                     open(region);
                 }
+                regions.get(region.getId())
+                        .setAwaited(view.getAwaitedRegionsList().contains(region.getId()));
                 reportDue |= regions.get(region.getId()).meter.wantSample(region.getSample());
             }
         }
@@ -140,7 +151,11 @@ public final class RegionHost implements Actor {
      * node goes on. One that is still loading goes before any that serves.
      */
     private void keepWithinHeap() {
-        while (chargeRegions() > dataBudgetBytes && env.room().isShort()) {
+        if (env.room().isShort() && feeds.isBacklogged()) {
+            feeds.shedRows();
+        }
+        while (chargeRegions() - feeds.queuedBytes() > dataBudgetBytes
+                && env.room().isShort()) {
             HostedRegion region = Collections.max(
                     regions.values(),
                     Comparator.comparing((HostedRegion each) -> !each.isReady() && each.index.objects() > 0)
@@ -192,7 +207,10 @@ public final class RegionHost implements Actor {
                 report.setSnapshot(server.snapshot());
             }
         }
-        report.setMostlyQueries(queriesOverRows > 0);
+        report.setMostlyIdle(2 * workedNanos < env.nanos() - reportedNanos);
+        report.setMostlyQueries(queriesOverRows > 0 && !report.getMostlyIdle());
+        reportedNanos = env.nanos();
+        workedNanos = 0;
         regionGauge.accept(regions.size());
         objectGauge.accept((double) objects);
         partGauge.accept((double) parts);

@@ -68,6 +68,12 @@ final class FakeShards {
         watchers.forEach(watcher -> watcher.placed(row.key, true, false, 0, 0));
     }
 
+    /** All copies of the shard are replaced by images, in which its first object has gone. */
+    void replace(int shard, long snapshot) {
+        rows.remove(shard);
+        watchers.forEach(watcher -> watcher.opened(shard, contentsOf(shard), snapshot));
+    }
+
     /** No watcher hears of that. */
     void markExpired(int key) {
         Row old = rowOf(key);

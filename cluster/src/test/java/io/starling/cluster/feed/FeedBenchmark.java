@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 
 /**
  * Times one ledger node's feeds and the hosts' end of them, without sockets, tables or indexes. The node feeds 13 shards
@@ -100,6 +101,9 @@ final class FeedBenchmark implements RegionSink {
     public void remove(int key) {
         sum += key;
     }
+
+    @Override
+    public void removeIf(IntPredicate key) {}
 
     private String run() {
         long loadingNanos = 0;
@@ -181,7 +185,7 @@ final class FeedBenchmark implements RegionSink {
                     if (region.isFilledBy(next)) {
                         region.reach(next, this);
                     } else {
-                        region.load(next, Long.MAX_VALUE, this);
+                        region.load(Long.MAX_VALUE, this);
                     }
                 }
             }

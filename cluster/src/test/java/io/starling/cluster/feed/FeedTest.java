@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,32 @@ class FeedTest {
             cut();
         }
         world.network().loss(0);
+        cutFor(150);
+
+        assertThat(checked).isGreaterThan(500);
+        assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready && !region.lost);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    /** Sources overlap while they change, and contents overtake changes or trail them. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void regionsMatchTheLedgerWhileLinksStallAndCopiesAreReplaced(long seed) {
+        start(seed);
+        for (int cut = 0; cut < 2_000; cut++) {
+            String ledger = LEDGERS.get(random.nextInt(LEDGERS.size()));
+            switch (random.nextInt(100)) {
+                case 0, 1, 2 -> onHost(() -> reader.onView(view()));
+                case 3, 4, 5 -> onHost(this::replaceRegion);
+                case 6, 7 -> world.network().lengthen(ledger, "host", World.millis(random.nextInt(400)));
+                case 8 -> world.network().cut(ledger, "host");
+                case 9, 10 -> shards.replace(random.nextInt(Shards.COUNT), snapshot + 1);
+                case 11, 12 -> mendLinks();
+                default -> {}
+            }
+            cut();
+        }
+        mendLinks();
         cutFor(150);
 
         assertThat(checked).isGreaterThan(500);
@@ -166,34 +193,47 @@ class FeedTest {
     }
 
     @Test
-    void aRegionIsLostWhenItsChangesAreForgotten() {
+    void aRegionLoadsAnewWhenItsChangesAreForgotten() {
         startWithRegion();
         world.network().isolate(List.of("host"));
         cutFor(1_200);
         world.network().heal();
         cutFor(150);
 
-        assertThat(regions.values()).singleElement().matches(region -> region.lost);
+        assertThat(regions.values()).singleElement().matches(region -> !region.lost);
+        assertThat(announced).isEqualTo(snapshot);
     }
 
     @Test
-    void aHostThatLostItsRegionsAsksForNoContentsAsOldAsThose() {
-        startWithRegion();
-        world.network().isolate(List.of("host"));
-        cutFor(1_200);
-        long healedAt = snapshot;
-        world.network().heal();
-        cutFor(150);
-        List<Long> asked = new ArrayList<>();
-        world.network().tap((from, to, message) -> {
-            message.getFeed().getSubscribe().getSinceList().forEach(since -> asked.add(since.getSnapshot()));
-            return message;
-        });
-        onHost(this::replaceRegion);
-        cutFor(20);
+    void aHostThatLacksOneShardLoadsOnlyThat() {
+        startWithOneSource(6_400);
+        putCars(6_400);
+        Held region = regions.get(lastId);
+        region.puts = 0;
 
-        assertThat(asked).isNotEmpty().allMatch(since -> since >= healedAt);
-        assertThat(regions.get(lastId).ready).isTrue();
+        shards.replace(7, snapshot + 1);
+        cutFor(5);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(region.lost).isFalse();
+        assertThat(region.puts).isEqualTo(6_400 / Shards.COUNT - 1);
+    }
+
+    @Test
+    void aLateHostGetsEachObjectOnce() {
+        startWithOneSource(5 * Shards.COUNT);
+        changesPerCut = 100;
+        cutFor(20);
+        world.network().isolate(List.of("host"));
+        cutFor(100);
+        changesPerCut = 0;
+        regions.get(lastId).puts = 0;
+
+        world.network().heal();
+        cutFor(100);
+
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(regions.get(lastId).puts).isBetween(1, 5 * Shards.COUNT);
     }
 
     @Test
@@ -352,15 +392,16 @@ class FeedTest {
     }
 
     @Test
-    void aRegionIsLostRatherThanSentMoreLabelsOfOneShardThanALedgerNodeCanHold() {
+    void aShardIsLoadedAnewRatherThanSentMoreLabelsOfOneShardThanALedgerNodeCanHold() {
         startWithOneSource(10_000 * Shards.COUNT);
         for (int slot = 0; slot < 10_000; slot++) {
             shards.put(withLongLabels(slot * Shards.COUNT, 0, slot));
         }
-        cutFor(5);
+        cutFor(100);
 
-        assertThat(regions.get(lastId).lost).isTrue();
-        assertThat(sentBytes).isLessThan(1 << 20);
+        assertThat(announced).isEqualTo(snapshot);
+        assertThat(regions.get(lastId).rows).hasSize(10_000);
+        assertThat(largestMessage).isLessThan(2 << 20);
     }
 
     @Test
@@ -389,11 +430,11 @@ class FeedTest {
         LEDGERS.forEach(ledger -> world.network().cut(ledger, "host"));
         world.node("host").pause();
         cutFor(100);
-        List<Long> behind = new ArrayList<>();
+        List<Long> slices = new ArrayList<>();
         List<String> subscribed = new ArrayList<>();
         world.network().tap((from, to, message) -> {
-            if (from.node().equals("a") && message.getFeed().getData().getBehind() != 0) {
-                behind.add(message.getFeed().getData().getBehind());
+            if (from.node().equals("a") && message.getFeed().getData().getSkipTo() != 0) {
+                slices.add(message.getFeed().getData().getSkipTo());
             } else if (message.getFeed().hasSubscribe()) {
                 subscribed.add(to.node());
             }
@@ -405,7 +446,7 @@ class FeedTest {
         cutFor(15);
 
         assertThat(announced).isEqualTo(snapshot);
-        assertThat(behind).hasSizeGreaterThan(2);
+        assertThat(slices).hasSizeGreaterThan(2);
         assertThat(subscribed).containsExactlyInAnyOrderElementsOf(LEDGERS);
     }
 
@@ -445,29 +486,26 @@ class FeedTest {
     @Test
     void aRegionKeepsNoLargeBufferOfRowsThatItHasApplied() {
         var queue = new RowQueue();
-        var piece = new Buffer();
-        var object = new ObjectState();
-        object.idBytes = new byte[8];
-        object.idLength = object.idBytes.length;
-        object.labels = ByteString.copyFrom(new byte[1 << 20]);
-        Rows.write(piece, object, 1, Rows.HAS_ID | Rows.HAS_LABELS);
+        byte[] rows = new byte[2 << 20];
         for (int i = 0; i < 8; i++) {
-            queue.at(1).add(piece.bytes, 0, piece.size);
+            assertThat(queue.add(RowQueue.Kind.CHANGES, 1, 1, rows, 0, rows.length).rows.bytes.length)
+                    .isLessThan(2 * rows.length);
         }
-        List<ObjectState> given = new ArrayList<>();
-        queue.apply(1, Long.MAX_VALUE, new RegionSink() {
-            @Override
-            public void put(ObjectState row) {
-                assertThat(row.idBytes.length).as("the buffer of one piece").isLessThan(2 << 20);
-                given.add(row);
-            }
+        while (queue.firstThrough(1) != null) {
+            queue.removeFirst();
+        }
 
-            @Override
-            public void remove(int key) {}
-        });
+        assertThat(queue.bytes()).isZero();
+        assertThat(queue.add(RowQueue.Kind.CHANGES, 2, 1, rows, 0, 1).rows.bytes.length)
+                .isLessThan(1 << 20);
+    }
 
-        assertThat(given).hasSize(8).allMatch(row -> row.idBytes.length == 0);
-        assertThat(queue.at(2).bytes.length).isLessThan(1 << 20);
+    private void putCars(int keys) {
+        for (int key = 0; key < keys; key++) {
+            shards.put(new Row(
+                    key, "id-" + key, key % 10, 0, snapshot, snapshot, ObjectState.NEVER, ByteString.EMPTY, true));
+        }
+        cut();
     }
 
     private void startWithoutChanges(int keys) {
@@ -522,7 +560,7 @@ class FeedTest {
             world.node(name).boot().spawn(Address.LEDGER, env -> {
                 FeedPublisher publisher = new FeedPublisher(env);
                 shards.attach(publisher, 0);
-                return (from, message) -> publisher.onMessage(from, message.getFeed());
+                return new FeedActor(publisher);
             });
         }
         world.node("host").boot().spawn(Address.FIRST_HOST, env -> {
@@ -540,6 +578,11 @@ class FeedTest {
                 }
             };
         });
+    }
+
+    private void mendLinks() {
+        world.network().heal();
+        LEDGERS.forEach(ledger -> world.network().lengthen(ledger, "host", 0));
     }
 
     private void onHost(Runnable task) {
@@ -604,8 +647,8 @@ class FeedTest {
             check(next);
         }
         for (Held region : regions.values()) {
-            while (loads && !region.ready && region.feed.canLoad(announced)) {
-                region.feed.load(announced, 10_000, region);
+            while (loads && region.feed.canLoad()) {
+                region.feed.load(10_000, region);
             }
         }
         reader.endTurn();
@@ -680,6 +723,11 @@ class FeedTest {
         @Override
         public void remove(int key) {
             rows.remove(key);
+        }
+
+        @Override
+        public void removeIf(IntPredicate key) {
+            rows.keySet().removeIf(key::test);
         }
     }
 }

@@ -10,7 +10,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
-import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedContents;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.RegionReport;
 import java.util.HashMap;
@@ -109,14 +109,15 @@ class CoarseMapTest {
 
         @Override
         public Envelope pass(Address from, Address to, Envelope message) {
-            if (!message.getFeed().hasData()) {
+            if (!message.getFeed().hasContents()) {
                 return message;
             }
             Envelope.Builder less = message.toBuilder();
-            FeedData.Builder data = less.getFeedBuilder().getDataBuilder().clearContents();
-            for (FeedRows rows : message.getFeed().getData().getContentsList()) {
+            FeedContents.Builder contents =
+                    less.getFeedBuilder().getContentsBuilder().clearRuns();
+            for (FeedRows rows : message.getFeed().getContents().getRunsList()) {
                 if (bytes.merge(rows.getRegion(), rows.getRows().size(), Integer::sum) < MOST_BYTES) {
-                    data.addContents(rows);
+                    contents.addRuns(rows);
                 }
             }
             return less.build();

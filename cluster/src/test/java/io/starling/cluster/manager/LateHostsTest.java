@@ -12,14 +12,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LateHostsTest {
     private CutNotice notice = CutNotice.getDefaultInstance();
 
-    @ParameterizedTest(name = "{0} ms late, for queries: {1}")
-    @CsvSource({"1000, false, true", "1000, true, false", "2500, true, true"})
-    void hostsHoldUpWritesForTheirRowsAndForTheirQueriesOnlyAtLast(long lateMillis, boolean queries, boolean holdsUp) {
+    @ParameterizedTest(name = "{3} of three hosts {0} ms late, for queries: {1}")
+    @CsvSource({"1000, false, true, 3", "1000, true, false, 3", "2500, true, false, 3", "1000, false, false, 1"})
+    void hostsHoldUpWritesForTheirRowsAndNeverForTheirQueries(
+            long lateMillis, boolean queries, boolean holdsUp, int hosts) {
         var cluster = new TestCluster(3);
         cluster.place(100, 10);
         cluster.world.network().tap((from, to, message) -> {
             notice = message.getCuts().hasNotice() ? message.getCuts().getNotice() : notice;
-            if (message.getReport().getHost().getSnapshot() == 0) {
+            if (message.getReport().getHost().getSnapshot() == 0
+                    || from.node().compareTo(TestCluster.name(hosts)) >= 0) {
                 return message;
             }
             Envelope.Builder late = message.toBuilder();

@@ -145,7 +145,7 @@ final class HostMemoryTest {
     }
 
     @Test
-    void aHostThatIsShortCountsTheRowsThatWaitForItsRegions() {
+    void aHostThatIsShortCountsTheRowsThatWaitForItsRegionsAndAppliesThem() {
         int heapBytes = 600_000;
         Rig rig = new Rig(5, 4_000, 4L << 30, heapBytes);
         NodeRoom room = rig.world.node("h0").room();
@@ -172,7 +172,7 @@ final class HostMemoryTest {
                             return rig.lostRegions > 0;
                         },
                         millis(3000)))
-                .isTrue();
+                .isFalse();
         assertThat(mostBytes[0]).isBetween(regionBytes, (long) (NodeMemory.DATA_SHARE * heapBytes));
     }
 

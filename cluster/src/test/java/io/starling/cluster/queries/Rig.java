@@ -9,6 +9,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Traffic;
+import io.starling.cluster.feed.FeedActor;
 import io.starling.cluster.feed.FeedPublisher;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.shards.Shards;
@@ -93,7 +94,7 @@ final class Rig {
         FeedPublisher[] publisher = new FeedPublisher[1];
         world.node(LEDGER).boot().spawn(Address.LEDGER, env -> {
             publisher[0] = new FeedPublisher(env);
-            return (from, message) -> publisher[0].onMessage(from, message.getFeed());
+            return new FeedActor(publisher[0]);
         });
         town.open(publisher[0], snapshot);
         gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes));

@@ -102,7 +102,7 @@ final class Wire {
             case FEED -> {
                 FeedData data = message.getFeed().getData();
                 scales.add(Cargo.CHANGES, data.getChanges().size());
-                for (FeedRows run : data.getContentsList()) {
+                for (FeedRows run : message.getFeed().getContents().getRunsList()) {
                     scales.add(Cargo.CONTENTS, run.getRows().size());
                     scales.add(Cargo.SCANNED_SHARDS, 1L << run.getShard());
                 }

@@ -104,11 +104,13 @@ final class ObjectHistory {
         }
     }
 
-    boolean hasSettled() {
-        return !settles.isEmpty();
+    long sinceLastSettle() {
+        return end - (settles.isEmpty() ? first : settles.getLong(settles.size() - 1));
     }
 
     void forgetAll() {
+        settles.clear();
+        oldest = 0;
         first = end;
     }
 

@@ -9,6 +9,7 @@ import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /** A region's objects: applies their reports to the table, and remembers what they were before. */
 public final class RegionObjects {
@@ -44,6 +45,7 @@ public final class RegionObjects {
     private final LongArrayFIFOQueue retired = new LongArrayFIFOQueue();
 
     private boolean logging;
+    private boolean settled;
     private int size;
 
     public RegionObjects(Box box) {
@@ -66,6 +68,15 @@ public final class RegionObjects {
     public void remove(int key) {
         pending.addRemoval(key);
         flushIfFull();
+    }
+
+    public void removeIf(IntPredicate key) {
+        flush();
+        for (int slot = 0; slot < table.slots(); slot++) {
+            if (table.isPresent(slot) && key.test(table.key(slot))) {
+                drop(slot);
+            }
+        }
     }
 
     /** Brings the table to the snapshot. */
@@ -92,8 +103,13 @@ public final class RegionObjects {
 
     public void onSettled(long snapshot) {
         log.clear();
-        history.onSettled(snapshot, (long) ENTRIES_PER_OBJECT * size + SPARE_ENTRIES);
+        history.onSettled(snapshot, mostEntries());
+        settled = true;
         freeRetired();
+    }
+
+    private long mostEntries() {
+        return (long) ENTRIES_PER_OBJECT * size + SPARE_ENTRIES;
     }
 
     private void flushIfFull() {
@@ -129,9 +145,11 @@ public final class RegionObjects {
         }
         pending.clear();
         log.readLatest();
-        if (!history.hasSettled()) {
+        if (!settled) {
             history.forgetAll();
             freeRetired();
+        } else if (history.sinceLastSettle() > mostEntries()) {
+            history.forgetAll(); // The next settle would, and a late region may be far from that.
         }
     }
 
