@@ -6,7 +6,7 @@ were rebuilt from it between two comparisons. Draining two nodes did that. So di
 The cause was that a clone counted as a whole copy once it had caught up, though it was no evidence of anything. Now a clone asks its peers to digest a step
 250 ms ahead, and asks again every 2 s until it is confirmed. Until then `status` and drains do not count it, and the manager drops no working copy for it.
 A copy that is silent or stuck can still be replaced, since it has nothing to compare. Otherwise a dead node would stay listed for ever.
-The first build never confirmed a clone whose link to the third copy was bad, which an existing test of drains caught. So a copy now passes its verdict on.
+The first build never confirmed a clone whose link to the third copy was bad, which two existing tests caught. So a copy now passes on both the ask and its verdict.
 
 | Option, not built | Why not |
 |---|---|

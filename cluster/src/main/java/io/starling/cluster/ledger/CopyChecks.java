@@ -125,12 +125,20 @@ final class CopyChecks {
         return (turn / Shards.COUNT + copy.shard) % rounds == 0;
     }
 
-    /** Of two clones that ask together, all copies go by the one that names the earlier snapshot. */
+    /**
+     * Of two clones that ask together, all copies go by the one that names the earlier snapshot. Each passes it on, since
+     * one link between them may be bad.
+     */
     void onAsk(ComparisonAsk ask) {
         ShardCopy copy = copies.get(ask.getShard());
-        if (copy != null && ask.getSnapshot() > copy.snapshot) {
-            Check check = checks.get(copy.shard);
-            check.asked = check.asked > copy.snapshot ? Math.min(check.asked, ask.getSnapshot()) : ask.getSnapshot();
+        if (copy == null || ask.getSnapshot() <= copy.snapshot) {
+            return;
+        }
+        Check check = checks.get(copy.shard);
+        if (check.asked <= copy.snapshot || ask.getSnapshot() < check.asked) {
+            check.asked = ask.getSnapshot();
+            copy.peers.forEach(
+                    peer -> Mail.toLedger(env, peer, LedgerMessage.newBuilder().setComparisonAsk(ask)));
         }
     }
 
@@ -179,13 +187,10 @@ final class CopyChecks {
                     && !copy.table.clonedFrom.isEmpty()
                     && check.making == null
                     && copy.snapshot - check.asked > NANOSECONDS.toMicros(UNDECIDED_NANOS)) {
-                ComparisonAsk ask = ComparisonAsk.newBuilder()
+                onAsk(ComparisonAsk.newBuilder()
                         .setShard(copy.shard)
                         .setSnapshot(Math.max(newestSnapshot, copy.snapshot) + TURN_MICROS)
-                        .build();
-                onAsk(ask);
-                copy.peers.forEach(peer ->
-                        Mail.toLedger(env, peer, LedgerMessage.newBuilder().setComparisonAsk(ask)));
+                        .build());
                 slots -= copy.table.slots();
             }
         }
