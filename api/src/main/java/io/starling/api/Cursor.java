@@ -36,12 +36,20 @@ public final class Cursor {
         return this;
     }
 
+    public Cursor open(Bytes range) {
+        return open(range.array(), range.from(), range.to());
+    }
+
     public byte[] bytes() {
         return bytes;
     }
 
     public int position() {
         return at;
+    }
+
+    public int remaining() {
+        return limit - at;
     }
 
     public boolean hasMore() {

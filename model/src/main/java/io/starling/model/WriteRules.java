@@ -66,11 +66,11 @@ public final class WriteRules {
         }
     }
 
-    public static void checkFixTime(WriteFields write, boolean live, long nowMillis) {
-        if (write.hasFixTime() && live) {
-            checkLiveFixTime(write.getFixTime(), nowMillis);
-        } else if (write.hasFixTime()) {
-            checkPastFixTime(write.getFixTime(), nowMillis);
+    public static void checkFixTime(long millis, boolean live, long nowMillis) {
+        if (live) {
+            checkLiveFixTime(millis, nowMillis);
+        } else {
+            checkPastFixTime(millis, nowMillis);
         }
     }
 
@@ -158,8 +158,12 @@ public final class WriteRules {
     }
 
     /** A time in seconds would fall in early 1970, and the object would expire at once without a word. */
+    static boolean isMillis(long millis) {
+        return millis >= 0 && (millis < 1_000_000_000L || millis >= EARLY_1970_MILLIS);
+    }
+
     private static void checkFixTime(long millis) {
-        if (millis < 0 || (millis >= 1_000_000_000L && millis < EARLY_1970_MILLIS)) {
+        if (!isMillis(millis)) {
             throw BadInput.of(
                     "fixTime must be in milliseconds since 1970, but is %d%s",
                     millis, millis < 0 ? "" : "; is that in seconds?");

@@ -1,6 +1,7 @@
 package io.starling.api.rows;
 
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Rows in memory, column by column. A cell is a number or {@link #ABSENT}. In a column of texts, the number is a range of
@@ -91,6 +92,13 @@ public final class Sheet {
         set(column, row, textFrom(start));
     }
 
+    /** Overwrites a text that the row has, with one that is no longer. */
+    public void shortenText(int column, int row, byte[] bytes, int length) {
+        long cell = columns[column][row];
+        System.arraycopy(bytes, 0, texts, textStart(cell), Objects.checkIndex(length, textLength(cell) + 1));
+        columns[column][row] = cell - textLength(cell) + length;
+    }
+
     /** Valid until a text is added. */
     public byte[] texts() {
         return texts;
@@ -112,13 +120,33 @@ public final class Sheet {
 
     /** Adds all rows of another sheet. */
     public void addAll(Sheet other) {
-        int first = add(other.rows);
-        long shift = (long) textBytes << Integer.SIZE;
-        appendText(other.texts, 0, other.textBytes);
+        copy(other, 0, other.rows, 0, other.textBytes);
+    }
+
+    /** Adds some that follow each other. It copies all texts that lie between theirs too. */
+    public void addAll(Sheet other, int from, int to) {
+        int textFrom = other.textBytes;
+        int textTo = 0;
+        for (long rest = other.used & Columns.TEXTS; rest != 0; rest &= rest - 1) {
+            long[] cells = other.columns[Long.numberOfTrailingZeros(rest)];
+            for (int row = from; row < to; row++) {
+                if (cells[row] != ABSENT) {
+                    textFrom = Math.min(textFrom, textStart(cells[row]));
+                    textTo = Math.max(textTo, textStart(cells[row]) + textLength(cells[row]));
+                }
+            }
+        }
+        copy(other, from, to, Math.min(textFrom, textTo), textTo);
+    }
+
+    private void copy(Sheet other, int from, int to, int textFrom, int textTo) {
+        int first = add(to - from);
+        long shift = ((long) textBytes - textFrom) << Integer.SIZE;
+        appendText(other.texts, textFrom, textTo - textFrom);
         for (long rest = other.used; rest != 0; rest &= rest - 1) {
             int column = Long.numberOfTrailingZeros(rest);
             long[] cells = writable(column);
-            System.arraycopy(other.columns[column], 0, cells, first, other.rows);
+            System.arraycopy(other.columns[column], from, cells, first, to - from);
             for (int row = Columns.has(Columns.TEXTS, column) ? first : rows; row < rows; row++) {
                 cells[row] += cells[row] == ABSENT ? 0 : shift;
             }

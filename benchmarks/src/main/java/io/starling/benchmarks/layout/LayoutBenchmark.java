@@ -77,7 +77,6 @@ public final class LayoutBenchmark implements Callable<Integer> {
     private void compareBatches(Reports reports, int rows) {
         System.out.printf("A node's part of a batch of %d%n", rows);
         List<Sheet> named = reports.batches(rows, Reports.Naming.ID);
-        trial.withRivals("0.5.0", new Format4Rows(), named);
         trial.withRivals("columns", columns(), named);
         List<Sheet> handled = reports.batches(rows, Reports.Naming.SLOT);
         trial.withRivals("columns, handles", new Columns(TagCoding.BOTH, Long.BYTES), handled);

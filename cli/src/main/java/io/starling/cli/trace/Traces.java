@@ -3,7 +3,6 @@ package io.starling.cli.trace;
 import io.starling.api.v1.WatchOp;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
-import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
@@ -85,7 +84,9 @@ public final class Traces {
         double atMs;
         if (line instanceof Line.Writing writing) {
             WriteRules.check(writing.write());
-            WriteRules.checkFixTime(WriteFields.of(writing.write()), live, System.currentTimeMillis());
+            if (writing.write().hasFixTime()) {
+                WriteRules.checkFixTime(writing.write().getFixTime(), live, System.currentTimeMillis());
+            }
             atMs = writing.atMs();
         } else if (line instanceof Line.Watching watching) {
             WatchOp op = watching.op();

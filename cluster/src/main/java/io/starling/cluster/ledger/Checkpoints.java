@@ -15,10 +15,10 @@ import java.util.function.Supplier;
 /** Saves the copies in turn, and deletes the segments of the shared log that nobody needs any more. */
 final class Checkpoints {
     /**
-     * The log keeps this multiple of the tables' size, and its spare and partly needed segments take as much as the tables
+     * The log keeps this multiple of the checkpoints' size, and its spare and partly needed segments take as much as those
      * once more. More means less writing, and a slower restart.
      */
-    private static final int LOG_BYTES_PER_TABLE_BYTE = 3;
+    private static final int LOG_BYTES_PER_SAVED_BYTE = 3;
 
     private static final long LEAST_GAP_BYTES = 4 << 10;
     private static final int LEAST_GAP_BLOCKS = 32;
@@ -32,7 +32,6 @@ final class Checkpoints {
     private final DoubleConsumer seconds;
     private final CheckpointWriter ownWriter;
     private final CheckpointWriter imageWriter;
-    private final byte[] scratch = new byte[TableImage.SCRATCH_BYTES];
 
     private int saving;
     private long dueBytes = LEAST_GAP_BYTES;
@@ -63,11 +62,10 @@ final class Checkpoints {
         }
         if (oldest != null) {
             long gapBytes = Math.max(
-                            LEAST_GAP_BYTES,
-                            (long) LEAST_GAP_BLOCKS * env.disk().blockBytes())
-                    + LOG_BYTES_PER_TABLE_BYTE * oldest.table.bytes();
+                    LEAST_GAP_BYTES, (long) LEAST_GAP_BLOCKS * env.disk().blockBytes());
             // What a burst has logged beyond the due point stays owed, up to one round of all copies.
-            dueBytes = Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes) + gapBytes;
+            dueBytes =
+                    Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes - copies.tableBytes()) + gapBytes;
             new Saving(oldest).writeSlice();
         }
     }
@@ -146,7 +144,9 @@ final class Checkpoints {
         void writeSlice() {
             boolean hasRoom = true;
             while (hasRoom && nextPart < image.partCount()) {
-                hasRoom = ownWriter.add(image.part(nextPart++, () -> scratch));
+                ImagePart part = image.part(nextPart++);
+                dueBytes += (long) LOG_BYTES_PER_SAVED_BYTE * part.getSerializedSize();
+                hasRoom = ownWriter.add(part);
             }
             if (nextPart < image.partCount()) {
                 lane.submit(ownWriter::writeSlice, this::onSliceWritten);

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger;
 
+import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Step;
@@ -9,7 +11,8 @@ import java.util.OptionalInt;
 
 /** A step in the backlog, with those of its batches that are here. */
 final class KnownStep {
-    private static final int BYTES_PER_DEAR_ROW = 64 * Row.REPORTS_PER_DEAR_ROW;
+    private static final int BYTES_PER_ROW = 64;
+    private static final int BYTES_PER_DEAR_ROW = BYTES_PER_ROW * Row.REPORTS_PER_DEAR_ROW;
 
     final Step step;
 
@@ -44,7 +47,11 @@ final class KnownStep {
     long work(int shard) {
         long bytes = 0;
         for (int i = 0; i < batches.size(); i++) {
-            bytes += batches.get(i).entry(shard).size();
+            ByteString entry = batches.get(i).entry(shard);
+            bytes += entry.size()
+                    + (batches.get(i).format < BatchLegend.FIRST_FORMAT
+                            ? 0L
+                            : (long) BYTES_PER_ROW * BatchLegend.rows(entry));
             bytes += Integer.toUnsignedLong(batches.get(i).dearRows) * BYTES_PER_DEAR_ROW / Shards.COUNT;
         }
         return bytes;

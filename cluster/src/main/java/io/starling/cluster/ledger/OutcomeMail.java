@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger;
 
-import com.google.protobuf.ByteString;
 import io.starling.api.v1.FenceResult;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Tells the gateways what became of their rows. Every copy does, and a gateway takes the first answer. */
 final class OutcomeMail {
@@ -51,12 +51,12 @@ final class OutcomeMail {
     }
 
     /** One shard's part of a batch has applied, with these results for the rows that were not simply applied. */
-    void add(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {
+    void add(StoredBatch batch, int shard, long snapshot, @Nullable ShardExceptions exceptions) {
         BatchOutcome.Builder outcome = untold(batch, snapshot);
         outcome.setShards(outcome.getShards() | Masks.of(shard));
-        if (!exceptions.isEmpty()) {
-            outcome.addExceptions(ShardExceptions.newBuilder().setShard(shard).setRows(exceptions));
-            bytes += exceptions.size();
+        if (exceptions != null) {
+            outcome.addExceptions(exceptions);
+            bytes += exceptions.getSerializedSize();
         }
         if (bytes >= Mail.ENOUGH_BYTES) {
             send();

@@ -2,11 +2,13 @@ package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.ledger.catalog.Catalog;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Entries;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.wire.EventRecord;
+import io.starling.cluster.wire.ShardExceptions;
 import io.starling.cluster.wire.Step;
 import io.starling.model.Invariant;
 import java.util.ArrayList;
@@ -69,10 +71,14 @@ final class ShardCopy {
     /**
      * Takes the next step, whose common rows the catalog has applied.
      *
-     * @param onRows gets, for each batch with rows for the shard, the encoded results of those that were not simply applied
+     * @param onRows gets, for each batch with rows for the shard, the results of those that were not simply applied
      * @return the number of rows
      */
-    int take(KnownStep known, Catalog catalog, Applier applier, BiConsumer<StoredBatch, ByteString> onRows) {
+    int take(
+            KnownStep known,
+            Catalog catalog,
+            Applier applier,
+            BiConsumer<StoredBatch, @Nullable ShardExceptions> onRows) {
         Step next = known.step;
         Invariant.check(
                 next.getNumber() == step + 1 && next.getSnapshot() > snapshot,
@@ -115,7 +121,8 @@ final class ShardCopy {
         stored = NONE;
     }
 
-    private record OwnEntries(int shard, List<StoredBatch> batches, BiConsumer<StoredBatch, ByteString> onRows)
+    private record OwnEntries(
+            int shard, List<StoredBatch> batches, BiConsumer<StoredBatch, @Nullable ShardExceptions> onRows)
             implements Entries {
         @Override
         public int count() {
@@ -125,6 +132,11 @@ final class ShardCopy {
         @Override
         public ByteString rows(int entry) {
             return batches.get(entry).entry(shard);
+        }
+
+        @Override
+        public BatchLegend legend(int entry) {
+            return batches.get(entry).legend;
         }
 
         @Override
@@ -143,7 +155,7 @@ final class ShardCopy {
         }
 
         @Override
-        public void onApplied(int entry, ByteString exceptions) {
+        public void onApplied(int entry, @Nullable ShardExceptions exceptions) {
             onRows.accept(batches.get(entry), exceptions);
         }
     }

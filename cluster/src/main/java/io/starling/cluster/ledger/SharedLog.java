@@ -198,6 +198,6 @@ final class SharedLog {
     private boolean isSegmentFull() {
         return segmentBytes >= MOST_SEGMENT_BYTES
                 || (syncStartNanos - segmentStartNanos >= LEAST_SEGMENT_NANOS
-                        && segmentBytes >= LEAST_SEGMENT_BYTES + copies.tableBytes() / 4);
+                        && segmentBytes >= LEAST_SEGMENT_BYTES + copies.tableBytes() / 10);
     }
 }

@@ -1,15 +1,16 @@
 package io.starling.cluster.ledger;
 
-import com.google.protobuf.ByteString;
 import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.table.Applier;
+import io.starling.cluster.wire.ShardExceptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the copies through the steps that they have all batches for. It visits them in rounds, so that none starves on a
@@ -47,7 +48,11 @@ final class Stepper {
     /** The steps that one copy takes in one slice. */
     private record Job(ShardCopy copy, List<KnownStep> steps) {}
 
-    private record Applied(StoredBatch batch, int shard, long snapshot, ByteString exceptions) {}
+    private record Applied(
+            StoredBatch batch,
+            int shard,
+            long snapshot,
+            @Nullable ShardExceptions exceptions) {}
 
     Stepper(
             Env env,

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -28,6 +29,7 @@ final class StoredBatch {
     final int limit;
     final int dearRows;
     final List<CommonRow> common;
+    final BatchLegend legend;
     final @Nullable RowDictionary dictionary;
 
     /** The shards whose rows are here, if only to know that there are none. */
@@ -59,7 +61,8 @@ final class StoredBatch {
         common = part.getCommonList();
         common.forEach(row -> bytes += OVERHEAD_BYTES + row.getSerializedSize());
         dictionary = part.getDictionary().isEmpty() ? null : new RowDictionary(part.getDictionary());
-        bytes += part.getDictionary().size();
+        legend = new BatchLegend(part.getLegend());
+        bytes += part.getDictionary().size() + 2L * part.getLegend().size();
     }
 
     /** Takes the part's shards that are new, and returns whether there were any. */
@@ -88,6 +91,7 @@ final class StoredBatch {
                 .setGateway(gateway)
                 .setFormat(format)
                 .setLimit(limit)
+                .setLegend(legend.encoded())
                 .setDictionary(dictionary == null ? ByteString.EMPTY : dictionary.encoded())
                 .setDearRows(dearRows)
                 .addAllCommon(common)

@@ -3,10 +3,17 @@ package io.starling.cluster.port;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
+import java.util.Objects;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link WriteRequest}. Its writes are only counted here, so that a request that is refused costs little. */
 public final class Writes {
@@ -30,6 +37,12 @@ public final class Writes {
     private Stamp stamp = Stamp.NONE;
     private boolean wantsTime;
 
+    /** Only a packed request has one. Its run lies in the range that follows. */
+    private @Nullable Legend legend;
+
+    private int runStart;
+    private int runEnd;
+
     /** Throws {@link Cursor.Broken} if the bytes do not divide into entries and known fields. */
     public Writes(byte[] bytes, int length) {
         this.bytes = bytes;
@@ -37,9 +50,7 @@ public final class Writes {
         for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
             if (isEntry(field)) {
                 count++;
-                startsWithAdminOp |= field.end() - field.start() > 1
-                        && bytes[field.start()] == OP_TAG
-                        && needsAdmin(bytes[field.start() + 1]);
+                noteOp(bytes, field.start(), field.end());
             } else if (field.number() == WriteRequest.NUMBER_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 number = field.value();
@@ -57,11 +68,40 @@ public final class Writes {
             } else if (field.number() == WriteRequest.DEADLINE_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_FIXED64) {
                 stamp = new Stamp(stamp.sentMs(), field.value());
+            } else if (field.number() == WriteRequest.PACKED_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_LENGTH_DELIMITED
+                    && legend == null) {
+                Cursor in = new Cursor().open(bytes, field.start(), field.end());
+                legend = Legend.read(in, WriteRows.COLUMNS);
+                runStart = in.position();
+                runEnd = field.end();
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
             }
         }
+        if (legend != null) {
+            countPacked();
+        }
+    }
+
+    private void countPacked() {
+        long rows = run().varint();
+        if (count > 0) {
+            throw new Cursor.Broken("it has both writes and packed");
+        } else if (rows < 0 || rows > WriteRows.MOST_ROWS) {
+            throw new Cursor.Broken("packed has over " + WriteRows.MOST_ROWS + " rows");
+        }
+        count = (int) rows;
+    }
+
+    private Cursor run() {
+        return new Cursor().open(bytes, runStart, runEnd);
+    }
+
+    /** For {@link #unpack}. */
+    public static RunReader newReader() {
+        return new RunReader(WriteRows.MOST_ROWS, WriteRows.MOST_TEXT_BYTES);
     }
 
     public static Writes of(WriteRequest request) {
@@ -119,11 +159,49 @@ public final class Writes {
         return length;
     }
 
+    public boolean isPacked() {
+        return legend != null;
+    }
+
+    /** Puts a packed request's rows into an empty sheet, unchecked. Throws {@link BadInput} if they cannot be told apart. */
+    public void unpack(RunReader reader, Sheet sheet) {
+        try {
+            Cursor in = run();
+            reader.read(Objects.requireNonNull(legend), in, sheet);
+            if (in.hasMore()) {
+                sheet.clear();
+                throw new Cursor.Broken("bytes follow its run");
+            }
+        } catch (Cursor.Broken broken) {
+            throw BadInput.of("packed cannot be read: %s", String.valueOf(broken.getMessage()));
+        }
+    }
+
+    /** For a packed request it gives only the writes that are spelled out, which all but reports and removals must be. */
     public void forEach(Reader reader) {
+        if (legend != null && legend.has(Columns.PAYLOAD)) {
+            forEachOther(reader);
+        }
         int index = 0;
         for (Fields field = new Fields(bytes, 0, length); field.next(); ) {
             if (isEntry(field)) {
                 reader.read(index++, bytes, field.start(), field.end());
+            }
+        }
+    }
+
+    private void forEachOther(Reader reader) {
+        var sheet = new Sheet();
+        try {
+            unpack(newReader(), sheet);
+        } catch (BadInput allInvalid) {
+            return;
+        }
+        for (int row = 0; row < count; row++) {
+            long write = sheet.get(Columns.PAYLOAD, row, 0);
+            if (sheet.get(Columns.KIND, row) == WriteRows.OTHER) {
+                reader.read(
+                        row, sheet.texts(), Sheet.textStart(write), Sheet.textStart(write) + Sheet.textLength(write));
             }
         }
     }
@@ -158,7 +236,14 @@ public final class Writes {
      */
     public boolean restrict() {
         restricted = true;
+        if (isPacked()) {
+            forEach((index, entry, from, to) -> noteOp(entry, from, to));
+        }
         return startsWithAdminOp;
+    }
+
+    private void noteOp(byte[] entry, int from, int to) {
+        startsWithAdminOp |= to - from > 1 && entry[from] == OP_TAG && needsAdmin(entry[from + 1]);
     }
 
     /** Whoever reads the writes must ask for each. Throws {@link BadInput}. */

@@ -2,85 +2,162 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.RunWriter;
+import io.starling.api.rows.Sheet;
+import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.rows.RowShortener;
+import io.starling.cluster.ledger.rows.BatchLegend;
+import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
+import java.util.function.DoubleConsumer;
+import java.util.function.LongSupplier;
 
-/** Lays one batch after another out by shard, in arrays that it uses again, and shortens the rows where that pays. */
+/** Encodes one batch after another, as {@link BatchLegend} describes. A report goes with a handle wherever there is a hint. */
 final class BatchEncoder {
-    /** Shortening costs every copy time, which only long rows earn back. */
-    private static final int LEAST_ROW_BYTES = 80;
+    /** A hint is renewed at this age and not at every use, which would cost a second look at it each time. */
+    private static final int RENEWED_AFTER_PERIODS = 3;
 
-    private static final int LEAST_ROWS = 8;
-    private static final int MOST_SHORT_PERCENT = 80;
+    private final Hints hints;
+    private final long seed;
+    private final LongSupplier newestSnapshot;
+    private final DoubleConsumer handlesCounter;
+    private final DoubleConsumer bytesCounter;
+    private final DoubleConsumer hintBytesGauge;
 
-    /** After a batch that had too little in common, so many are not tried. */
-    private static final int RESTING_BATCHES = 32;
+    private Sheet sheet = new Sheet();
+    private RunWriter writer = new RunWriter();
 
-    /** For each shard, its rows. Like the dictionary, which is empty if they are whole, valid until the next batch. */
-    private final ByteString[] entries = new ByteString[Shards.COUNT];
-
-    private ByteString dictionary = ByteString.EMPTY;
+    /** The sheet's rows by shard. Shard {@code s} has those from {@code starts[s]} up to the next. */
+    private int[] order = {};
 
     private final int[] starts = new int[Shards.COUNT + 1];
-    private final RowShortener shortener = new RowShortener();
-    private byte[] rows = {};
-    private int resting;
+    private final long[] checks = new long[Shards.COUNT];
+    private long shardsWithHandles;
+    private int handles;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
+    private int touched;
+
+    /** Takes the seed with which the rows were packed. */
+    BatchEncoder(Env env, long seed, LongSupplier newestSnapshot) {
+        this.seed = seed;
+        this.newestSnapshot = newestSnapshot;
+        hints = new Hints(env.room());
+        handlesCounter =
+                env.meters().counter("writes_by_handle_total", "Reports that went to the ledger without their id.");
+        bytesCounter =
+                env.meters().counter("write_batch_bytes_total", "The size of this gateway's batches, for one copy.");
+        hintBytesGauge = env.meters().gauge("write_hint_bytes", "The memory in which this gateway keeps handles.");
+    }
 
     /** Takes the rows in the order in which they apply. They are free again afterwards. */
-    EncodedBatch encode(List<SortedRows> requests) {
-        long count = requests.stream().mapToLong(SortedRows::count).sum();
-        int bytes = requests.stream().mapToInt(SortedRows::bytes).sum();
-        resting = Math.max(0, resting - 1);
-        boolean tries = resting == 0 && count >= LEAST_ROWS && bytes >= count * LEAST_ROW_BYTES;
-        int[] counts = new int[Shards.COUNT];
-        layOut(requests, bytes, tries, counts);
-        if (tries && 100L * shortener.bytes() > (long) MOST_SHORT_PERCENT * bytes) {
-            resting = RESTING_BATCHES;
-            takeRows(false);
+    EncodedBatch encode(List<SortedRows> pieces) {
+        long forgetting = 0;
+        int dearRows = 0;
+        for (SortedRows piece : pieces) {
+            sheet.addAll(piece.sheet());
+            forgetting |= piece.forgettingShards();
+            dearRows += piece.dearRows();
         }
-        ByteString[] kept = Arrays.stream(entries).map(BatchEncoder::copy).toArray(ByteString[]::new);
+        order = order.length >= sheet.rows() ? order : new int[2 * sheet.rows()];
+        shardsWithHandles = 0;
+        handles = 0;
+        long now = newestSnapshot.getAsLong();
+        Masks.forEach(forgetting, shard -> hints.onForgetting(shard, now));
+        var awaited = new AwaitedHints(hints);
+        pieces.forEach(this::fetchHints);
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            // A forget could free a slot after its entry has been checked.
+            long voidThrough = Masks.has(forgetting, shard) ? Long.MAX_VALUE : hints.voidThrough(shard, now);
+            gather(pieces, shard, voidThrough, HintTable.periodOf(now) - RENEWED_AFTER_PERIODS, awaited);
+        }
+        EncodedBatch batch = write(dearRows, awaited);
+        handlesCounter.accept(handles);
+        bytesCounter.accept(batch.bytes(Masks.ALL));
+        hintBytesGauge.accept((double) hints.bytes());
+        sheet.clear();
+        if (sheet.capacityBytes() > 8 * Mail.ENOUGH_BYTES) {
+            sheet = new Sheet();
+            writer = new RunWriter();
+        }
+        return batch;
+    }
+
+    /** Its loop is so tight that the misses overlap. */
+    private void fetchHints(SortedRows piece) {
+        int sum = 0;
+        for (int place = 0; place < piece.writes(); place++) {
+            sum += hints.of(piece.anyShard(place)).touch(piece.key(place));
+        }
+        touched = sum;
+    }
+
+    /** Lists the shard's rows, and swaps their ids for handles. */
+    private void gather(
+            List<SortedRows> pieces, int shard, long voidThrough, long renewedThrough, AwaitedHints awaited) {
+        HintTable table = hints.of(shard);
+        int end = starts[shard];
+        int handlesBefore = handles;
+        long check = 0;
+        for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
+            SortedRows piece = pieces.get(i);
+            for (int row = 0, count = piece.count(shard); row < count; row++, end++) {
+                int place = piece.place(shard, row);
+                order[end] = first + place;
+                long key = piece.key(place);
+                int hint = key == SortedRows.NO_KEY ? HintTable.NONE : table.find(key);
+                if (hint != HintTable.NONE && table.period(hint) > voidThrough) {
+                    sheet.set(Columns.HANDLE, first + place, HintTable.slot(hint));
+                    sheet.set(Columns.ID, first + place, Sheet.ABSENT);
+                    check = Handles.extend(check, piece.print(place));
+                    handles++;
+                    if (table.period(hint) <= renewedThrough) {
+                        awaited.add(key, end - starts[shard], HintTable.slot(hint));
+                    }
+                } else if (key != SortedRows.NO_KEY) {
+                    awaited.add(key, end - starts[shard], AwaitedHints.TO_BE_TOLD);
+                }
+            }
+        }
+        awaited.endShard(shard);
+        starts[shard + 1] = end;
+        checks[shard] = check;
+        shardsWithHandles |= handles == handlesBefore ? 0 : Masks.of(shard);
+    }
+
+    private EncodedBatch write(int dearRows, AwaitedHints awaited) {
+        int legendBytes = writer.encode(sheet).legendBytes() + (handles == 0 ? 0 : Long.BYTES);
+        int size = legendBytes + Long.bitCount(shardsWithHandles) * Long.BYTES;
+        int[] rows = new int[Shards.COUNT];
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            rows[shard] = starts[shard + 1] - starts[shard];
+            size += rows[shard] == 0 ? 0 : writer.runBytes(order, starts[shard], starts[shard + 1]);
+        }
+        byte[] bytes = new byte[size];
+        ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        out.position(writer.writeLegend(bytes, 0));
+        if (handles > 0) {
+            out.putLong(seed);
+        }
+        var entries = new ByteString[Shards.COUNT];
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            int from = out.position();
+            if (rows[shard] > 0) {
+                out.position(writer.writeRun(order, starts[shard], starts[shard + 1], bytes, from));
+            }
+            if (Masks.has(shardsWithHandles, shard)) {
+                out.putLong(checks[shard]);
+            }
+            entries[shard] = rows[shard] == 0
+                    ? ByteString.EMPTY
+                    : UnsafeByteOperations.unsafeWrap(bytes, from, out.position() - from);
+        }
         return new EncodedBatch(
-                copy(dictionary),
-                kept,
-                counts,
-                requests.stream().mapToInt(SortedRows::dearRows).sum());
-    }
-
-    private static ByteString copy(ByteString view) {
-        return view.isEmpty() ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(view.toByteArray());
-    }
-
-    private void layOut(List<SortedRows> requests, int bytes, boolean shortened, int[] counts) {
-        rows = rows.length < bytes || rows.length > 4 * Mail.ENOUGH_BYTES ? new byte[bytes + bytes / 4] : rows;
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            int end = starts[shard];
-            for (int i = 0; i < requests.size(); i++) {
-                end = requests.get(i).copyTo(shard, rows, end);
-                counts[shard] += requests.get(i).count(shard);
-            }
-            starts[shard + 1] = end;
-        }
-        takeRows(shortened);
-    }
-
-    private void takeRows(boolean shortened) {
-        if (shortened) {
-            shortener.begin(starts[Shards.COUNT]);
-        }
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            int from = starts[shard];
-            int to = starts[shard + 1];
-            if (from == to) {
-                entries[shard] = ByteString.EMPTY;
-            } else {
-                entries[shard] = shortened
-                        ? shortener.add(rows, from, to)
-                        : UnsafeByteOperations.unsafeWrap(rows, from, to - from);
-            }
-        }
-        dictionary = shortened ? shortener.dictionary() : ByteString.EMPTY;
+                UnsafeByteOperations.unsafeWrap(bytes, 0, legendBytes), entries, rows, dearRows, awaited);
     }
 }

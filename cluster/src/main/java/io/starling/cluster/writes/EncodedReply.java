@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Varints;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
@@ -30,6 +31,7 @@ public final class EncodedReply {
 
     private final int count;
     private final boolean brief;
+    private final boolean packed;
     private final Copies copies;
     private final LongSupplier time;
     private final WriteReply.Builder rest;
@@ -50,7 +52,10 @@ public final class EncodedReply {
         copies = request.copies();
         count = request.count();
         brief = request.wantsBriefReply();
-        rest = WriteReply.newBuilder().setNumber(request.number());
+        packed = request.isPacked();
+        rest = WriteReply.newBuilder()
+                .setNumber(request.number())
+                .setPacking(count == 0 && request.wantsTime() ? WriteRows.PACKING : 0);
     }
 
     /** The reply to a request that was not let in. Its writes are not checked, so that a refusal costs little. */
@@ -110,13 +115,37 @@ public final class EncodedReply {
             return rest.setAllAppliedAt(commonSnapshot).build().toByteString();
         }
         details.sort(Comparator.comparingInt(WriteDetail::getIndex));
-        byte[] encoded = rest.addAllDetails(details).build().toByteArray();
+        rest.addAllDetails(details);
+        if (packed) {
+            return grouped();
+        }
+        byte[] encoded = rest.build().toByteArray();
         byte[] bytes = lists();
         int restAt = snapshotsAt + count * Long.BYTES;
         int length = restAt + encoded.length;
         byte[] whole = length <= bytes.length ? bytes : Arrays.copyOf(bytes, length);
         System.arraycopy(encoded, 0, whole, restAt, encoded.length);
         return UnsafeByteOperations.unsafeWrap(whole, 0, length);
+    }
+
+    private ByteString grouped() {
+        byte[] bytes = lists();
+        for (int from = 0, to = 0; from < count; from = to) {
+            long snapshot = snapshotOf(bytes, from);
+            while (to < count
+                    && bytes[outcomesAt + to] == bytes[outcomesAt + from]
+                    && snapshotOf(bytes, to) == snapshot) {
+                to++;
+            }
+            rest.addOutcomesValue(bytes[outcomesAt + from])
+                    .addSnapshots(snapshot)
+                    .addRepeats(to - from);
+        }
+        return rest.build().toByteString();
+    }
+
+    private long snapshotOf(byte[] bytes, int index) {
+        return (long) LONG.get(bytes, snapshotsAt + index * Long.BYTES);
     }
 
     /** Another copy of a write that failed here may have applied, or may do so at any time. */

@@ -42,7 +42,7 @@ final class GatewayLog {
     private final SnapshotTimes times;
     private final LongSupplier followingRoundNanos;
     private final DoubleConsumer gatherSeconds;
-    private final BatchEncoder encoder = new BatchEncoder();
+    private final BatchEncoder encoder;
     private final LoadWindow window = new LoadWindow();
     private final Congestion congestion = new Congestion();
     private final ArrayDeque<PackedRequest> live = new ArrayDeque<>();
@@ -62,13 +62,15 @@ final class GatewayLog {
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    GatewayLog(Env env, ShardMap shardMap, SnapshotTimes times, LongSupplier followingRoundNanos) {
+    GatewayLog(
+            Env env, ShardMap shardMap, SnapshotTimes times, BatchEncoder encoder, LongSupplier followingRoundNanos) {
         this.followingRoundNanos = followingRoundNanos;
         gatherSeconds = env.meters()
                 .histogram("stage_gather_seconds", "Time from a request's arrival until its batch was sent.");
         this.env = env;
         this.shardMap = shardMap;
         this.times = times;
+        this.encoder = encoder;
     }
 
     boolean isIdle() {

@@ -67,6 +67,12 @@ final class MissingWrites {
      * now. But if the ledger had it all already, the sender has found a quicker way.
      */
     void onSettled(PackedRequest request, long nowNanos) {
+        if (request.isLive() && request.staleShards != 0) {
+            sieve.add(
+                    request.rows.pick(Sample.ALL, request.staleShards),
+                    request.sentNanos + Debts.GRACE_NANOS,
+                    lapseNanos(nowNanos));
+        }
         long wayNanos = request.arrival.earliestNanos() - request.sentNanos;
         if (request.isLive() && wayNanos > Stamp.LATE_NANOS && request.broughtNews()) {
             long forNanos = Math.min(wayNanos, Debts.GIVEN_UP_NANOS) + Debts.GRACE_NANOS;

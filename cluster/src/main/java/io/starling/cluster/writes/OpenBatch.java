@@ -83,6 +83,7 @@ final class OpenBatch {
 
     /** Returns whether that was the last word needed, and the requests have had their replies. */
     boolean onOutcome(BatchOutcome outcome) {
+        encoded.onOutcome(outcome);
         for (ShardExceptions ofShard : outcome.getExceptionsList()) {
             if (Shards.isValid(ofShard.getShard()) && !Masks.has(answered, ofShard.getShard())) {
                 exceptions.add(ofShard);

@@ -6,6 +6,7 @@ import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.shards.Masks;
 import io.starling.model.Invariant;
 import java.util.function.Consumer;
 
@@ -24,6 +25,9 @@ final class PackedRequest {
 
     /** Whether all its writes are debts already. */
     boolean owed;
+
+    /** Those whose rows the ledger has refused for a wrong handle. */
+    long staleShards;
 
     private final EncodedReply outcomes;
     private final Listener listener;
@@ -90,10 +94,13 @@ final class PackedRequest {
     void except(int shard, int row, RowResult result) {
         int index = rows.write(shard, row);
         refusedRows += result.outcome == Outcome.REFUSED ? 1 : 0;
+        staleShards |= result.isStale() ? Masks.of(shard) : 0;
         newRows -= result.outcome == Outcome.APPLIED && result.snapshot == committedAt ? 0 : 1;
         outcomes.set(index, result.outcome.getNumber(), result.snapshot);
         if (result.hasDetail()) {
             outcomes.add(result.detail().setIndex(index));
+        } else if (result.isStale()) {
+            outcomes.setFailure(RowResult.WHY_STALE, 1);
         } else if (result.outcome == Outcome.REFUSED) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
         } else if (result.outcome == Outcome.UNKNOWN) {

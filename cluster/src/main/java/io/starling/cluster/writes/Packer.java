@@ -1,39 +1,43 @@
 package io.starling.cluster.writes;
 
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
+import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.model.BadInput;
 import io.starling.model.ClockGap;
+import io.starling.model.PackedWrites;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Checks one request's writes after another's, and turns them into rows. */
 final class Packer {
-    private static final byte INVALID = -1;
-    private static final int USUAL_ROWS = 1000;
-
-    private final RowWriter rows = new RowWriter(USUAL_ROWS);
+    private final RowWriter rows = new RowWriter();
     private final WriteFields write = new WriteFields();
+    private final PackedWrites packed = new PackedWrites();
+    private final RunReader reader = Writes.newReader();
+    private final long seed;
+    private Sheet sheet = new Sheet();
 
-    /** For each write, its shard or {@link #INVALID}. */
-    private byte[] shards = new byte[0];
-
-    /** Write {@code i} has the bytes from {@code ends[i]} to {@code ends[i + 1]}. */
-    private int[] ends = new int[1];
-
-    /** The write with which the present piece begins. */
-    private int first;
+    /** Takes the seed of {@link Handles#print}. */
+    Packer(long seed) {
+        this.seed = seed;
+    }
 
     /** What it keeps alive, which includes the last request. */
     int capacity() {
-        return rows.bytes().length + write.bytes().length;
+        return sheet.capacityBytes() + write.bytes().length;
     }
 
     /**
@@ -48,45 +52,97 @@ final class Packer {
             Packers.Bounds bounds,
             IntFunction<SortedRows> blank,
             EncodedReply reply) {
-        List<SortedRows> pieces = new ArrayList<>(1);
-        first = 0;
-        if (shards.length < request.count()) {
-            shards = new byte[request.count()];
-            ends = new int[request.count() + 1];
-        }
-        rows.clear();
-        request.forEach((index, bytes, from, to) -> {
-            if (index - first + rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1) >= bounds.rows()
-                    || rows.size() >= bounds.bytes()) {
-                pieces.add(finish(index, blank));
-            }
+        sheet.clear();
+        Writes.Reader spelled = (index, bytes, from, to) -> {
             try {
                 request.checkAllowed(write.read(bytes, from, to).getOpValue());
                 WriteRules.check(write);
                 if (write.hasFixTime()) {
-                    long shift = ClockGap.shiftMillis(write.getFixTime(), cut.getSnapshot(), cut.getClockGapMicros());
-                    WriteRules.checkFixTime(write, live, cut.getSnapshot() / 1000 - shift);
+                    checkFixTime(write.getFixTime(), live, cut);
                 }
-                shards[index - first] = (byte) rows.add(write);
+                rows.set(sheet, index, write);
                 if (write.hasMark()) {
                     reply.onMark(index);
                 }
             } catch (BadInput bad) {
-                shards[index - first] = INVALID;
-                reply.set(index, Outcome.INVALID_VALUE, 0);
-                reply.add(WriteDetail.newBuilder().setIndex(index).setError(bad.getMessage()));
+                reject(index, bad, reply);
             }
-            ends[index - first + 1] = rows.size();
-        });
-        pieces.add(finish(request.count(), blank));
+        };
+        if (request.isPacked()) {
+            readPacked(request, live, cut, spelled, reply);
+        } else {
+            sheet.add(request.count());
+            request.forEach(spelled);
+        }
+        return cut(bounds, blank);
+    }
+
+    private void readPacked(Writes request, boolean live, CutNotice cut, Writes.Reader spelled, EncodedReply reply) {
+        try {
+            request.unpack(reader, sheet);
+        } catch (BadInput bad) {
+            sheet.add(request.count());
+            IntStream.range(0, request.count()).forEach(index -> reject(index, bad, reply));
+            return;
+        }
+        for (int index = 0; index < sheet.rows(); index++) {
+            if (packed.isPlain(sheet, index)) {
+                adopt(index, live, cut, reply);
+            } else {
+                byte[] bytes = WriteRows.spell(sheet, index).toByteArray();
+                sheet.erase(index, index + 1);
+                spelled.read(index, bytes, 0, bytes.length);
+            }
+        }
+    }
+
+    private void adopt(int index, boolean live, CutNotice cut, EncodedReply reply) {
+        try {
+            if (sheet.has(Columns.FIX_MILLIS, index)) {
+                checkFixTime(sheet.get(Columns.FIX_MILLIS, index), live, cut);
+            }
+            if (sheet.has(Columns.LIST, index)) {
+                rows.setTags(sheet, index, sheet.texts(), packed.tags());
+            }
+        } catch (BadInput bad) {
+            reject(index, bad, reply);
+        }
+    }
+
+    private static void checkFixTime(long millis, boolean live, CutNotice cut) {
+        long shift = ClockGap.shiftMillis(millis, cut.getSnapshot(), cut.getClockGapMicros());
+        WriteRules.checkFixTime(millis, live, cut.getSnapshot() / 1000 - shift);
+    }
+
+    private void reject(int index, BadInput bad, EncodedReply reply) {
+        sheet.erase(index, index + 1);
+        reply.set(index, Outcome.INVALID_VALUE, 0);
+        reply.add(WriteDetail.newBuilder().setIndex(index).setError(bad.getMessage()));
+    }
+
+    private List<SortedRows> cut(Packers.Bounds bounds, IntFunction<SortedRows> blank) {
+        List<SortedRows> pieces = new ArrayList<>(1);
+        int count = sheet.rows();
+        for (int from = 0, to; from < count || pieces.isEmpty(); from = to) {
+            to = endOfPiece(from, bounds);
+            SortedRows piece = blank.apply(to - from);
+            // A small piece must not hold a sheet that a large request has left.
+            if (to - from == count && count >= Packers.LEAST_WRITES_FOR_SPARES) {
+                sheet = piece.take(sheet, seed);
+            } else {
+                piece.take(sheet, from, to, seed);
+            }
+            pieces.add(piece);
+        }
         return pieces;
     }
 
-    private SortedRows finish(int end, IntFunction<SortedRows> blank) {
-        SortedRows piece = blank.apply(end - first);
-        piece.fill(rows, shards, ends, first, end - first);
-        rows.clear();
-        first = end;
-        return piece;
+    private int endOfPiece(int from, Packers.Bounds bounds) {
+        int end = from;
+        for (int weight = 0, bytes = 0; end < sheet.rows() && weight < bounds.rows() && bytes < bounds.bytes(); end++) {
+            weight += RowWriter.isDear(sheet, end) ? Row.REPORTS_PER_DEAR_ROW : 1;
+            bytes += SortedRows.bytes(sheet, end);
+        }
+        return end;
     }
 }

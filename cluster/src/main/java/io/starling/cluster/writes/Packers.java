@@ -1,6 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.CutNotice;
@@ -9,14 +10,18 @@ import java.util.List;
 /** Packs requests on their callers' threads, with buffers that are used again. */
 final class Packers {
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
-    private static final int LEAST_WRITES_FOR_SPARES = 32;
+    static final int LEAST_WRITES_FOR_SPARES = 32;
+
+    /** That of {@link Handles#print}. */
+    final long seed;
 
     private final Spares<Packer> packers;
     private final Spares<SortedRows> spareRows;
     private volatile CutNotice newestCut;
 
     Packers(Env env) {
-        packers = new Spares<>(Packer::new, Packer::capacity, env.room());
+        seed = env.random().nextLong();
+        packers = new Spares<>(() -> new Packer(seed), Packer::capacity, env.room());
         spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
         // A node that stands by gets no cuts, and must tell which of the writes that it refuses are valid.
         newestCut = CutNotice.newBuilder().setSnapshot(env.wallMicros()).build();

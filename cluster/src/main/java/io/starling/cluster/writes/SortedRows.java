@@ -1,61 +1,64 @@
 package io.starling.cluster.writes;
 
-import com.google.protobuf.ByteString;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
+import io.starling.api.v1.Forget;
 import io.starling.cluster.debts.Debts.Owed;
+import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The rows of one piece of a request, in the order of their shards. It is filled again for a later request. */
+/** The rows of one piece of a request, and their order by shard. It is filled again for a later request. */
 final class SortedRows {
-    /** Shard {@code s} has the rows, and the bytes, from element {@code s} up to the next. */
-    private final int[] firstRows = new int[Shards.COUNT + 1];
+    /** What a row's numbers take when they are spelled out. */
+    static final int ROW_BYTES = 44;
 
-    private final int[] firstBytes = new int[Shards.COUNT + 1];
-    private byte[] bytes = {};
+    /** The key of a row that must go with its id. */
+    static final long NO_KEY = 0;
+
+    private static final byte INVALID = -1;
+
+    /** Shard {@code s} has the elements of {@link #order} from element {@code s} up to the next. */
+    private final int[] starts = new int[Shards.COUNT + 1];
+
+    /** It has a row for each write, and an empty one for an invalid write. */
+    private Sheet sheet = new Sheet();
+
+    // By the sheet's rows.
+    private byte[] shards = {};
+    private long[] keys = {};
+    private long[] prints = {};
+
+    private int[] order = {};
+    private long forgettingShards;
     private int dearRows;
     private int firstWrite;
-    private int writeCount;
+    private int bytes;
 
-    /** For each row, the index of its write. */
-    private int[] writes = {};
+    /** Takes over a sheet with a whole request, and returns a spare one. The seed is that of {@link Handles#print}. */
+    Sheet take(Sheet request, long seed) {
+        Sheet spare = sheet;
+        sheet = request;
+        sort(0, seed);
+        return spare;
+    }
 
-    /** Takes for each write its shard or a negative number. Write {@code i} lies from {@code ends[i]} to the next. */
-    void fill(RowWriter writer, byte[] shards, int[] ends, int first, int count) {
-        firstWrite = first;
-        writeCount = count;
-        byte[] rows = writer.bytes();
-        dearRows = writer.dearRows();
-        Arrays.fill(firstRows, 0);
-        Arrays.fill(firstBytes, 0);
-        for (int i = 0; i < count; i++) {
-            if (shards[i] >= 0) {
-                firstRows[shards[i]]++;
-                firstBytes[shards[i]] += ends[i + 1] - ends[i];
-            }
-        }
-        for (int shard = 1; shard <= Shards.COUNT; shard++) {
-            firstRows[shard] += firstRows[shard - 1];
-            firstBytes[shard] += firstBytes[shard - 1];
-        }
-        bytes = bytes.length >= bytes() ? bytes : new byte[bytes() + bytes() / 4];
-        writes = writes.length >= count ? writes : new int[count + count / 4];
-        // Each shard is filled from its end, which leaves its element at its start.
-        for (int i = count - 1; i >= 0; i--) {
-            if (shards[i] >= 0) {
-                firstBytes[shards[i]] -= ends[i + 1] - ends[i];
-                System.arraycopy(rows, ends[i], bytes, firstBytes[shards[i]], ends[i + 1] - ends[i]);
-                writes[--firstRows[shards[i]]] = first + i;
-            }
-        }
+    /** Copies a piece of one. */
+    void take(Sheet request, int from, int to, long seed) {
+        sheet.clear();
+        sheet.addAll(request, from, to);
+        sort(from, seed);
     }
 
     /** It has the valid ones among so many writes of its request, from {@link #firstWrite} on. */
     int writes() {
-        return writeCount;
+        return sheet.rows();
     }
 
     int firstWrite() {
@@ -63,15 +66,23 @@ final class SortedRows {
     }
 
     int count() {
-        return firstRows[Shards.COUNT];
+        return starts[Shards.COUNT];
     }
 
     int count(int shard) {
-        return firstRows[shard + 1] - firstRows[shard];
+        return starts[shard + 1] - starts[shard];
     }
 
+    /** Their size when spelled out. A batch takes less for them. */
     int bytes() {
-        return firstBytes[Shards.COUNT];
+        return bytes;
+    }
+
+    static int bytes(Sheet sheet, int row) {
+        return ROW_BYTES
+                + Sheet.textLength(sheet.get(Columns.ID, row))
+                + Sheet.textLength(sheet.get(Columns.LIST, row))
+                + Sheet.textLength(sheet.get(Columns.PAYLOAD, row));
     }
 
     int dearRows() {
@@ -79,39 +90,114 @@ final class SortedRows {
     }
 
     int capacity() {
-        return bytes.length;
+        return sheet.capacityBytes() + order.length * (1 + Integer.BYTES + 2 * Long.BYTES);
     }
 
     /** The index of the write that this row, counted through all shards, came from. */
     int write(int row) {
-        return writes[row];
+        return firstWrite + order[row];
     }
 
     int write(int shard, int row) {
-        return writes[firstRows[shard] + row];
+        return write(starts[shard] + row);
     }
 
     /** Copies of some of the rows. */
     List<Owed> pick(Sample sample) {
+        return pick(sample, Masks.ALL);
+    }
+
+    List<Owed> pick(Sample sample, long ofShards) {
         List<Owed> picked = new ArrayList<>();
-        for (int shard = 0, row = 0, start = 0; shard < Shards.COUNT; shard++) {
-            for (; row < firstRows[shard + 1]; row++) {
-                int end = Row.end(bytes, start, bytes());
-                if (sample.has(row)) {
-                    picked.add(new Owed(shard, ByteString.copyFrom(bytes, start, end - start)));
-                }
-                start = end;
+        var whole = new Row();
+        for (int row = 0; row < count(); row++) {
+            if (sample.has(row) && Masks.has(ofShards, shards[order[row]])) {
+                whole.read(sheet, order[row]);
+                picked.add(new Owed(shards[order[row]], whole.spell(sheet.texts())));
             }
         }
         return picked;
     }
 
-    /** Copies one shard's rows, and returns the offset after them. */
-    int copyTo(int shard, byte[] into, int offset) {
-        int length = firstBytes[shard + 1] - firstBytes[shard];
-        if (length > 0) {
-            System.arraycopy(bytes, firstBytes[shard], into, offset, length);
+    Sheet sheet() {
+        return sheet;
+    }
+
+    /** The shards for which it has a forget. */
+    long forgettingShards() {
+        return forgettingShards;
+    }
+
+    /** Where one of the shard's rows is in the sheet. */
+    int place(int shard, int row) {
+        return order[starts[shard] + row];
+    }
+
+    /** What {@link Hints} knows the id in this place by, or {@link #NO_KEY}. */
+    long key(int place) {
+        return keys[place];
+    }
+
+    /** That of the row in this place, or some other if the row is empty. */
+    int anyShard(int place) {
+        return shards[place] & (Shards.COUNT - 1);
+    }
+
+    long print(int place) {
+        return prints[place];
+    }
+
+    private void sort(int first, long seed) {
+        int count = sheet.rows();
+        if (order.length < count) {
+            order = new int[count + count / 4];
+            shards = new byte[order.length];
+            keys = new long[order.length];
+            prints = new long[order.length];
         }
-        return offset + length;
+        firstWrite = first;
+        forgettingShards = 0;
+        dearRows = 0;
+        bytes = 0;
+        Arrays.fill(starts, 0);
+        for (int row = 0; row < count; row++) {
+            int shard = sheet.has(Columns.ID, row) ? hashId(row, seed) : noteForget(row);
+            shards[row] = (byte) shard;
+            if (shard != INVALID) {
+                starts[shard]++;
+                bytes += bytes(sheet, row);
+                dearRows += RowWriter.isDear(sheet, row) ? 1 : 0;
+            }
+        }
+        for (int shard = 1; shard <= Shards.COUNT; shard++) {
+            starts[shard] += starts[shard - 1];
+        }
+        // Each shard is filled from its end, which leaves its element at its start.
+        for (int row = count - 1; row >= 0; row--) {
+            if (shards[row] != INVALID) {
+                order[--starts[shards[row]]] = row;
+            }
+        }
+    }
+
+    /** Returns the shard. Two ids have both the same key and the same print only if they collide in two hashes. */
+    private int hashId(int row, long seed) {
+        long id = sheet.get(Columns.ID, row);
+        long hash = IdBytes.longHash(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id), 0);
+        prints[row] = Handles.print(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id), seed);
+        keys[row] = RowWriter.isReport(sheet, row) ? (hash + prints[row]) | 1 : NO_KEY;
+        return IdBytes.shard(hash);
+    }
+
+    private int noteForget(int row) {
+        if (!sheet.has(Columns.PAYLOAD, row)) {
+            return INVALID;
+        }
+        var forget = new Row();
+        forget.read(sheet, row);
+        int shard = forget.payload(sheet.texts(), Forget.parser()).getShard();
+        forgettingShards |= Masks.of(shard);
+        keys[row] = NO_KEY;
+        return shard;
     }
 }

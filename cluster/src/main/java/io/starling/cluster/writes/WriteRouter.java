@@ -70,7 +70,8 @@ public final class WriteRouter implements Actor, WritePort {
         missing = new MissingWrites(debts, sieve, packers);
         requests = new RequestQueue(env, this::onArrivals);
         entrance = new Entrance(env, lease, packers, requests, missing);
-        log = new GatewayLog(env, shardMap, times, this::followingRoundNanos);
+        log = new GatewayLog(
+                env, shardMap, times, new BatchEncoder(env, packers.seed, times::newest), this::followingRoundNanos);
         sources = new SourceDesk(env, lease, this::wantCut);
         beats = new Beats(env, requests, log, times, sources, sieve);
         reads = new LedgerReads(env, shardMap, lease);

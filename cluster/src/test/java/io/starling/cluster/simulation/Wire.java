@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.queries.Installs;
 import io.starling.cluster.relay.Parcels;
 import io.starling.cluster.simulation.Moment.Kind;
@@ -96,7 +97,7 @@ final class Wire {
                 var ledger = message.getLedger();
                 ledger.getBatches().getBatchesList().stream()
                         .flatMap(batch -> batch.getEntriesList().stream())
-                        .forEach(rows -> scales.add(Cargo.WRITES, rows.size()));
+                        .forEach(rows -> scales.add(Cargo.WRITES, rows.size() + 40L * BatchLegend.rows(rows)));
                 scales.add(Cargo.IMAGE, ledger.getImageChunk().getSerializedSize());
             }
             case FEED -> {

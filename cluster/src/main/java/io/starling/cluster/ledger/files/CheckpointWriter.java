@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one checkpoint after another, slice by slice. Only {@link #add} does not block, and no two calls may overlap. */
 public final class CheckpointWriter {
-    private static final int SLICE_BYTES = 1 << 20;
+    /** It takes the ledger's thread about half a millisecond to encode so much. */
+    private static final int SLICE_BYTES = 256 << 10;
 
     private final Disk disk;
     private final String draft;

@@ -15,11 +15,12 @@ public final class IdBytes {
     private IdBytes() {}
 
     public static int shard(byte[] id) {
-        return shard(id, 0, id.length);
+        return shard(longHash(id, 0, id.length, 0));
     }
 
-    static int shard(byte[] bytes, int offset, int length) {
-        return hash(bytes, offset, length, 0) & (Shards.COUNT - 1);
+    /** Takes an id's {@link #longHash} with the seed 0. */
+    public static int shard(long hash) {
+        return (int) (hash >>> 16) & (Shards.COUNT - 1);
     }
 
     public static int hash(byte[] bytes, int offset, int length, long seed) {

@@ -1,16 +1,22 @@
 package io.starling.cluster.ledger.rows;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * One packed write, as read from an array. An instance is refilled for each row.
+ * One write as a table applies it. An instance is refilled for each row, from a {@link Sheet} or from its <i>spelled</i>
+ * form. That form needs no legend, so debts travel in it. The logs of formats 3 and 4 hold it too.
  *
  * <pre>
  * head:    flags 1 (the op in the low bits), the id's length 1, seq 6, lon 4, lat 4, speed 4, heading 4, ttl 4
@@ -22,7 +28,7 @@ import java.nio.ByteOrder;
  * id means nothing.
  */
 public final class Row {
-    /** The first format whose rows this class reads. {@link EarlierRows} reads those before it. */
+    /** The first format whose rows are spelled so. {@link EarlierRows} reads those before it. */
     public static final int FIRST_FORMAT = 3;
 
     /** Later than any snapshot. */
@@ -62,6 +68,9 @@ public final class Row {
     /** The number of a {@link Write.Op}. */
     public int op;
 
+    /** Its entry names it by a handle that has passed the check. Its id is filled in only where it is needed. */
+    public boolean byHandle;
+
     public int idOffset;
     public int idLength;
     public long epoch;
@@ -84,17 +93,8 @@ public final class Row {
         return format >= rule.since;
     }
 
-    public static int idLength(byte[] bytes, int row) {
+    private static int idLength(byte[] bytes, int row) {
         return bytes[row + 1];
-    }
-
-    public static boolean hasPayload(byte[] bytes, int row) {
-        return payloadFlag(bytes, row) != 0;
-    }
-
-    /** Positive if the row has a payload, and else 0, for loops that must not branch. */
-    public static int payloadFlag(byte[] bytes, int row) {
-        return bytes[row] & PAYLOAD;
     }
 
     /** Where the row that starts here ends, or -1 unless it is whole by {@code limit}. */
@@ -117,7 +117,7 @@ public final class Row {
     }
 
     private static int endOfRest(byte[] bytes, int flags, int from, int limit) {
-        int end = from + (flags & WIDE_ORDER) * 2 + (flags & WIDE_TTL) / 2 + (flags & FIX_TIME) / 4;
+        int end = from + wideBytes(flags);
         if ((flags & PAYLOAD) == 0) {
             return end;
         } else if ((flags & WIDE_PAYLOAD) == 0) {
@@ -150,6 +150,63 @@ public final class Row {
         if ((flags & ~(OP | PAYLOAD)) != 0) {
             readRest(bytes, flags);
         }
+    }
+
+    /** Reads one that {@link RowWriter} made. The offsets that it sets are those of the sheet's texts. */
+    public void read(Sheet sheet, int row) {
+        op = (int) Math.max(-1, Math.min(OP, sheet.get(Columns.KIND, row, Write.Op.UPDATE_VALUE)));
+        byHandle = sheet.has(Columns.HANDLE, row);
+        long id = sheet.get(Columns.ID, row, 0);
+        idOffset = Sheet.textStart(id);
+        idLength = Sheet.textLength(id);
+        epoch = sheet.get(Columns.EPOCH, row, 0);
+        seq = sheet.get(Columns.SEQ, row, 0);
+        lonE7 = (int) sheet.get(Columns.LON_E7, row, 0);
+        latE7 = (int) sheet.get(Columns.LAT_E7, row, 0);
+        speedMicros = (int) sheet.get(Columns.SPEED_MICROS, row, ObjectState.NO_SPEED);
+        headingE7 = (int) sheet.get(Columns.HEADING_E7, row, ObjectState.NO_HEADING);
+        ttlMicros = sheet.get(Columns.TTL_MICROS, row, 0);
+        fixTime = sheet.get(Columns.FIX_MILLIS, row, NO_FIX_TIME);
+        long payload = sheet.get(op == Write.Op.UPDATE_VALUE ? Columns.LIST : Columns.PAYLOAD, row);
+        hasPayload = payload != Sheet.ABSENT;
+        payloadOffset = hasPayload ? Sheet.textStart(payload) : 0;
+        payloadLength = Sheet.textLength(payload);
+    }
+
+    /** Its spelled form. Takes the array that it was read from. */
+    public ByteString spell(byte[] bytes) {
+        int idBytes = Math.max(1, idLength);
+        int flags = op
+                | ((epoch | seq >>> (Long.SIZE - SEQ_SHIFT)) == 0 ? 0 : WIDE_ORDER)
+                | (ttlMicros >>> Integer.SIZE == 0 ? 0 : WIDE_TTL)
+                | (fixTime == NO_FIX_TIME ? 0 : FIX_TIME)
+                | (hasPayload ? PAYLOAD : 0)
+                | (payloadLength > MOST_NARROW_PAYLOAD ? WIDE_PAYLOAD : 0);
+        byte[] spelled = new byte[ID + idBytes + wideBytes(flags) + Integer.BYTES + payloadLength];
+        ByteBuffer out = ByteBuffer.wrap(spelled).order(ByteOrder.LITTLE_ENDIAN);
+        out.putLong(seq << SEQ_SHIFT | idBytes << Byte.SIZE | flags);
+        out.putInt(lonE7).putInt(latE7).putInt(speedMicros).putInt(headingE7).putInt((int) ttlMicros);
+        out.put(bytes, idOffset, idLength).position(ID + idBytes);
+        if ((flags & WIDE_ORDER) != 0) {
+            out.putLong(epoch).putLong(seq);
+        }
+        if ((flags & WIDE_TTL) != 0) {
+            out.putLong(ttlMicros);
+        }
+        if ((flags & FIX_TIME) != 0) {
+            out.putLong(fixTime);
+        }
+        if ((flags & WIDE_PAYLOAD) != 0) {
+            out.putInt(payloadLength);
+        } else if (hasPayload) {
+            out.put((byte) payloadLength);
+        }
+        return UnsafeByteOperations.unsafeWrap(
+                spelled, 0, out.put(bytes, payloadOffset, payloadLength).position());
+    }
+
+    private static int wideBytes(int flags) {
+        return (flags & WIDE_ORDER) * 2 + (flags & WIDE_TTL) / 2 + (flags & FIX_TIME) / 4;
     }
 
     /** No gateway writes one that is not. */

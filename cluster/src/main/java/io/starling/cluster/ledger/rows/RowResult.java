@@ -20,6 +20,8 @@ public final class RowResult {
     public static final String WHY_UNKNOWN = "A mark's key was used under 0.3.0, which did not record for which mark."
             + " Read the object, and send the mark with a new key if it is still needed.";
 
+    public static final String WHY_STALE = "The writes met an id that had just been forgotten. Send them again.";
+
     /** Why a table calls a row invalid. */
     public enum Fault {
         UNREADABLE("the write was damaged on its way to the ledger"),
@@ -37,6 +39,7 @@ public final class RowResult {
         }
     }
 
+    private static final int STALE = 1;
     private static final Fault[] FAULTS = Fault.values();
 
     /** Its place among its shard's rows in the batch. */
@@ -79,9 +82,22 @@ public final class RowResult {
         cause = fault.ordinal();
     }
 
+    /** Makes it a refusal that is not for memory, but since a handle in its entry has failed the check. */
+    public void setStale() {
+        set(Outcome.REFUSED, 0).cause = STALE;
+    }
+
+    public boolean isStale() {
+        return outcome == Outcome.REFUSED && cause == STALE;
+    }
+
     /** Whether a reply needs a {@link WriteDetail} for it. */
     public boolean hasDetail() {
-        return outcome == Outcome.SUPERSEDED || outcome == Outcome.INVALID || cause != 0 || expires != 0 || expired;
+        return outcome == Outcome.SUPERSEDED
+                || outcome == Outcome.INVALID
+                || (cause != 0 && !isStale())
+                || expires != 0
+                || expired;
     }
 
     public WriteDetail.Builder detail() {

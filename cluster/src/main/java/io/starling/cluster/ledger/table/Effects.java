@@ -9,6 +9,7 @@ import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.model.Limits;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ final class Effects {
         exceptions.beginRow(number);
         try {
             Malformed.unless(row.isInRange(), "a field is out of range");
+            Malformed.unless(
+                    row.idLength <= Limits.ID_BYTES && (row.idLength > 0 || row.op == Write.Op.FORGET_VALUE),
+                    "the id is out of range");
             if (row.follows(RowRule.KEYS_SKIP_OUTAGES)
                     && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
                 table.keys.clock.skipOutages();

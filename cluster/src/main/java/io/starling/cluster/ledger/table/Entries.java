@@ -1,10 +1,11 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.RowDictionary;
-import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.wire.ShardExceptions;
 import org.jspecify.annotations.Nullable;
 
 /** What one step brings one table: the shard's rows of each batch, in the order in which they apply. */
@@ -14,7 +15,9 @@ public interface Entries {
     /** There may be none. */
     ByteString rows(int entry);
 
-    /** Null if the rows are whole. */
+    BatchLegend legend(int entry);
+
+    /** Only a batch of format 4 may have one. */
     default @Nullable RowDictionary dictionary(int entry) {
         return null;
     }
@@ -25,6 +28,6 @@ public interface Entries {
     /** A {@link GrowthLimit}. */
     int limit(int entry);
 
-    /** Takes, for an entry with rows, the encoded {@link RowResult}s of those that were not simply applied. */
-    void onApplied(int entry, ByteString exceptions);
+    /** Takes, for an entry with rows, what its gateway must be told besides that it has applied. */
+    void onApplied(int entry, @Nullable ShardExceptions exceptions);
 }

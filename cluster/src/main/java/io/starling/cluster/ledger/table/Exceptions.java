@@ -1,11 +1,15 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.Varints;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
+import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.wire.ShardExceptions;
 import io.starling.model.ObjectState;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the results of those rows of one entry that were not simply applied. Each call is about the present row. */
 final class Exceptions {
@@ -15,21 +19,62 @@ final class Exceptions {
     private byte[] bytes = new byte[KEPT_BYTES];
     private int size;
 
+    private byte[] handles = new byte[KEPT_BYTES];
+    private int handleBytes;
+    private int rowStart;
+
     /** Takes its number in the entry. */
     void beginRow(int number) {
         result.row = number;
+        rowStart = size;
     }
 
-    /** Returns the entry's encoded {@link RowResult}s, and starts the next entry. */
-    ByteString take() {
+    boolean isException() {
+        return size > rowStart;
+    }
 
-        if (size == 0) {
-            return ByteString.EMPTY;
+    /** Comes for each report with an id. Takes its slot if it was simply applied, and else {@link IdIndex#ABSENT}. */
+    void tellHandle(int slot) {
+        if (handleBytes + Long.BYTES > handles.length) {
+            handles = Arrays.copyOf(handles, 2 * handles.length);
         }
-        ByteString taken = ByteString.copyFrom(bytes, 0, size);
+        handleBytes = Varints.put(handles, handleBytes, slot + 1L);
+    }
+
+    /** Returns what the entry's gateway must be told, which is usually nothing, and starts the next entry. */
+    @Nullable
+    ShardExceptions take(Table table) {
+        long forgotten = table.horizon.goneBy();
+        forgotten = forgotten > table.snapshot - Handles.LIFE_MICROS ? forgotten : 0;
+        if (size == 0 && handleBytes == 0 && forgotten == 0) {
+            return null;
+        }
+        ShardExceptions taken = ShardExceptions.newBuilder()
+                .setShard(table.shard)
+                .setRows(ByteString.copyFrom(bytes, 0, size))
+                .setHandles(ByteString.copyFrom(handles, 0, handleBytes))
+                .setForgottenThrough(forgotten)
+                .build();
         size = 0;
+        handleBytes = 0;
         bytes = bytes.length > KEPT_BYTES ? new byte[KEPT_BYTES] : bytes;
+        handles = handles.length > KEPT_BYTES ? new byte[KEPT_BYTES] : handles;
         return taken;
+    }
+
+    /** For a whole entry of so many rows. */
+    void unreadable(int rows) {
+        for (result.row = 0; result.row < rows; result.row++) {
+            invalid(RowResult.Fault.UNREADABLE);
+        }
+    }
+
+    /** For a whole entry whose handles have failed their check. Its other rows are refused too, so that none overtakes. */
+    void stale(int rows) {
+        for (result.row = 0; result.row < rows; result.row++) {
+            result.setStale();
+            append();
+        }
     }
 
     void give(Outcome outcome, long snapshot) {

@@ -32,6 +32,7 @@ final class Horizon {
     private final List<ForgottenIds> runs = new ArrayList<>();
 
     private long untracedUntil;
+    private long goneBy;
 
     /**
      * Comes before each entry whose format keeps the trace. Nothing is noted before the first, since a copy that loads
@@ -58,6 +59,7 @@ final class Horizon {
             runs.get(0).absorb(runs.remove(1));
         }
         long hash = IdBytes.longHash(record.page, record.at + ObjectRecord.ID, record.idLength(), SEED);
+        goneBy = Math.max(goneBy, gone);
         runs.get(runs.size() - 1).add(hash, record.applied(), gone, record.version());
     }
 
@@ -70,6 +72,11 @@ final class Horizon {
             }
         }
         return false;
+    }
+
+    /** No id that it has forgotten reported after this snapshot. */
+    long goneBy() {
+        return goneBy;
     }
 
     /** Before this snapshot an earlier release had the table, and may have forgotten anything. 0 if none had. */
@@ -88,5 +95,6 @@ final class Horizon {
     void load(List<ImageForgotten> saved, long savedUntracedUntil) {
         saved.forEach(run -> runs.add(ForgottenIds.load(run, !runs.isEmpty())));
         untracedUntil = savedUntracedUntil;
+        goneBy = saved.stream().mapToLong(ImageForgotten::getGoneBy).reduce(0, Math::max);
     }
 }

@@ -1,13 +1,9 @@
 package io.starling.cluster.ledger.table;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * A table's records as they were at one moment. Each is copied just before it first changes, so that taking an image
@@ -30,7 +26,6 @@ final class KeptRecords {
     KeptRecords(Pages pages, int slots) {
         this.pages = pages;
         this.slots = slots;
-        places.defaultReturnValue(NONE);
     }
 
     void keep(int slot) {
@@ -53,37 +48,9 @@ final class KeptRecords {
     }
 
     ObjectRecord record(int slot) {
-        int place = places.get(slot);
+        int place = changed.get(slot) ? places.get(slot) : NONE;
         return place == NONE
                 ? pages.recordOrBlank(slot)
                 : new ObjectRecord(blocks.get(place / BLOCK_BYTES), place % BLOCK_BYTES);
-    }
-
-    /** A view of the table itself, or of {@code scratch} if the page has changed. It is valid until either next does. */
-    ByteString page(int page, Supplier<byte[]> scratch) {
-        int first = page * Pages.PAGE_SLOTS;
-        int end = Math.min(slots, first + Pages.PAGE_SLOTS);
-        int stride = pages.stride(page);
-        int longest = stride;
-        boolean same = end == first + Pages.PAGE_SLOTS;
-        for (int slot = changed.nextSetBit(first); slot >= 0 && slot < end; slot = changed.nextSetBit(slot + 1)) {
-            longest = Math.max(longest, record(slot).size());
-            same = false;
-        }
-        if (same) {
-            return pages.page(page);
-        }
-        byte[] records = scratch.get();
-        if (longest == stride) {
-            pages.page(page).copyTo(records, 0);
-        }
-        for (int slot = first; slot < end && longest > 0; slot++) {
-            if (longest != stride || changed.get(slot)) {
-                Arrays.fill(records, (slot - first) * longest, (slot - first + 1) * longest, (byte) 0);
-                record(slot).copyTo(records, (slot - first) * longest);
-            }
-        }
-        Arrays.fill(records, (end - first) * longest, Pages.PAGE_SLOTS * longest, (byte) 0);
-        return UnsafeByteOperations.unsafeWrap(records, 0, Pages.PAGE_SLOTS * longest);
     }
 }

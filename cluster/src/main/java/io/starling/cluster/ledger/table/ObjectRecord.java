@@ -2,8 +2,11 @@ package io.starling.cluster.ledger.table;
 
 import static it.unimi.dsi.fastutil.HashCommon.mix;
 
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.model.ObjectState;
 import java.lang.invoke.MethodHandles;
@@ -12,7 +15,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** A view of one slot's bytes, valid until the table next gets an id. The layout is part of the disk format.
+/** A view of one slot's bytes, valid until the table next gets an id. The checkpoints of formats 2 to 4 have this layout.
  *
  * <p>What every report needs is static, so that it makes no garbage whatever the compiler inlines. */
 final class ObjectRecord {
@@ -97,10 +100,11 @@ final class ObjectRecord {
 
     /** Whether it holds this row's object, which is present and older. */
     static boolean isMovedBy(byte[] page, int at, Row row, byte[] bytes, long snapshot) {
-        return page[at + ID_LENGTH] == row.idLength
-                && isPresent(page, at, snapshot)
+        return isPresent(page, at, snapshot)
                 && compare(page, at, row.epoch, row.seq) > 0
-                && IdBytes.equal(page, at + ID, bytes, row.idOffset, row.idLength);
+                && (row.byHandle
+                        || (page[at + ID_LENGTH] == row.idLength
+                                && IdBytes.equal(page, at + ID, bytes, row.idOffset, row.idLength)));
     }
 
     long seq() {
@@ -225,6 +229,48 @@ final class ObjectRecord {
         into.latE7 = latE7(page, at);
         into.speedMicros = speedMicros(page, at);
         into.headingE7 = (int) INT.get(page, at + HEADING);
+    }
+
+    /** Fills a row of {@link PageRows}. Its kind is the state's byte. A restore may have made the time to live negative. */
+    void save(Sheet sheet, int row) {
+        sheet.set(Columns.KIND, row, page[at + STATE]);
+        sheet.setText(Columns.ID, row, page, at + ID, idLength());
+        sheet.set(PageRows.LABELS, row, labels());
+        if (state() >= REMOVED) {
+            sheet.set(Columns.EPOCH, row, epoch());
+            sheet.set(Columns.SEQ, row, seq());
+            sheet.set(PageRows.APPLIED, row, applied());
+        }
+        if (state() == PLACED) {
+            sheet.set(Columns.LON_E7, row, lonE7());
+            sheet.set(Columns.LAT_E7, row, latE7());
+            sheet.set(Columns.SPEED_MICROS, row, speedMicros());
+            sheet.set(
+                    Columns.HEADING_E7,
+                    row,
+                    getInt(HEADING) == ObjectState.NO_HEADING ? Sheet.ABSENT : getInt(HEADING));
+            sheet.set(Columns.FIX_MILLIS, row, fixTime() < 0 ? Sheet.ABSENT : fixTime());
+            long expires = getLong(EXPIRES);
+            sheet.set(Columns.TTL_MICROS, row, expires == ObjectState.NEVER ? Sheet.ABSENT : expires - taken(page, at));
+        }
+    }
+
+    /** The other way round, for a slot that has just got the row's id. */
+    void load(Sheet sheet, int row) {
+        long state = sheet.get(Columns.KIND, row);
+        Malformed.unless(state >>> Byte.SIZE == 0 && (state & STATE_BITS) != FREE, "a record has no state");
+        LONG.set(page, at + STATE, (sheet.get(Columns.FIX_MILLIS, row, -1) + 1) << 16 | idLength() << 8 | state);
+        setLabels(page, at, (int) sheet.get(PageRows.LABELS, row, 0));
+        LONG.set(page, at + EPOCH, sheet.get(Columns.EPOCH, row, 0));
+        LONG.set(page, at + SEQ, sheet.get(Columns.SEQ, row, 0));
+        LONG.set(page, at + APPLIED, sheet.get(PageRows.APPLIED, row, 0));
+        INT.set(page, at + LON, (int) sheet.get(Columns.LON_E7, row, 0));
+        INT.set(page, at + LAT, (int) sheet.get(Columns.LAT_E7, row, 0));
+        INT.set(page, at + SPEED, (int) sheet.get(Columns.SPEED_MICROS, row, 0));
+        INT.set(page, at + HEADING, (int) sheet.get(Columns.HEADING_E7, row, ObjectState.NO_HEADING));
+        long ttlMicros = sheet.get(Columns.TTL_MICROS, row);
+        long expires = ttlMicros == Sheet.ABSENT ? ObjectState.NEVER : taken(page, at) + ttlMicros;
+        LONG.set(page, at + EXPIRES, expires);
     }
 
     /** A hash of what {@link #stored} gives, but for a derived speed. */

@@ -2,9 +2,6 @@ package io.starling.cluster.ledger.table;
 
 import static io.starling.cluster.ledger.table.Pages.PAGE_SLOTS;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.starling.cluster.ledger.rows.Malformed;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -54,18 +51,6 @@ final class SlotColumn {
         copy.pages = pages.clone();
         own.clear();
         return copy;
-    }
-
-    /** A view of a page, which is empty if all its numbers are 0. */
-    ByteString save(int number) {
-        return isHeld(number) ? UnsafeByteOperations.unsafeWrap(pages[number]) : ByteString.EMPTY;
-    }
-
-    void load(int number, ByteString saved) {
-        if (!saved.isEmpty()) {
-            Malformed.unless(saved.size() == PAGE_BYTES, "a page of versions has a wrong size");
-            put(number, saved.toByteArray());
-        }
     }
 
     private boolean isHeld(int number) {

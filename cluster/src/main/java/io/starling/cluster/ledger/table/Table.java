@@ -79,7 +79,7 @@ public final class Table implements ShardWatcher.Contents {
         return ids;
     }
 
-    /** Roughly what an image holds. */
+    /** The memory that its data takes. An image takes less. */
     public long bytes() {
         return usedPageBytes()
                 + labelSets.heldBytes()

@@ -12,16 +12,14 @@ import io.starling.cluster.wire.ImagePart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table as it was at one moment, for a checkpoint, a new copy or an export. It reads the table, so it belongs to that
  * one's thread, and costs memory for each change until it is closed.
  */
 public final class TableImage implements AutoCloseable {
-    /** What {@link #part} may need. */
-    public static final int SCRATCH_BYTES = Pages.PAGE_SLOTS * Pages.MOST_RECORD_BYTES;
 
     private static final int LABELS_PER_PART = 64;
 
@@ -35,6 +33,7 @@ public final class TableImage implements AutoCloseable {
     final FenceImage fences;
     private final int labelParts;
     private final int pageParts;
+    private @Nullable PageRows pageRows;
 
     TableImage(Table table) {
         pages = table.pages;
@@ -108,8 +107,7 @@ public final class TableImage implements AutoCloseable {
         return 1 + head.getParts();
     }
 
-    /** The part may be a view of the table or of the scratch, and is valid until either next changes. */
-    public ImagePart part(int number, Supplier<byte[]> scratch) {
+    public ImagePart part(int number) {
         var part = ImagePart.newBuilder();
         int page = number - 1 - labelParts;
         if (number == 0) {
@@ -123,7 +121,8 @@ public final class TableImage implements AutoCloseable {
                 part.getLabelsBuilder().addSets(labels.get(set).encoded());
             }
         } else if (page < pageParts) {
-            part.getPageBuilder().setRecords(records.page(page, scratch)).addAllVersions(versions.save(page));
+            pageRows = pageRows == null ? new PageRows() : pageRows;
+            part.getPageBuilder().setRows(pageRows.save(page, slots(), records, versions));
         } else if (page < pageParts + keys.size()) {
             part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
         } else {
@@ -137,11 +136,6 @@ public final class TableImage implements AutoCloseable {
         try (TableImage image = table.image()) {
             return IntStream.range(0, image.partCount()).mapToObj(image::part).toList();
         }
-    }
-
-    /** A part with a scratch of its own. */
-    public ImagePart part(int number) {
-        return part(number, () -> new byte[SCRATCH_BYTES]);
     }
 
     /**
@@ -167,9 +161,13 @@ public final class TableImage implements AutoCloseable {
             }
             part.getClaims().getClaimsList().forEach(table.keys::load);
         }
+        var rows = new PageRows();
         for (int page = pages.size() - 1; page >= 0; page--) {
-            table.pages.load(page, pages.get(page).getRecords());
-            table.versions.load(page, pages.get(page).getVersionsList());
+            if (pages.get(page).getRows().isEmpty()) {
+                table.pages.load(page, pages.get(page).getRecords());
+            } else {
+                rows.load(page, pages.get(page).getRows(), table);
+            }
         }
         table.horizon.load(forgotten, head.getUntracedUntil());
         table.keys.clock.load(head.getKeyTime());

@@ -1,10 +1,8 @@
 package io.starling.cluster.ledger.table;
 
-import com.google.protobuf.ByteString;
+import io.starling.api.rows.Sheet;
 import io.starling.api.v1.StoredObject;
-import io.starling.cluster.ledger.rows.Malformed;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -33,10 +31,12 @@ final class Versions {
         }
     }
 
+    static final int COLUMNS = 6;
+
     private static final int REMOVAL_COLUMN = 4;
 
     /** A version takes two, for its epoch and for its seq plus one. Their order is part of the disk format. */
-    private final SlotColumn[] columns = new SlotColumn[6];
+    private final SlotColumn[] columns = new SlotColumn[COLUMNS];
 
     private final IntFunction<ObjectRecord> records;
 
@@ -134,14 +134,23 @@ final class Versions {
         return copy;
     }
 
-    List<ByteString> save(int page) {
-        return Arrays.stream(columns).map(column -> column.save(page)).toList();
+    /** Adds to the slot's row of {@link PageRows} the epoch and the seq of each version that is kept. */
+    void save(int slot, Sheet sheet, int row) {
+        for (int column = 0; column < COLUMNS; column += 2) {
+            Version version = read(column, slot);
+            if (!version.equals(Version.NONE)) {
+                sheet.set(PageRows.FIRST_VERSION + column, row, version.epoch());
+                sheet.set(PageRows.FIRST_VERSION + column + 1, row, version.seq());
+            }
+        }
     }
 
-    void load(int page, List<ByteString> saved) {
-        Malformed.unless(saved.size() <= columns.length, "a page has unknown versions");
-        for (int column = 0; column < saved.size(); column++) {
-            columns[column].load(page, saved.get(column));
+    void load(int slot, Sheet sheet, int row) {
+        for (int column = 0; column < COLUMNS; column += 2) {
+            int epochs = PageRows.FIRST_VERSION + column;
+            if (sheet.has(epochs, row)) {
+                write(column, slot, new Version(sheet.get(epochs, row), sheet.get(epochs + 1, row)));
+            }
         }
     }
 

@@ -73,7 +73,7 @@ class LacksTest {
     }
 
     private boolean isMissing(String write) {
-        byte[] bytes = TestTable.pack(List.of(TestTable.parse(write))).toByteArray();
+        byte[] bytes = TestTable.spell(List.of(TestTable.parse(write))).toByteArray();
         var row = new Row();
         row.limit = table.limit;
         row.read(bytes, 0);

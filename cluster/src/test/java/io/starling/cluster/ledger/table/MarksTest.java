@@ -15,7 +15,6 @@ import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.wire.Step;
 import io.starling.model.Limits;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -142,8 +141,7 @@ class MarksTest {
         byte[] head = {
             (byte) (Write.Op.MARK_VALUE | 64 | 128), 3, 'c', 'a', 'r', 0, 0, (byte) renewal.getSerializedSize()
         };
-        var entries = new TestEntries(
-                List.of(ByteString.copyFrom(head).concat(renewal.toByteString())), 0, 0, new ArrayList<>());
+        var entries = new TestEntries(List.of(ByteString.copyFrom(head).concat(renewal.toByteString())), 0, 0);
         new Applier(null).apply(table.table, entries, ++table.snapshot);
 
         assertThat(table.write(

@@ -53,8 +53,8 @@ class ReleasedLogsTest {
         } else {
             // A batch of format 2 names neither its format nor a limit.
             var entries = format == 2
-                    ? new TestEntries(step.entries(), 0, 0, new ArrayList<>())
-                    : new TestEntries(step.entries(), format, step.limit(), new ArrayList<>());
+                    ? new TestEntries(step.entries(), 0, 0)
+                    : new TestEntries(step.entries(), format, step.limit());
             new Applier(null).apply(table, entries, step.snapshot());
         }
     }

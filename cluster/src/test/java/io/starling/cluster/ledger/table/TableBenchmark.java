@@ -1,9 +1,12 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.feed.ShardWatcher.Contents;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
 /**
  * Times packing and applying at the full load: 64 tables of 62,500 ids, and a cut of 8 ms from five writers. The
  * caches are emptied before each cut, as a node's other threads would. Run by hand, with the names of some fleets.
+ * Reports have handles, unless the property {@code ids} is true.
  */
 final class TableBenchmark {
     private static final int TABLES = 64;
@@ -28,6 +32,7 @@ final class TableBenchmark {
     private static final int ENTRY_ROWS = 50;
     private static final int CUT_ROWS = TABLES * WRITERS * ENTRY_ROWS;
     private static final int CUTS = 400;
+    private static final boolean HANDLES = !Boolean.getBoolean("ids");
 
     private static final Map<String, Fleet> FLEETS = new TreeMap<>(Map.of(
             "rush",
@@ -55,7 +60,8 @@ final class TableBenchmark {
     private final Fleet fleet;
     private final SplittableRandom random = new SplittableRandom(1);
     private final boolean[][] free = new boolean[TABLES][IDS];
-    private final RowWriter writer = new RowWriter(ENTRY_ROWS);
+    private final RowWriter writer = new RowWriter();
+    private final Sheet sheet = new Sheet();
     private final byte[] request = new byte[1 << 20];
     private final WriteFields fields = new WriteFields();
     private final Applier applier = new Applier(new Changes());
@@ -111,12 +117,14 @@ final class TableBenchmark {
 
     private long timeCut() {
         snapshot += 8_000;
-        List<List<ByteString>> steps = new ArrayList<>();
+        List<TestEntries> steps = new ArrayList<>();
         for (int shard = 0; shard < TABLES; shard++) {
             int own = shard;
-            steps.add(Stream.generate(() -> pack(own, random.ints(ENTRY_ROWS, 0, IDS)))
-                    .limit(WRITERS)
-                    .toList());
+            steps.add(new TestEntries(
+                    Stream.generate(() -> pack(own, random.ints(ENTRY_ROWS, 0, IDS)))
+                            .limit(WRITERS)
+                            .toList(),
+                    0));
         }
         for (int i = 0; i < otherWork.length; i += 8) {
             otherWork[i]++;
@@ -125,25 +133,32 @@ final class TableBenchmark {
         long allocated = thread.getCurrentThreadAllocatedBytes();
         long start = thread.getCurrentThreadCpuTime();
         for (int shard = 0; shard < TABLES; shard++) {
-            applier.apply(tables.get(shard), new TestEntries(steps.get(shard), 0), snapshot);
+            applier.apply(tables.get(shard), steps.get(shard), snapshot);
         }
         applyGarbage = thread.getCurrentThreadAllocatedBytes() - allocated;
         return thread.getCurrentThreadCpuTime() - start;
     }
 
     private ByteString pack(int shard, IntStream ids) {
-        byte[][] writes = ids.mapToObj(id -> update(shard, id).toByteArray()).toArray(byte[][]::new);
+        int[] slots = ids.toArray();
+        byte[][] writes = IntStream.of(slots)
+                .mapToObj(id -> update(shard, id).toByteArray())
+                .toArray(byte[][]::new);
         for (int i = 0, at = 0; i < writes.length; at += writes[i++].length) {
             System.arraycopy(writes[i], 0, request, at, writes[i].length);
         }
         long start = System.nanoTime();
-        writer.clear();
+        sheet.clear();
         for (int i = 0, at = 0; i < writes.length; at += writes[i++].length) {
             WriteRules.check(fields.read(request, at, at + writes[i].length));
-            writer.add(fields);
+            writer.set(sheet, sheet.add(), fields);
+            if (HANDLES && !fleet.claims && seq > TABLES * IDS) {
+                sheet.set(Columns.HANDLE, i, slots[i]);
+            }
         }
+        ByteString entry = TestEntries.encode(sheet, 1);
         packNanos += System.nanoTime() - start;
-        return ByteString.copyFrom(writer.bytes(), 0, writer.size());
+        return entry;
     }
 
     private Write update(int shard, int id) {

@@ -15,6 +15,7 @@ import io.starling.cluster.ledger.rows.RowDictionary;
 import io.starling.cluster.ledger.rows.RowShortener;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.wire.ImagePart;
+import io.starling.cluster.wire.ShardExceptions;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import java.nio.charset.StandardCharsets;
@@ -225,7 +226,7 @@ class TableTest {
             for (int entries = step % 10 == 0 ? 100 : 2; entries > 0; entries--) {
                 writes.addAll(inputs.entry(step, one.snapshot));
             }
-            byte[] rows = TestTable.pack(writes).toByteArray();
+            byte[] rows = TestTable.spell(writes).toByteArray();
             shortener.begin(rows.length);
             byte[] shortened = shortener.add(rows, 0, rows.length).toByteArray();
             var dictionary = new RowDictionary(shortener.dictionary());
@@ -267,10 +268,10 @@ class TableTest {
                 .containsExactly(63, 14, 33);
     }
 
-    private static List<ByteString> exceptionsOf(TestTable target, List<ByteString> entries) {
+    private static List<ShardExceptions> exceptionsOf(TestTable target, List<ByteString> entries) {
         var step = new TestEntries(entries, GrowthLimit.ANY);
         new Applier(null).apply(target.table, step, target.snapshot);
-        return step.exceptions();
+        return step.told;
     }
 
     private static StoredObject underived(StoredObject object) {

@@ -3,15 +3,20 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.starling.api.Cursor;
+import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.feed.ShardWatcher.Contents;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.model.Invariant;
+import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +46,24 @@ final class TestTable implements ShardWatcher {
     }
 
     static ByteString pack(List<Write> writes) {
-        var writer = new RowWriter(1);
+        return TestEntries.encode(rows(writes), 0);
+    }
+
+    /** As in a debt, or a log of format 3 or 4. */
+    static ByteString spell(List<Write> writes) {
+        Sheet sheet = rows(writes);
+        var row = new Row();
+        ByteString all = ByteString.EMPTY;
+        for (int i = 0; i < sheet.rows(); i++) {
+            row.read(sheet, i);
+            all = all.concat(row.spell(sheet.texts()));
+        }
+        return all;
+    }
+
+    static Sheet rows(List<Write> writes) {
+        var writer = new RowWriter();
+        var sheet = new Sheet();
 
         for (Write write : writes) {
             // Earlier releases have logged releases without a key, so tables must go on taking those.
@@ -51,9 +73,9 @@ final class TestTable implements ShardWatcher {
                 keyed.getMarkBuilder().setKey("any");
             }
             WriteRules.check(keyed.build());
-            writer.add(write);
+            writer.set(sheet, sheet.add(), WriteFields.of(write));
         }
-        return ByteString.copyFrom(writer.bytes(), 0, writer.size());
+        return sheet;
     }
 
     static Write restoring(StoredObject stored) {
@@ -66,11 +88,15 @@ final class TestTable implements ShardWatcher {
 
     /** Applies the writes as one entry, at the present snapshot. */
     List<Result> apply(List<Write> writes) {
+        return apply(writes, format < BatchLegend.FIRST_FORMAT ? spell(writes) : pack(writes));
+    }
+
+    List<Result> apply(List<Write> writes, ByteString entry) {
         List<Result> results =
                 new ArrayList<>(Collections.nCopies(writes.size(), Result.of(Outcome.APPLIED, snapshot)));
-        var entries = new TestEntries(List.of(pack(writes)), format, limit, new ArrayList<>());
+        var entries = new TestEntries(List.of(entry), format, limit);
         int rows = applier.apply(table, entries, snapshot);
-        byte[] exceptions = entries.exceptions().get(0).toByteArray();
+        byte[] exceptions = entries.told.get(0).getRows().toByteArray();
         var result = new RowResult();
         for (Cursor in = new Cursor().open(exceptions, 0, exceptions.length); result.read(in); ) {
             results.set(

@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.Varints;
 import java.util.Arrays;
 
-/** Finds what a batch's rows share, and writes them as {@link RowDictionary} describes. The same rows give the same bytes. */
+/** Writes what 0.5.0 wrote, for the test of its reader.  Finds what a batch's rows share, and writes them as {@link RowDictionary} describes. The same rows give the same bytes. */
 public final class RowShortener {
     /** Ids that agree in so many bytes are taken for one family, and a shorter text is not worth naming. */
     private static final int LEAST_TEXT_BYTES = 8;

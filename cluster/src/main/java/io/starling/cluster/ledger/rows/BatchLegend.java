@@ -1,0 +1,79 @@
+package io.starling.cluster.ledger.rows;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.Bytes;
+import io.starling.api.Cursor;
+import io.starling.api.Varints;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What it takes to read the entries of one batch, from format 5 on.
+ *
+ * <pre>
+ * this:  a {@link Legend}, and the seed of the prints if any row has a handle
+ * entry: a run of rows as {@link RowWriter} makes them, and their check if any of them has a handle
+ * </pre>
+ */
+public final class BatchLegend {
+    /** The first format whose batches have one. */
+    public static final int FIRST_FORMAT = 5;
+
+    private static final long COLUMNS = WriteRows.COLUMNS | Columns.mask(Columns.HANDLE);
+
+    // Far above what a gateway sends, so that its bounds can change without a new format.
+    private static final int MOST_ENTRY_ROWS = 1 << 20;
+    private static final int MOST_ENTRY_TEXT_BYTES = 64 << 20;
+
+    private final ByteString encoded;
+    private @Nullable Legend legend;
+    private long seed;
+
+    /** If it is damaged, no entry can be read with it. */
+    public BatchLegend(ByteString encoded) {
+        this.encoded = encoded;
+        try {
+            Cursor in = new Cursor().open(Bytes.of(encoded));
+            Legend read = encoded.isEmpty() ? null : Legend.read(in, COLUMNS);
+            seed = read != null && read.has(Columns.HANDLE) ? in.fixed64() : 0;
+            legend = in.hasMore() ? null : read;
+        } catch (Cursor.Broken broken) {
+            legend = null;
+        }
+    }
+
+    public static RunReader newReader() {
+        return new RunReader(MOST_ENTRY_ROWS, MOST_ENTRY_TEXT_BYTES);
+    }
+
+    /** How many rows an entry says that it has, or 1 if that cannot be. */
+    public static int rows(ByteString entry) {
+        long word = 0;
+        for (int i = 0; i < Math.min(Integer.BYTES, entry.size()); i++) {
+            word |= Byte.toUnsignedLong(entry.byteAt(i)) << (Byte.SIZE * i);
+        }
+        long rows = Varints.value(word);
+        return entry.isEmpty() || (rows > 0 && rows <= MOST_ENTRY_ROWS) ? (int) rows : 1;
+    }
+
+    public ByteString encoded() {
+        return encoded;
+    }
+
+    /** See {@link Handles#print}. */
+    public long seed() {
+        return seed;
+    }
+
+    /** Adds an entry's rows to the sheet, and leaves the cursor before the check. Throws {@link Cursor.Broken}. */
+    public void read(RunReader reader, Cursor entry, Sheet sheet) {
+        if (legend == null) {
+            throw new Cursor.Broken("its legend is damaged");
+        }
+        reader.read(legend, entry, sheet);
+    }
+}

@@ -1,0 +1,26 @@
+package io.starling.cluster.ledger.rows;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A <i>handle</i> is an object's slot in its shard, which a report may carry in place of the id. An entry with handles
+ * ends in a <i>check</i>. The gateway works that out from the ids that it was sent, and each copy from the ids in those
+ * slots. Only if the two agree does the entry apply. So nothing rests on what a gateway remembers.
+ */
+public final class Handles {
+    /** No gateway uses a handle that has not been confirmed for so long. */
+    public static final long LIFE_MICROS = TimeUnit.MINUTES.toMicros(8);
+
+    private Handles() {}
+
+    /** The seed is the gateway's secret, so that no caller can prepare two ids with one print. */
+    public static long print(byte[] id, int offset, int length, long seed) {
+        return IdBytes.longHash(id, offset, length, seed);
+    }
+
+    /** A check starts at 0. It depends on the order, since two ids may have swapped their slots. */
+    public static long extend(long check, long print) {
+        return HashCommon.murmurHash3(check + print);
+    }
+}

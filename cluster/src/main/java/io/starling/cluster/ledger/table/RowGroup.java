@@ -1,0 +1,129 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.rows.Sheet.textLength;
+import static io.starling.api.rows.Sheet.textStart;
+
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.Handles;
+
+/** The rows of a few entries, and the slots that they are likely to be for. */
+final class RowGroup {
+    final Sheet sheet = new Sheet();
+
+    private int[] slots = {};
+    private int[] hashes = {};
+    private int[] guesses = {};
+    private int[] numbers = {};
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
+    private int touched;
+
+    /** A slot that took memory at the {@link #fetch}, or {@link IdIndex#ABSENT}. */
+    int slot(int row) {
+        return slots[row];
+    }
+
+    /** Each loop is short and has no branch that waits for memory, so that many of its reads are under way at once. */
+    void fetch(Table table) {
+        int count = sheet.rows();
+        if (slots.length < count) {
+            slots = new int[2 * count];
+            hashes = slots.clone();
+            guesses = slots.clone();
+            numbers = slots.clone();
+        }
+        int sum = guessSlots(table, count);
+        int known = 0;
+        for (int row = 0; row < count; row++) {
+            numbers[known] = slots[row];
+            known += ~slots[row] >>> 31;
+        }
+        sum += table.pages.touch(numbers, known);
+        if (table.versions.hasTagsBehind()) {
+            sum += table.versions.touchTags(numbers, findLeavingTags(table, count));
+        }
+        if (sheet.uses(Columns.LIST) && table.labelSets.areMany()) {
+            sum += table.labelSets.touch(numbers, findLabels(table, count));
+        }
+        touched = sum;
+    }
+
+    /** Whether the {@link Handles} of these rows stand for the ids that their gateway meant, until all have applied. */
+    boolean passes(Table table, int from, int to, long seed, long expected) {
+        long[] handles = sheet.column(Columns.HANDLE);
+        Pages pages = table.pages;
+        long check = 0;
+        boolean any = false;
+        for (int row = from; row < to; row++) {
+            if (handles[row] != Sheet.ABSENT) {
+                int slot = slotOf(handles[row], pages);
+                int length = slot == IdIndex.ABSENT ? 0 : pages.idLength(slot);
+                if (length == 0) {
+                    return false;
+                }
+                check = Handles.extend(check, Handles.print(pages.idBytes(slot), pages.idOffset(slot), length, seed));
+                any = true;
+            }
+        }
+        return check == expected && !(any && forgets(from, to));
+    }
+
+    private boolean forgets(int from, int to) {
+        for (int row = sheet.uses(Columns.KIND) ? from : to; row < to; row++) {
+            if (sheet.get(Columns.KIND, row) == Write.Op.FORGET_VALUE) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static int slotOf(long handle, Pages pages) {
+        return handle >>> 31 == 0 && pages.takesMemory((int) handle) ? (int) handle : IdIndex.ABSENT;
+    }
+
+    private int guessSlots(Table table, int count) {
+        long[] handles = sheet.column(Columns.HANDLE);
+        int named = 0;
+        for (int row = 0; row < count; row++) {
+            if (handles[row] == Sheet.ABSENT) {
+                long id = sheet.get(Columns.ID, row, 0);
+                hashes[named++] = table.index.hash(sheet.texts(), textStart(id), textLength(id));
+            }
+        }
+        int sum = table.index.touch(hashes, named);
+        table.index.guess(hashes, named, guesses, numbers);
+        for (int row = 0, next = 0; row < count; row++) {
+            slots[row] = handles[row] == Sheet.ABSENT ? guesses[next++] : slotOf(handles[row], table.pages);
+        }
+        return sum;
+    }
+
+    /** Lists the slots whose row is their first without tags, and so must store the tags' version. Returns how many. */
+    private int findLeavingTags(Table table, int count) {
+        long[] lists = sheet.column(Columns.LIST);
+        int found = 0;
+        for (int row = 0; row < count; row++) {
+            int slot = slots[row];
+            if (slot != IdIndex.ABSENT) {
+                numbers[found] = slot;
+                int behind =
+                        table.pages.chunk(slot)[table.pages.at(slot) + ObjectRecord.STATE] & ObjectRecord.TAGS_BEHIND;
+                found += (int) ((lists[row] & (behind - 1L)) >>> 63);
+            }
+        }
+        return found;
+    }
+
+    /** Lists the sets of labels that the rows' tags will be compared with. Returns how many. */
+    private int findLabels(Table table, int count) {
+        int found = 0;
+        for (int row = 0; row < count; row++) {
+            if (slots[row] != IdIndex.ABSENT && sheet.has(Columns.LIST, row)) {
+                numbers[found++] = table.labelsNumber(slots[row]);
+            }
+        }
+        return found;
+    }
+}
