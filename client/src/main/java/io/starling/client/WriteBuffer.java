@@ -1,24 +1,18 @@
 package io.starling.client;
 
-import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
-import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
-import io.starling.api.Fields;
-import io.starling.api.Varints;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
-import io.starling.api.v1.WriteRequest;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.writes.Holders;
 import io.starling.client.internal.writes.Submission;
 import io.starling.client.internal.writes.WritePage;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -30,9 +24,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A list of writes that are encoded as they are added, for callers who send too many to make an object of each. Fill
+ * A list of writes that are kept as plain numbers, for callers who send too many to make an object of each. Fill
  * it, pass it to {@link StarlingClient#write(WriteBuffer, Consumer)}, clear it and fill it again. Not thread-safe.
  *
  * <pre>{@code
@@ -43,16 +38,10 @@ public final class WriteBuffer {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long HIGH_BITS = 0x8080808080808080L;
 
-    /** A tag and a number take no more than this. */
-    private static final int FIELD_BYTES = 11;
+    /** Of a speed or a time to live, such that its millionths fit a cell. */
+    private static final double MOST_UNITS = 1e9;
 
-    /** A write's tag, and one byte for its length. A longer length is made room for when the write is complete. */
-    private static final int PREFIX_BYTES = 2;
-
-    private static final int LEAST_LENT_BYTES = 8 << 10;
     private static final int MOST_LENT_PAGES = 64;
-
-    private final Fields fields = new Fields();
 
     private WritePage page;
 
@@ -60,13 +49,18 @@ public final class WriteBuffer {
     private final ArrayDeque<WritePage> lent = new ArrayDeque<>(0);
 
     /** The page's. */
-    private byte[] bytes;
+    private Sheet sheet;
 
-    private int end;
-    private int size;
+    /** Whether the page has been lent since it was last cleared. */
+    private boolean shared;
 
-    /** The last write may get more fields, and lacks its length. */
-    private boolean open;
+    /** The row of the report that may get more fields, or -1. */
+    private int open = -1;
+
+    /** Those of its values that no cell can hold. They are invalid, and the gateway is to say why. */
+    private Write.@Nullable Builder unfit;
+
+    private byte[] tagBytes = {};
 
     /** The writes whose text is not what the caller gave. They end as invalid, unsent. */
     private final BitSet garbled = new BitSet(0);
@@ -76,40 +70,39 @@ public final class WriteBuffer {
     }
 
     WriteBuffer(int expectedWrites) {
-        page = new WritePage(expectedWrites, 128 * Math.min(expectedWrites, 1 << 16));
-        bytes = page.bytes;
+        page = new WritePage(expectedWrites);
+        sheet = page.sheet;
     }
 
     public int size() {
-        return size;
+        return sheet.rows();
     }
 
     public void clear() {
         if (page.readers.get() > 0) {
             lent.add(page);
-            page = lent.element().readers.get() == 0 ? lent.remove() : new WritePage(size + size / 8, end + end / 8);
-            bytes = page.bytes;
+            page = lent.element().readers.get() == 0 ? lent.remove() : new WritePage(size() + size() / 8);
+            sheet = page.sheet;
         }
         if (lent.size() > MOST_LENT_PAGES) {
             lent.remove();
         }
-        size = 0;
-        end = 0;
+        sheet.clear();
+        shared = false;
+        unfit = null;
         garbled.clear();
-        open = false;
+        open = -1;
     }
 
     /** Adds a write of any kind. A holder's release that has no key gets one, so that it applies only once. */
     public WriteBuffer add(Write write) {
-        begin(0);
-        int start = end;
-        putMessage(withReleaseKey(withoutUnknownMotion(write)));
-        page.idHashes[size - 1] = goesAlone(write) ? WritePage.ALONE : 0;
-        for (fields.open(bytes, start, end); fields.next(); ) {
-            if (fields.number() == Write.ID_FIELD_NUMBER) {
-                page.idHashes[size - 1] |= hash(bytes, fields.start(), fields.end());
-                break;
-            }
+        byte[] id = write.getId().getBytes(StandardCharsets.UTF_8);
+        begin(hash(id, 0, id.length) | (goesAlone(write) ? WritePage.ALONE : 0));
+        if (isPackable(write)) {
+            sheet.setText(Columns.ID, open, id, 0, id.length);
+            pack(write);
+        } else {
+            spellOut(withReleaseKey(withoutUnknownMotion(write)).toByteArray());
         }
         complete();
         return garbledUnless(Inputs.isText(write));
@@ -130,66 +123,73 @@ public final class WriteBuffer {
             throw new IllegalArgumentException("An id must be UTF-8, and these bytes are not: "
                     + Arrays.toString(Arrays.copyOfRange(id, offset, offset + length)));
         }
-        begin(4 * FIELD_BYTES + length);
-        byte[] out = bytes;
-        int at = putVarint(out, end, Write.ID_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, length);
-        System.arraycopy(id, offset, out, at, length);
-        page.idHashes[size - 1] = hash(id, offset, offset + length);
-        at = putVarint(out, at + length, Write.SEQ_FIELD_NUMBER, WIRETYPE_VARINT, seq);
-        at = putDouble(out, at, Write.LON_FIELD_NUMBER, lon);
-        end = putDouble(out, at, Write.LAT_FIELD_NUMBER, lat);
-        return this;
+        begin(hash(id, offset, offset + length));
+        sheet.setText(Columns.ID, open, id, offset, length);
+        return seq(seq).place(lon, lat);
     }
 
     public WriteBuffer epoch(long epoch) {
-        return putVarint(Write.EPOCH_FIELD_NUMBER, WIRETYPE_VARINT, epoch);
+        if (epoch < 0) {
+            unfit().setEpoch(epoch);
+        }
+        return set(Columns.EPOCH, epoch > 0, epoch);
     }
 
     /** NaN counts as absent, for the heading too. */
     public WriteBuffer speed(double metersPerSecond) {
-        return Double.isFinite(metersPerSecond) ? putDouble(Write.SPEED_FIELD_NUMBER, metersPerSecond) : this;
+        boolean fits = metersPerSecond >= 0 && metersPerSecond <= MOST_UNITS;
+        if (!fits && isKnown(metersPerSecond)) {
+            unfit().setSpeed(metersPerSecond);
+        }
+        return set(Columns.SPEED_MICROS, fits, WriteRows.micros(metersPerSecond));
     }
 
     public WriteBuffer heading(double degrees) {
-        return Double.isFinite(degrees) ? putDouble(Write.HEADING_FIELD_NUMBER, degrees) : this;
+        boolean fits = degrees >= 0 && degrees <= 360;
+        if (!fits && isKnown(degrees)) {
+            unfit().setHeading(degrees);
+        }
+        return set(Columns.HEADING_E7, fits, WriteRows.headingE7(degrees));
     }
 
     public WriteBuffer ttlSeconds(double seconds) {
-        return putDouble(Write.TTL_SECONDS_FIELD_NUMBER, seconds);
+        boolean fits = seconds > 0 && seconds <= MOST_UNITS;
+        if (!fits) {
+            unfit().setTtlSeconds(seconds);
+        }
+        return set(Columns.TTL_MICROS, fits, WriteRows.ttlMicros(seconds));
     }
 
     /** When the position was taken, in milliseconds since 1970. */
     public WriteBuffer fixTime(long millis) {
-        return putVarint(Write.FIX_TIME_FIELD_NUMBER, WIRETYPE_VARINT, millis);
+        if (millis < 0) {
+            unfit().setFixTime(millis);
+        }
+        return set(Columns.FIX_MILLIS, millis >= 0, millis);
     }
 
     public WriteBuffer tags(Tags tags) {
-        putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, tags.getSerializedSize());
-        putMessage(tags);
-        return garbledUnless(Inputs.isText(tags.getValuesList()));
+        return putShortAscii(tags.getValuesList()) && tags.getUnknownFields().isEmpty() ? this : putTags(tags);
     }
 
     /** The same without a message. The list is free for other use at once. */
     public WriteBuffer tags(List<String> tags) {
-        int start = end;
-        if (putShortAscii(tags)) {
-            return this;
-        }
-        end = start;
-        return tags(Tags.newBuilder().addAllValues(tags).build());
+        return putShortAscii(tags)
+                ? this
+                : putTags(Tags.newBuilder().addAllValues(tags).build());
     }
 
     /** The buffer is free for more at once. Writes that fill little of its page are copied, and others lent. */
     Submission submit(Consumer<WriteResults> callback, long nowNanos) {
         complete();
-        page.starts[size] = end;
-        boolean lends = end >= LEAST_LENT_BYTES && end > bytes.length / 2;
-        return new Submission(lends ? page : page.copy(size), size, garbled.get(0, size), callback, nowNanos);
+        boolean lends = !page.isSparse();
+        shared |= lends;
+        return new Submission(lends ? page : page.copy(), garbled.get(0, size()), callback, nowNanos);
     }
 
     private WriteBuffer garbledUnless(boolean isText) {
         if (!isText) {
-            garbled.set(size - 1);
+            garbled.set(size() - 1);
         }
         return this;
     }
@@ -230,105 +230,133 @@ public final class WriteBuffer {
                 .build();
     }
 
-    /** Starts a write that has room for so many bytes. */
-    private void begin(int length) {
+    private static boolean isPackable(Write write) {
+        return (write.getOp() == Write.Op.UPDATE || write.getOp() == Write.Op.REMOVE)
+                && write.hasLon() == write.hasLat()
+                && !(write.hasMark() || write.hasStored() || write.hasForget())
+                && write.getUnknownFields().isEmpty();
+    }
+
+    /** Phones send -1 for a speed or heading that they do not know. */
+    private static boolean isKnown(double motion) {
+        return Double.isFinite(motion) && motion != -1;
+    }
+
+    private void begin(long idHash) {
         complete();
-        if (size + 1 == page.starts.length) {
-            page.makeRoomForWrites();
+        if (shared) {
+            page = page.copy();
+            sheet = page.sheet;
+            shared = false;
         }
-        ensure(PREFIX_BYTES + length);
-        page.starts[size++] = end;
-        open = true;
-        bytes[end] = (WriteRequest.WRITES_FIELD_NUMBER << 3) | WIRETYPE_LENGTH_DELIMITED;
-        end += PREFIX_BYTES;
+        open = page.add(idHash);
     }
 
     private void complete() {
-        if (open) {
-            open = false;
-            int body = page.starts[size - 1] + PREFIX_BYTES;
-            int length = end - body;
-            if (length > Byte.MAX_VALUE) {
-                int extra = CodedOutputStream.computeUInt32SizeNoTag(length) - 1;
-                ensure(extra);
-                System.arraycopy(bytes, body, bytes, body + extra, length);
-                end += extra;
-            }
-            Varints.put(bytes, body - 1, length);
+        if (unfit != null) {
+            ByteString write = WriteRows.spell(sheet, open).concat(unfit.build().toByteString());
+            sheet.erase(open, open + 1);
+            spellOut(write.toByteArray());
+            unfit = null;
+        }
+        if (open >= 0) {
+            open = -1;
+            page.complete();
         }
     }
 
-    private WriteBuffer putVarint(int field, int wireType, long value) {
-        ensureField();
-        end = putVarint(bytes, end, field, wireType, value);
+    private void pack(Write write) {
+        set(Columns.KIND, write.getOp() != Write.Op.UPDATE, write.getOpValue()).epoch(write.getEpoch());
+        if (write.hasSeq()) {
+            seq(write.getSeq());
+        }
+        if (write.hasLon()) {
+            place(write.getLon(), write.getLat());
+        }
+        if (write.hasSpeed()) {
+            speed(write.getSpeed());
+        }
+        if (write.hasHeading()) {
+            heading(write.getHeading());
+        }
+        if (write.hasTtlSeconds()) {
+            ttlSeconds(write.getTtlSeconds());
+        }
+        if (write.hasFixTime()) {
+            fixTime(write.getFixTime());
+        }
+        if (write.hasTags()) {
+            tags(write.getTags());
+        }
+    }
+
+    private void spellOut(byte[] write) {
+        sheet.set(Columns.KIND, open, WriteRows.OTHER);
+        sheet.setText(Columns.PAYLOAD, open, write, 0, write.length);
+    }
+
+    private WriteBuffer seq(long seq) {
+        if (seq < 0) {
+            unfit().setSeq(seq);
+        }
+        return set(Columns.SEQ, seq >= 0, seq);
+    }
+
+    private WriteBuffer place(double lon, double lat) {
+        boolean fits = Math.abs(lon) <= 180 && Math.abs(lat) <= 90;
+        if (!fits) {
+            unfit().setLon(lon).setLat(lat);
+        }
+        return set(Columns.LON_E7, fits, WriteRows.degreesE7(lon)).set(Columns.LAT_E7, fits, WriteRows.degreesE7(lat));
+    }
+
+    private WriteBuffer set(int column, boolean present, long value) {
+        int row = openRow();
+        if (present) {
+            sheet.set(column, row, value);
+        }
         return this;
     }
 
-    private WriteBuffer putDouble(int field, double value) {
-        ensureField();
-        end = putDouble(bytes, end, field, value);
-        return this;
+    private Write.Builder unfit() {
+        openRow();
+        unfit = unfit == null ? Write.newBuilder() : unfit;
+        return unfit;
     }
 
-    private void ensureField() {
-        if (!open) {
+    private int openRow() {
+        if (open < 0) {
             throw new IllegalStateException("There is no report to add to. Call update first");
         }
-        ensure(FIELD_BYTES);
+        return open;
     }
 
-    private static int putVarint(byte[] out, int at, int field, int wireType, long value) {
-        out[at] = (byte) (field << 3 | wireType);
-        return Varints.put(out, at + 1, value);
+    private WriteBuffer putTags(Tags tags) {
+        sheet.setText(Columns.LIST, openRow(), tags.toByteArray(), 0, tags.getSerializedSize());
+        return garbledUnless(Inputs.isText(tags.getValuesList()));
     }
 
-    private static int putDouble(byte[] out, int at, int field, double value) {
-        out[at] = (byte) (field << 3 | WIRETYPE_FIXED64);
-        LONG.set(out, at + 1, Double.doubleToRawLongBits(value));
-        return at + 1 + Long.BYTES;
-    }
-
-    /** Returns false, perhaps half way, unless each tag takes one byte for its length and one for each character. */
+    /** Returns false unless each tag takes one byte for its length and one for each character. */
     private boolean putShortAscii(List<String> tags) {
-        int length = 0;
-        for (int i = 0; i < tags.size(); i++) {
-            length += PREFIX_BYTES + tags.get(i).length();
-        }
-        putVarint(Write.TAGS_FIELD_NUMBER, WIRETYPE_LENGTH_DELIMITED, length);
-        ensure(length);
-        byte[] out = bytes;
+        int end = 0;
         int bits = 0;
-        for (int i = 0; i < tags.size(); i++) {
+        for (int i = 0; i < tags.size() && bits <= Byte.MAX_VALUE; i++) {
             String tag = tags.get(i);
-            int at = end + PREFIX_BYTES;
-            out[at - 2] = Tags.VALUES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
-            out[at - 1] = (byte) tag.length();
+            int at = end + 2;
+            end = at + tag.length();
+            tagBytes = end <= tagBytes.length ? tagBytes : Arrays.copyOf(tagBytes, 2 * end);
+            tagBytes[at - 2] = Tags.VALUES_FIELD_NUMBER << 3 | WIRETYPE_LENGTH_DELIMITED;
+            tagBytes[at - 1] = (byte) tag.length();
             bits |= tag.length();
             for (int index = 0; index < tag.length(); index++) {
                 bits |= tag.charAt(index);
-                out[at + index] = (byte) tag.charAt(index);
+                tagBytes[at + index] = (byte) tag.charAt(index);
             }
-            end = at + tag.length();
+        }
+        if (bits <= Byte.MAX_VALUE) {
+            sheet.setText(Columns.LIST, openRow(), tagBytes, 0, end);
         }
         return bits <= Byte.MAX_VALUE;
-    }
-
-    private void putMessage(MessageLite message) {
-        int length = message.getSerializedSize();
-        ensure(length);
-        try {
-            message.writeTo(CodedOutputStream.newInstance(bytes, end, length));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        end += length;
-    }
-
-    private void ensure(int length) {
-        if (length > bytes.length - end) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(end, length), 2 * bytes.length));
-            page.bytes = bytes;
-        }
     }
 
     private static boolean isAscii(byte[] id, int offset, int length) {

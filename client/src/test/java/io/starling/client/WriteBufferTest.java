@@ -3,9 +3,17 @@ package io.starling.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.TextFormat;
+import io.starling.api.Bytes;
+import io.starling.api.Cursor;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.internal.writes.Batch;
+import io.starling.client.internal.writes.Packing;
 import io.starling.client.internal.writes.Submission;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -48,8 +56,7 @@ class WriteBufferTest {
                 }
             }
             assertThat(submission.size()).isEqualTo(expected.size());
-            assertThat(WriteRequest.parseFrom(batch.encode(1, 0, 0)).getWritesList())
-                    .isEqualTo(chosen);
+            assertThat(sent(batch)).isEqualTo(chosen);
         }
     }
 
@@ -71,8 +78,7 @@ class WriteBufferTest {
                 Submission settled = List.copyOf(open.keySet()).get(random.nextInt(2));
                 var batch = new Batch(0);
                 batch.add(settled, 0, settled.size());
-                assertThat(WriteRequest.parseFrom(batch.encode(1, 0, 0)).getWritesList())
-                        .isEqualTo(open.remove(settled));
+                assertThat(sent(batch)).isEqualTo(open.remove(settled));
                 settled.release();
             }
         }
@@ -99,9 +105,56 @@ class WriteBufferTest {
         assertThat(buffer.size()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "lon:nan lat:1",
+                "lon:1 lat:90.00000001",
+                "lon:1",
+                "speed:-2",
+                "speed:1e30",
+                "heading:360.00000001",
+                "heading:-0.5",
+                "ttl_seconds:0",
+                "ttl_seconds:inf",
+                "fix_time:-5",
+                "seq:9223372036854775808",
+                "epoch:9223372036854775808",
+                "op:REMOVE lon:1 lat:2 tags{}",
+                "mark{add:'a'}"
+            })
+    void anInvalidValueReachesTheGatewayAsItWasGiven(String fields) throws IOException {
+        Write write = TextFormat.parse("id:'car' " + fields, Write.class);
+        Write next = Writes.update("van", 1, 2, 3).build();
+        var batch = new Batch(0);
+        batch.add(buffer.add(write).add(next).submit(results -> {}, 0), 0, 2);
+
+        assertThat(sent(batch)).containsExactly(write, next);
+    }
+
+    /** A gateway that reads no packed request must get the same. */
+    private static List<Write> sent(Batch batch) throws IOException {
+        var packing = new Packing();
+        Cursor in = new Cursor()
+                .open(Bytes.of(
+                        WriteRequest.parseFrom(packing.encode(WriteRequest.newBuilder(), batch, WriteRows.PACKING))
+                                .getPacked()));
+        var sheet = new Sheet();
+        new RunReader(WriteRows.MOST_ROWS, WriteRows.MOST_TEXT_BYTES)
+                .read(Legend.read(in, WriteRows.COLUMNS), in, sheet);
+        List<Write> writes = new ArrayList<>();
+        for (int row = 0; row < sheet.rows(); row++) {
+            writes.add(Write.parseFrom(WriteRows.spell(sheet, row)));
+        }
+        assertThat(WriteRequest.parseFrom(packing.encode(WriteRequest.newBuilder(), batch, 0))
+                        .getWritesList())
+                .isEqualTo(writes);
+        return writes;
+    }
+
     private Write addAny(Random random) {
         String id = (random.nextBoolean() ? "x" : "é").repeat(random.nextInt(70));
-        var write = Writes.update(id, random.nextLong() >>> random.nextInt(64), random.nextGaussian(), 0);
+        var write = Writes.update(id, random.nextLong() >>> random.nextInt(64), random.nextInt() / 1e7, 0);
         if (random.nextBoolean()) {
             buffer.add(write.setOpValue(random.nextInt(2)).build());
             return write.build();

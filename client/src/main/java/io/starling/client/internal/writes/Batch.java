@@ -1,7 +1,6 @@
 package io.starling.client.internal.writes;
 
 import io.starling.api.v1.WriteRequest;
-import io.starling.client.internal.transport.Slices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -119,17 +118,12 @@ public final class Batch {
         }
     }
 
-    public Slices encode(long requestNumber, long sentMillis, long deadlineMillis) {
-        Slices request = Slices.of(WriteRequest.newBuilder()
+    /** Its request without the writes. */
+    WriteRequest.Builder head(long requestNumber, long sentMillis, long deadlineMillis) {
+        return WriteRequest.newBuilder()
                 .setNumber(requestNumber)
                 .setBriefReply(true)
                 .setSent(sentMillis)
-                .setDeadline(deadlineMillis)
-                .build()
-                .toByteArray());
-        for (Run run : runs) {
-            request.add(run.submission.encoded(), run.submission.start(run.from), run.submission.start(run.to));
-        }
-        return request;
+                .setDeadline(deadlineMillis);
     }
 }

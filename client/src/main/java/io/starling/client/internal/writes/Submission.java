@@ -1,20 +1,20 @@
 package io.starling.client.internal.writes;
 
-import io.starling.api.v1.WriteRequest;
+import io.starling.api.rows.Sheet;
 import io.starling.client.WriteBuffer;
 import io.starling.client.WriteResults;
 import java.util.BitSet;
 import java.util.function.Consumer;
 
-/** The writes of one call, encoded as fields of a {@link WriteRequest} so that the caller's objects can die young. */
+/** The writes of one call, as the rows of a sheet, so that the caller's objects can die young. */
 public final class Submission {
     /** What a write and a call take besides the encoding, roughly. */
     private static final int BYTES_PER_WRITE = 20;
 
-    private static final int BYTES_PER_CALL = 300;
+    private static final int BYTES_PER_CALL = 700;
 
     private final WritePage page;
-    private final byte[] encoded;
+
     private final int size;
     private final long memoryBytes;
     final Outcomes results;
@@ -28,13 +28,13 @@ public final class Submission {
     private final long[] idHashes;
     int unsettled;
 
-    /** It reads the first so many writes of the page, until {@link #release}. */
-    public Submission(WritePage page, int size, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
+    /** It reads the page until {@link #release}. */
+    public Submission(WritePage page, BitSet garbled, Consumer<WriteResults> callback, long submittedNanos) {
         page.readers.incrementAndGet();
         this.page = page;
-        this.size = size;
+        size = page.sheet.rows();
         this.garbled = garbled;
-        encoded = page.bytes;
+
         starts = page.starts;
         idHashes = page.idHashes;
         memoryBytes = page.memoryBytes() + (long) size * BYTES_PER_WRITE + BYTES_PER_CALL;
@@ -48,8 +48,8 @@ public final class Submission {
         return size;
     }
 
-    byte[] encoded() {
-        return encoded;
+    Sheet sheet() {
+        return page.sheet;
     }
 
     /** Every write has its outcome, and gRPC has copied whatever was sent. */

@@ -108,6 +108,7 @@ final class WriteLinks {
     }
 
     private final Loop loop;
+    private final Packing packing = new Packing();
     private final Directory directory;
     private final Listener listener;
     private final List<WriteLink> links = new ArrayList<>();
@@ -211,6 +212,10 @@ final class WriteLinks {
         private long unansweredBytes;
         private boolean beating;
         private long beatNanos;
+
+        /** The highest that its gateway has named. */
+        private int packingRead;
+
         private long owedSinceNanos;
 
         WriteLink(String gateway) {
@@ -228,7 +233,8 @@ final class WriteLinks {
             unansweredBytes += batch.bytes();
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(now);
-            send(batch.encode(newestNumber, sent, sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI));
+            long deadline = sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI;
+            send(packing.encode(batch.head(newestNumber, sent, deadline), batch, packingRead));
         }
 
         /** A request may have to wait for the uplink, by its own size or behind a large one. */
@@ -293,7 +299,8 @@ final class WriteLinks {
 
         @Override
         protected void onMessage(byte[] message, int length) throws IOException {
-            WriteReply reply = WriteReply.parser().parseFrom(message, 0, length);
+            WriteReply reply = Packing.unpack(WriteReply.parser().parseFrom(message, 0, length));
+            packingRead = Math.max(packingRead, reply.getPacking());
             Request request = unanswered.get(reply.getNumber());
             Batch batch = request == null ? null : request.batch;
             if (batch != null

@@ -1,6 +1,7 @@
 package io.starling.client.internal.writes;
 
-import io.starling.api.v1.WriteRequest;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
 import io.starling.client.WriteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,39 +11,57 @@ public final class WritePage {
     /** For a write that has no version, and so would come out of order if only it were refused and sent again. */
     public static final long ALONE = 1;
 
-    /** The writes as fields of a {@link WriteRequest}. */
-    public byte[] bytes;
+    /** About what a report's numbers take when it is spelled out. */
+    private static final int ROW_BYTES = 56;
 
-    /** Where each write starts, and then where the last ends. */
-    public int[] starts;
+    /** As {@link WriteRows} describes. */
+    public final Sheet sheet = new Sheet();
+
+    /** The size of all writes before each one if they were spelled out, and then the size of all. */
+    int[] starts;
 
     /** For each write, the hash of its id above the bit {@link #ALONE}. */
-    public long[] idHashes;
+    long[] idHashes;
 
-    /** How many submissions still read it. Writes may be appended meanwhile, but none changed. */
+    /** How many submissions still read it. It must not change meanwhile. */
     public final AtomicInteger readers = new AtomicInteger();
 
-    public WritePage(int writes, int byteCount) {
-        bytes = new byte[byteCount];
+    public WritePage(int writes) {
         starts = new int[writes + 1];
         idHashes = new long[writes + 1];
+        sheet.add(writes);
+        sheet.clear();
     }
 
-    /** Of the first so many writes. */
-    public WritePage copy(int writes) {
-        var copy = new WritePage(writes, starts[writes]);
-        System.arraycopy(bytes, 0, copy.bytes, 0, starts[writes]);
-        System.arraycopy(starts, 0, copy.starts, 0, writes + 1);
-        System.arraycopy(idHashes, 0, copy.idHashes, 0, writes);
+    /** Adds an empty row, and returns its number. */
+    public int add(long idHash) {
+        if (sheet.rows() + 1 == starts.length) {
+            starts = Arrays.copyOf(starts, 2 * starts.length);
+            idHashes = Arrays.copyOf(idHashes, starts.length);
+        }
+        idHashes[sheet.rows()] = idHash;
+        return sheet.add();
+    }
+
+    /** The last row has all its cells. */
+    public void complete() {
+        starts[sheet.rows()] = sheet.textBytes() + ROW_BYTES * sheet.rows();
+    }
+
+    /** Whether a copy would take far less memory. */
+    public boolean isSparse() {
+        return memoryBytes() > 4L * starts[sheet.rows()];
+    }
+
+    public WritePage copy() {
+        var copy = new WritePage(sheet.rows());
+        copy.sheet.addAll(sheet);
+        System.arraycopy(starts, 0, copy.starts, 0, sheet.rows() + 1);
+        System.arraycopy(idHashes, 0, copy.idHashes, 0, sheet.rows());
         return copy;
     }
 
-    public void makeRoomForWrites() {
-        starts = Arrays.copyOf(starts, 2 * starts.length);
-        idHashes = Arrays.copyOf(idHashes, starts.length);
-    }
-
     long memoryBytes() {
-        return bytes.length + (long) starts.length * (Integer.BYTES + Long.BYTES);
+        return sheet.capacityBytes() + (long) starts.length * (Integer.BYTES + Long.BYTES);
     }
 }

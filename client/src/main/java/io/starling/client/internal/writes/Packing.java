@@ -1,0 +1,75 @@
+package io.starling.client.internal.writes;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WireFormat;
+import io.starling.api.Varints;
+import io.starling.api.rows.RunWriter;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.client.internal.transport.Slices;
+import java.util.stream.IntStream;
+
+/** Turns batches into requests, and undoes the packing of their replies. */
+public final class Packing {
+    private final Sheet gathered = new Sheet();
+    private final RunWriter writer = new RunWriter();
+
+    /** Takes the request's other fields, and the highest packing that its gateway has named. */
+    public Slices encode(WriteRequest.Builder request, Batch batch, int packing) {
+        Sheet rows = rowsOf(batch);
+        if (packing < WriteRows.PACKING) {
+            IntStream.range(0, rows.rows()).forEach(row -> request.addWrites(spelled(rows, row)));
+            return Slices.of(request.build().toByteArray());
+        }
+        Slices encoded = Slices.of(request.build().toByteArray());
+        int length = writer.encode(rows).wholeBytes();
+        byte[] field = new byte[1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length];
+        field[0] = WriteRequest.PACKED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+        encoded.add(field, 0, writer.writeWhole(field, Varints.put(field, 1, length)));
+        return encoded;
+    }
+
+    /** The reply with one outcome for each write, unless it is for more than a request can have. */
+    static WriteReply unpack(WriteReply reply) {
+        int groups = reply.getRepeatsCount();
+        if (groups == 0
+                || groups != reply.getOutcomesCount()
+                || groups != reply.getSnapshotsCount()
+                || reply.getRepeatsList().stream()
+                                .mapToLong(Integer::toUnsignedLong)
+                                .sum()
+                        > WriteRows.MOST_ROWS) {
+            return reply;
+        }
+        WriteReply.Builder whole =
+                reply.toBuilder().clearOutcomes().clearSnapshots().clearRepeats();
+        for (int group = 0; group < groups; group++) {
+            for (int i = reply.getRepeats(group); i > 0; i--) {
+                whole.addOutcomesValue(reply.getOutcomesValue(group)).addSnapshots(reply.getSnapshots(group));
+            }
+        }
+        return whole.build();
+    }
+
+    private Sheet rowsOf(Batch batch) {
+        if (batch.runs.size() == 1
+                && batch.size() == batch.runs.get(0).submission.size()) {
+            return batch.runs.get(0).submission.sheet();
+        }
+        gathered.clear();
+        batch.runs.forEach(run -> gathered.addAll(run.submission.sheet(), run.from, run.to));
+        return gathered;
+    }
+
+    private static Write spelled(Sheet rows, int row) {
+        try {
+            return Write.parseFrom(WriteRows.spell(rows, row));
+        } catch (InvalidProtocolBufferException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+}
