@@ -47,6 +47,9 @@ final class RowGroup {
         if (sheet.uses(Columns.LIST) && table.labelSets.areMany()) {
             sum += table.labelSets.touch(numbers, findLabels(table, count));
         }
+        if (table.fences.isActive() && sheet.uses(Columns.LON_E7) && sheet.uses(Columns.LAT_E7)) {
+            sum += table.fences.touch(slots, sheet.column(Columns.LON_E7), sheet.column(Columns.LAT_E7), count);
+        }
         touched = sum;
     }
 
