@@ -74,6 +74,13 @@ public final class EventLog {
         unsynced = false;
     }
 
+    /** Retention goes by files, so a few events must not stay in memory alone for long. */
+    void writeIfBefore(long snapshot) {
+        if (unwritten.getRunsCount() > 0 && unwritten.getRuns(0).getSnapshot() < snapshot) {
+            write();
+        }
+    }
+
     /** Deletes all. */
     public void clear() {
         unwritten.clearRuns();

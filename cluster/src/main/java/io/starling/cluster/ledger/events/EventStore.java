@@ -18,6 +18,7 @@ public final class EventStore {
 
     private static final long MOST_FILE_BYTES = 16 << 20;
     private static final long MOST_WAITING_BYTES = 32 << 20;
+    private static final long UNWRITTEN_MICROS = TimeUnit.SECONDS.toMicros(5);
     private static final int MOST_READS = 2 * Shards.COUNT;
     /** After a start nothing goes for its age for so long, since an outage or a wrong clock may have made all events old. */
     private static final long GRACE_MICROS = TimeUnit.HOURS.toMicros(1);
@@ -67,6 +68,7 @@ public final class EventStore {
 
     /** Takes the newest snapshot, and for how long this node has run. */
     public void trim(long snapshot, long upMicros) {
+        logs.forEach(log -> log.writeIfBefore(snapshot - UNWRITTEN_MICROS));
         long oldest = upMicros < Math.min(GRACE_MICROS, keptMicros) ? 0 : snapshot - keptMicros;
         for (EventFile file = oldestFile();
                 file != null && (bytes > mostBytes || file.through < oldest);
