@@ -21,6 +21,7 @@ final class FollowSession {
     final long openedNanos;
     final Map<Integer, Followed> objects = new LinkedHashMap<>();
     long reports;
+    long heardNanos;
     long through;
     int unanswered;
 
@@ -38,6 +39,7 @@ final class FollowSession {
         this.node = node;
         id = env.random().nextLong();
         openedNanos = env.nanos();
+        heardNanos = openedNanos;
         through = from;
         orders.setFrom(from);
     }

@@ -30,7 +30,7 @@ public final class Follows {
     /** A node that is this late loses its session. Each such loss doubles it, until all are on time again. */
     private static final long LEAST_PATIENCE_NANOS = MILLISECONDS.toNanos(100);
 
-    private static final long MOST_PATIENCE_NANOS = 16 * LEAST_PATIENCE_NANOS;
+    private static final long MOST_SILENCE_NANOS = 16 * LEAST_PATIENCE_NANOS;
 
     /** To follow an id at another copy takes about this long, so a large session is waited for longer. */
     private static final long PATIENCE_NANOS_PER_ID = 10_000;
@@ -114,9 +114,8 @@ public final class Follows {
         }
         long now = env.nanos();
         for (FollowSession session : List.copyOf(sessions.values())) {
-            long lateNanos = Math.min(now - session.openedNanos, timeline.lagNanos(session.through, now));
-            if (lateNanos > patienceNanos + PATIENCE_NANOS_PER_ID * (session.objects.size() - session.unanswered)) {
-                patienceNanos = Math.min(MOST_PATIENCE_NANOS, 2 * patienceNanos);
+            if (isLeftBehind(session, now)) {
+                patienceNanos = Math.min(2 * patienceNanos, 2 * Math.max(MOST_SILENCE_NANOS, lateNanos(session, now)));
                 fail(session);
             }
         }
@@ -140,6 +139,7 @@ public final class Follows {
         }
         if (report.getNumber() == session.reports + 1) {
             session.reports++;
+            session.heardNanos = env.nanos();
             session.through = Math.max(session.through, report.getThrough());
             newsAt(session.through);
             for (Sighting sighting : report.getSightingsList()) {
@@ -173,6 +173,23 @@ public final class Follows {
             published.add(first.getKey());
             onSnapshot.accept(published.newest());
         }
+    }
+
+    /** While a node still speaks, following its ids elsewhere is worth the work only if the others are less late. */
+    private boolean isLeftBehind(FollowSession session, long nowNanos) {
+        long workNanos = PATIENCE_NANOS_PER_ID * (session.objects.size() - session.unanswered);
+        long lateNanos = lateNanos(session, nowNanos) - workNanos;
+        long silentNanos = Math.min(lateNanos, nowNanos - session.heardNanos);
+        long othersNanos = sessions.values().stream()
+                .filter(other -> !other.equals(session) && nowNanos - other.heardNanos < patienceNanos)
+                .mapToLong(other -> lateNanos(other, nowNanos))
+                .min()
+                .orElse(0);
+        return silentNanos > MOST_SILENCE_NANOS || lateNanos > patienceNanos + 2 * othersNanos;
+    }
+
+    private long lateNanos(FollowSession session, long nowNanos) {
+        return Math.min(nowNanos - session.openedNanos, timeline.lagNanos(session.through, nowNanos));
     }
 
     private boolean isComplete(long snapshot) {
