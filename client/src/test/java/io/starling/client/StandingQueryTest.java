@@ -343,6 +343,17 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void givesAGatewayTimeToCatchUpAfterAllWereBehind() {
+        lagging.addAll(both);
+        pass(3000);
+        lagging.remove(spare);
+        pass(1500);
+        assertThat(streamOf(spare).watches).isEmpty();
+
+        passUntil("the query moves", 1500, () -> !streamOf(spare).watches.isEmpty());
+    }
+
+    @Test
     void staysPutAfterAPauseOfItsOwn() {
         time.jump(6000);
         assertThat(query.isStale()).isTrue();

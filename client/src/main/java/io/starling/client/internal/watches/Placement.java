@@ -78,8 +78,8 @@ final class Placement {
         boolean steady = !standings.probation.holds(lightest.gateway);
         for (WatchStream stream : streams) {
             int load = stream.queries.size();
-            if (stream.isDelivering() && wanted.contains(stream.gateway)) {
-                continue; // A large result would start again.
+            if ((stream.isDelivering() || standings.isCatchingUp(stream, now)) && wanted.contains(stream.gateway)) {
+                continue; // Results that are on their way would start again.
             }
             if (!wanted.contains(stream.gateway) || (steady && standings.lagNanos(stream) >= Link.SILENCE_NANOS)) {
                 stream.leavingPerTick = Math.max(stream.leavingPerTick, LEAST_LEAVING_PER_TICK + load / TICKS_TO_LEAVE);

@@ -37,6 +37,8 @@ final class Standings {
     private final Front snapshots;
     private final Front pongs;
     private final Allowance flights = new Allowance();
+    /** Streams that were late together catch up one after another. The last get as long for that as the trouble lasted. */
+    private long catchingUpNanos;
 
     Standings(Watcher watcher, List<WatchStream> streams) {
         this.watcher = watcher;
@@ -53,11 +55,13 @@ final class Standings {
         flights.earn(FLEEING_PER_TICK * (queries + FEW_QUERIES));
         snapshots.reach(median(stream -> stream.reached));
         pongs.reach(median(stream -> stream.pings.answeredNanos()));
+        boolean mostAreLate = 2 * streams.stream().filter(stream -> stream.speaks(now) && !stream.isFresh(now)).count() > streams.size();
+        catchingUpNanos = Math.max(0, Math.min(OVERLOADED_SILENCE_NANOS, catchingUpNanos + (mostAreLate ? Loop.TICK_NANOS : -Loop.TICK_NANOS)));
         for (WatchStream stream : List.copyOf(streams)) {
             if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
                 probation.impose(stream.gateway);
             }
-            boolean leftBehind = !stream.queries.isEmpty() && isLeftBehind(stream, now);
+            boolean leftBehind = !stream.queries.isEmpty() && !isCatchingUp(stream, now) && isLeftBehind(stream, now);
             if (leftBehind && stream.isDelivering()) {
                 // It lags behind a large result, which would take as long anywhere else.
                 List<KeptQuery> light = stream.lightQueries();
@@ -74,6 +78,10 @@ final class Standings {
                 stream.end(Status.DEADLINE_EXCEEDED);
             }
         }
+    }
+
+    boolean isCatchingUp(WatchStream stream, long now) {
+        return catchingUpNanos > 0 && stream.speaks(now);
     }
 
     /** How long ago most streams had what this one lacks. Pongs show a gateway that speaks but does not hear. */

@@ -1,5 +1,6 @@
 package io.starling.client.internal.watches;
 
+import java.util.AbstractList;
 import io.grpc.Status;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
@@ -340,21 +341,45 @@ final class WatchStream extends Link {
         }
         reportedStale = isStale();
         BitSet others = (BitSet) fed.clone();
-        List<StandingQuery> except = new ArrayList<>();
+        List<StandingQuery> except = reportedStale || toldStale.isEmpty() ? List.of() : queriesOf(toldStale);
         if (!reportedStale) {
-            toldStale.stream().forEach(number -> except.add(numbered(number)));
             others.andNot(toldStale);
         }
         long snapshot = coverage.narrow(others);
-        snapshot =
-                others.stream().mapToLong(number -> numbered(number).through()).reduce(snapshot, Math::min);
+        for (int number = others.nextSetBit(0); number >= 0; number = others.nextSetBit(number + 1)) {
+            long through = coverage.through(number);
+            snapshot = through >= snapshot ? snapshot : Math.min(snapshot, Math.max(through, shownAs(number).exactAt));
+        }
         watcher.report(new StreamProgress(
                 id, Addresses.serverOf(gateway), snapshot, reportedStale, feeding, unreportedResults, except));
         unreportedResults = 0;
     }
 
     private KeptQuery numbered(int number) {
-        return Objects.requireNonNull(byNumber[number]).query;
+        return shownAs(number).query;
+    }
+
+    private ShownResult shownAs(int number) {
+        return Objects.requireNonNull(byNumber[number]);
+    }
+
+    /** It touches only the queries that are read from it, since each is a cache miss. */
+    private List<StandingQuery> queriesOf(BitSet numbers) {
+        List<ShownResult> shown = new ArrayList<>(numbers.cardinality());
+        for (int number = numbers.nextSetBit(0); number >= 0; number = numbers.nextSetBit(number + 1)) {
+            shown.add(shownAs(number));
+        }
+        return new AbstractList<>() {
+            @Override
+            public StandingQuery get(int index) {
+                return shown.get(index).query;
+            }
+
+            @Override
+            public int size() {
+                return shown.size();
+            }
+        };
     }
 
     /** Nothing that the gateway has said or says under the query's number counts for it any more. */
