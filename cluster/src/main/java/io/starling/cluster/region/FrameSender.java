@@ -14,11 +14,15 @@ final class FrameSender {
     private static final int MESSAGE_BYTES = 1 << 20;
     /** So small that even a gateway behind a full link keeps hearing from the host. */
     private static final int LATE_MESSAGE_BYTES = 32 << 10;
+    /** Merging gains nothing until about an entry for each part waits, so less than that only queues. */
+    private static final long QUEUED_BYTES_PER_PART = 100;
 
     /** The parts that the frames speak of. */
     interface Parts {
         @Nullable
         HostedPart find(long id);
+
+        int count();
 
         /** Whether they are not those that the gateway has ordered. */
         boolean differ();
@@ -129,7 +133,8 @@ final class FrameSender {
     }
 
     private boolean hasRoom() {
-        return session.unheardBytes() < windowBytes && session.hasRoom();
+        long unheardBytes = session.unheardBytes();
+        return unheardBytes < windowBytes && (unheardBytes < QUEUED_BYTES_PER_PART * parts.count() || session.hasRoom());
     }
 
     private void setAside() {

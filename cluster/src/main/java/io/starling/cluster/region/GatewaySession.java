@@ -25,6 +25,8 @@ final class GatewaySession implements FrameSender.Parts {
     /** A long query takes as long to start as one short one for each of these that it is charged. */
     private static final int BYTES_PER_START = 6000;
 
+    private static final int PARTS_PER_LATE_START = 4;
+
     final Peer gateway;
     final Session session;
     final FrameSender frame;
@@ -54,8 +56,8 @@ final class GatewaySession implements FrameSender.Parts {
 
     /** The parts that were wanted once and have been whole. They stay exact until a frame is sure to name the snapshot. */
     private final LongArrayList answered = new LongArrayList();
-    /** Results come before new parts, so a late session starts some only once for each frame that it gets out. */
-    private boolean mayStart;
+    /** Results come before new parts, so a late session starts only so many for each frame that it gets out. */
+    private int lateStarts;
 
     private boolean owesFrame;
     private boolean owesFrameNow;
@@ -111,7 +113,7 @@ final class GatewaySession implements FrameSender.Parts {
                 left -= 1 + part.bytes / BYTES_PER_START;
             }
         }
-        mayStart &= left == most;
+        lateStarts -= most - left;
     }
 
     void onResult(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {
@@ -171,6 +173,11 @@ final class GatewaySession implements FrameSender.Parts {
     }
 
     @Override
+    public int count() {
+        return parts.size();
+    }
+
+    @Override
     public boolean differ() {
         return census.digest() != orderedCensus;
     }
@@ -181,7 +188,7 @@ final class GatewaySession implements FrameSender.Parts {
             evict(answered.getLong(i), Kind.ENDED, 0);
         }
         answered.clear();
-        mayStart = true;
+        lateStarts = 1 + parts.size() / PARTS_PER_LATE_START;
     }
 
     void onRegionClosed(HostedRegion region) {
@@ -208,7 +215,7 @@ final class GatewaySession implements FrameSender.Parts {
     }
 
     private @Nullable WaitingInstalls dueQueue(long snapshot) {
-        if (frame.isLate() && !mayStart) {
+        if (frame.isLate() && lateStarts <= 0) {
             return null;
         }
         for (WaitingInstalls queue : queues) {

@@ -64,11 +64,12 @@ final class Outlet {
     }
 
     boolean hasRoomForFirstResults() {
-        return hasRoom(limitBytes / 4);
+        return hasMemory() && (isSlow() ? isDrained() : subscriber.backlogBytes() < limitBytes / 4);
     }
 
+    /** Watches wait behind the results of those that run. A slow stream takes a frame of receipts for each lap. */
     boolean hasRoomForWatches() {
-        return receipts.size() < RECEIPT_BYTES_PER_FRAME && hasRoom(limitBytes / 2);
+        return hasMemory() && (isSlow() ? receipts.size() < RECEIPT_BYTES_PER_FRAME : subscriber.backlogBytes() < limitBytes / 2);
     }
 
     boolean hasNews() {
@@ -151,9 +152,8 @@ final class Outlet {
         return lastBacklogBytes < BASE_BACKLOG_BYTES / 4;
     }
 
-    /** New queries wait behind the results of those that run. A slow stream starts some each time that it has drained. */
-    private boolean hasRoom(long mostBytes) {
-        return !results.isHalfFull() && !isFull() && (isSlow() ? isDrained() : subscriber.backlogBytes() < mostBytes);
+    private boolean hasMemory() {
+        return !results.isHalfFull() && !isFull();
     }
 
     private void sendSome(LateResults owed, long nowNanos) {
