@@ -34,6 +34,7 @@ final class OneShot extends Plan {
     String failure = "";
 
     private final OneShots all;
+    private int restarts;
 
     OneShot(OneShots all, Request request, Reply<Answers> reply, long nowNanos) {
         super(all, 0, request, true);
@@ -44,7 +45,11 @@ final class OneShot extends Plan {
         advancedNanos = nowNanos;
     }
 
+    /** One that has started over twice must get twice as far, or lucky tries could keep it going for ever. */
     void clear() {
+        if (!changes.isEmpty() && ++restarts > 1) {
+            mostPiecesBytes = Math.max(mostPiecesBytes, 2 * heldBytes);
+        }
         changes.clear();
         snapshot = 0;
         all.hold(this, -heldBytes);
