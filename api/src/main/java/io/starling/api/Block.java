@@ -9,9 +9,10 @@ import java.util.Arrays;
  * The layout of an array that holds encoded members. It is a bare array because an object around it would be one more
  * cache miss for each change.
  *
- * <p>A header is followed by each slot's key, and then by the slots. A member takes the first free slot from its key's
- * home on, and never moves. A change says whether its key is a member, so a search needs no free slot to stop at, and a
- * leaver only clears its key. A slot holds the kept report, a byte for the length of the state, the id and the state.
+ * <p>A header is followed by a stack of freed slots, the cells and the slots. A cell holds a key and names its slot. A member
+ * takes the first free cell from its key's home on. A change says whether its key is a member, so a search needs no free
+ * cell to stop at, and a leaver only clears its own. Cells are small, so half can stay free, which keeps most searches within
+ * a cache line. A slot holds the kept report, a byte for the length of the state, the id and the state.
  */
 final class Block {
     static final int MOST_SLOTS = 512;
@@ -36,14 +37,21 @@ final class Block {
     private static final int WIDTH = 4;
     private static final int DEPTH = 6;
     private static final int SHARED = 7;
-    private static final int KEYS = 8;
+    private static final int CELLS = 8;
+    private static final int FREED = 10;
+    private static final int STACK = 12;
+    private static final int CELL_BYTES = Integer.BYTES + Character.BYTES;
+    /** So few cells lie close together, and need no spare ones. */
+    private static final int FEW_SLOTS = 8;
 
     private Block() {}
 
     /** The width is rounded up, since a member that grows by a byte should not cost another array. */
     static byte[] create(int capacity, int leastWidth, int depth) {
         int width = (leastWidth + 7) & -8;
-        byte[] block = new byte[keyAt(capacity) + capacity * width];
+        int cells = capacity <= FEW_SLOTS ? capacity : 2 * capacity;
+        byte[] block = new byte[STACK + cells * CELL_BYTES + capacity * (Character.BYTES + width)];
+        CHAR.set(block, CELLS, (char) cells);
         CHAR.set(block, CAPACITY, (char) capacity);
         CHAR.set(block, WIDTH, (char) width);
         block[DEPTH] = (byte) depth;
@@ -55,9 +63,9 @@ final class Block {
         return ID + idBytes + (stateBytes > MOST_INLINE_BYTES ? 0 : stateBytes);
     }
 
-    /** Copies a member into a block that has room for it, and slots as wide. */
-    static void copy(byte[] from, int slot, byte[] to) {
-        System.arraycopy(from, slotAt(from, slot), to, slotAt(to, take(to, key(from, slot))), width(from));
+    /** Copies a cell's member into a block that has room for it, and slots as wide. */
+    static void copy(byte[] from, int cell, byte[] to) {
+        System.arraycopy(from, slotAt(from, slot(from, cell)), to, slotAt(to, take(to, key(from, cell))), width(from));
     }
 
     static int size(byte[] block) {
@@ -68,9 +76,12 @@ final class Block {
         return (char) CHAR.get(block, CAPACITY);
     }
 
-    /** An eighth stays free, which keeps members near their homes. */
+    static int cells(byte[] block) {
+        return (char) CHAR.get(block, CELLS);
+    }
+
     static boolean isFull(byte[] block) {
-        return size(block) >= capacity(block) - capacity(block) / 8;
+        return size(block) == capacity(block);
     }
 
     static int width(byte[] block) {
@@ -98,58 +109,79 @@ final class Block {
     }
 
     static int home(byte[] block, int key) {
-        return (((key * 0x2C1B3C6D) >>> Short.SIZE) * capacity(block)) >>> Short.SIZE;
+        return (((key * 0x2C1B3C6D) >>> Short.SIZE) * cells(block)) >>> Short.SIZE;
     }
 
-    /** It reads every key before it says {@link #ABSENT}. */
+    /** Returns the key's slot. It reads every cell before it says {@link #ABSENT}. */
     static int find(byte[] block, int key) {
-        return firstWith(block, key, home(block, key));
+        int cell = firstWith(block, key, home(block, key));
+        return cell == ABSENT ? ABSENT : slot(block, cell);
     }
 
     /** The slot that a new member would take. */
-    static int freeSlot(byte[] block, int key) {
-        return firstWith(block, NO_KEY, home(block, key));
+    static int freeSlot(byte[] block) {
+        int freed = freed(block);
+        return freed == 0 ? size(block) : (char) CHAR.get(block, STACK + (freed - 1) * Character.BYTES);
     }
 
     /** Returns the slot of a new member. The block is not full. */
     static int take(byte[] block, int key) {
-        int slot = freeSlot(block, key);
-        INT.set(block, keyAt(slot), key ^ NO_KEY);
+        int slot = freeSlot(block);
+        int at = cellAt(block, firstWith(block, NO_KEY, home(block, key)));
+        INT.set(block, at, key ^ NO_KEY);
+        CHAR.set(block, at + Integer.BYTES, (char) slot);
+        CHAR.set(block, FREED, (char) Math.max(0, freed(block) - 1));
         CHAR.set(block, SIZE, (char) (size(block) + 1));
         return slot;
     }
 
-    /** What the slot holds stays readable until it is taken again. */
-    static void free(byte[] block, int slot) {
-        INT.set(block, keyAt(slot), 0);
+    /** Returns the slot that it has freed, or {@link #ABSENT}. What that holds stays readable until it is taken again. */
+    static int free(byte[] block, int key) {
+        int cell = firstWith(block, key, home(block, key));
+        if (cell == ABSENT) {
+            return ABSENT;
+        }
+        INT.set(block, cellAt(block, cell), 0);
+        CHAR.set(block, STACK + freed(block) * Character.BYTES, (char) slot(block, cell));
+        CHAR.set(block, FREED, (char) (freed(block) + 1));
         CHAR.set(block, SIZE, (char) (size(block) - 1));
+        return slot(block, cell);
     }
 
     static void clear(byte[] block) {
         CHAR.set(block, SIZE, (char) 0);
-        Arrays.fill(block, KEYS, keyAt(capacity(block)), (byte) 0);
+        CHAR.set(block, FREED, (char) 0);
+        Arrays.fill(block, cellAt(block, 0), slotAt(block, 0), (byte) 0);
     }
 
-    /** {@link #NO_KEY} in a free slot. */
-    static int key(byte[] block, int slot) {
-        return (int) INT.get(block, keyAt(slot)) ^ NO_KEY;
+    /** {@link #NO_KEY} in a free cell. */
+    static int key(byte[] block, int cell) {
+        return (int) INT.get(block, cellAt(block, cell)) ^ NO_KEY;
     }
 
-    static int keyAt(int slot) {
-        return KEYS + slot * Integer.BYTES;
+    static int slot(byte[] block, int cell) {
+        return (char) CHAR.get(block, cellAt(block, cell) + Integer.BYTES);
+    }
+
+    static int cellAt(byte[] block, int cell) {
+        return STACK + capacity(block) * Character.BYTES + cell * CELL_BYTES;
     }
 
     static int slotAt(byte[] block, int slot) {
-        return keyAt(capacity(block)) + slot * width(block);
+        return cellAt(block, cells(block)) + slot * width(block);
+    }
+
+    private static int freed(byte[] block) {
+        return (char) CHAR.get(block, FREED);
     }
 
     private static int firstWith(byte[] block, int key, int home) {
-        int capacity = capacity(block);
-        for (int slot = home, left = capacity; left > 0; left--) {
-            if (key(block, slot) == key) {
-                return slot;
+        int cells = cells(block);
+        for (int cell = home, left = cells; left > 0; left--) {
+            if (key(block, cell) == key) {
+                return cell;
             }
-            slot = slot + 1 == capacity ? 0 : slot + 1;
+            cell = cell + 1 == cells ? 0 : cell + 1;
         }
         return ABSENT;
     }

@@ -129,9 +129,9 @@ public class Members {
     public final List<Member> ranked() {
         List<Member> members = new ArrayList<>(size);
         forEachBlock(block -> {
-            for (int slot = 0; slot < Block.capacity(block); slot++) {
-                if (Block.key(block, slot) != Block.NO_KEY) {
-                    members.add(decode(block, slot, Block.key(block, slot)));
+            for (int cell = 0; cell < Block.cells(block); cell++) {
+                if (Block.key(block, cell) != Block.NO_KEY) {
+                    members.add(decode(block, Block.slot(block, cell), Block.key(block, cell)));
                 }
             }
         });
@@ -299,8 +299,7 @@ public class Members {
 
     private int remove(int key) {
         byte[] block = blockOf(key);
-        int slot = slotOf(block, key);
-        Block.free(Block.isShared(block) ? install(key, Block.unshared(block)) : block, slot);
+        int slot = present(key, Block.free(Block.isShared(block) ? install(key, Block.unshared(block)) : block, key));
         size--;
         if (extras != null && !extras.apart.isEmpty() && extras.apart.containsKey(key)) {
             extras.gone.put(key, extras.apart.remove(key));
@@ -309,7 +308,10 @@ public class Members {
     }
 
     private static int slotOf(byte[] block, int key) {
-        int slot = Block.find(block, key);
+        return present(key, Block.find(block, key));
+    }
+
+    private static int present(int key, int slot) {
         if (slot == Block.ABSENT) {
             throw new IllegalStateException("Object " + Integer.toUnsignedString(key) + " is no member");
         }
@@ -347,10 +349,10 @@ public class Members {
 
     /** Copies the members whose hashes have this value in these bits. */
     private static void copyThose(byte[] from, int bits, int value, byte[] to) {
-        for (int slot = 0; slot < Block.capacity(from); slot++) {
-            int key = Block.key(from, slot);
+        for (int cell = 0; cell < Block.cells(from); cell++) {
+            int key = Block.key(from, cell);
             if (key != Block.NO_KEY && (hash(key) & bits) == value) {
-                Block.copy(from, slot, to);
+                Block.copy(from, cell, to);
             }
         }
     }
@@ -416,7 +418,7 @@ public class Members {
     }
 
     private static int roomFor(int members) {
-        return Math.min(Block.MOST_SLOTS, members + members / 2 + 2);
+        return Math.min(Block.MOST_SLOTS, members + members / 4 + 2);
     }
 
     private static boolean isTooLarge(byte[] block, int members) {

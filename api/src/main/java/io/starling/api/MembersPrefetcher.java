@@ -86,7 +86,7 @@ final class MembersPrefetcher {
         long read = 0;
         for (int at = 0; at < count; at++) {
             byte[] block = blocks[at];
-            read += block[Math.min(block.length - 1, Block.keyAt(Block.home(block, changes.key(entries[at])) + 1))];
+            read += block[Math.min(block.length - 1, Block.cellAt(block, Block.home(block, changes.key(entries[at])) + 1))];
         }
         sum += read;
     }
@@ -102,7 +102,7 @@ final class MembersPrefetcher {
     private void locate(int at, byte[] block, int entry, ChangeList changes) {
         boolean enters = changes.kind(entry) == ChangeList.ENTERED;
         int key = changes.key(entry);
-        int slot = Math.max(0, enters ? Block.freeSlot(block, key) : Block.find(block, key));
+        int slot = Math.max(0, enters ? Block.freeSlot(block) : Block.find(block, key));
         int last = block.length - 1;
         int start = Block.slotAt(block, slot);
         firsts[at] = Math.min(last, start);
