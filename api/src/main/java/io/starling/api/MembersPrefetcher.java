@@ -86,7 +86,8 @@ final class MembersPrefetcher {
         long read = 0;
         for (int at = 0; at < count; at++) {
             byte[] block = blocks[at];
-            read += block[Math.min(block.length - 1, Block.cellAt(block, Block.home(block, changes.key(entries[at])) + 1))];
+            read += block[
+                    Math.min(block.length - 1, Block.cellAt(block, Block.home(block, changes.key(entries[at])) + 1))];
         }
         sum += read;
     }

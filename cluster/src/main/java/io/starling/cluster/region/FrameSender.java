@@ -134,7 +134,8 @@ final class FrameSender {
 
     private boolean hasRoom() {
         long unheardBytes = session.unheardBytes();
-        return unheardBytes < windowBytes && (unheardBytes < QUEUED_BYTES_PER_PART * parts.count() || session.hasRoom());
+        return unheardBytes < windowBytes
+                && (unheardBytes < QUEUED_BYTES_PER_PART * parts.count() || session.hasRoom());
     }
 
     private void setAside() {

@@ -55,8 +55,16 @@ final class Standings {
         flights.earn(FLEEING_PER_TICK * (queries + FEW_QUERIES));
         snapshots.reach(median(stream -> stream.reached));
         pongs.reach(median(stream -> stream.pings.answeredNanos()));
-        boolean mostAreLate = 2 * streams.stream().filter(stream -> stream.speaks(now) && !stream.isFresh(now)).count() > streams.size();
-        catchingUpNanos = Math.max(0, Math.min(OVERLOADED_SILENCE_NANOS, catchingUpNanos + (mostAreLate ? Loop.TICK_NANOS : -Loop.TICK_NANOS)));
+        boolean mostAreLate = 2
+                        * streams.stream()
+                                .filter(stream -> stream.speaks(now) && !stream.isFresh(now))
+                                .count()
+                > streams.size();
+        catchingUpNanos = Math.max(
+                0,
+                Math.min(
+                        OVERLOADED_SILENCE_NANOS,
+                        catchingUpNanos + (mostAreLate ? Loop.TICK_NANOS : -Loop.TICK_NANOS)));
         for (WatchStream stream : List.copyOf(streams)) {
             if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
                 probation.impose(stream.gateway);

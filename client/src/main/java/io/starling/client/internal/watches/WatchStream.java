@@ -1,6 +1,5 @@
 package io.starling.client.internal.watches;
 
-import java.util.AbstractList;
 import io.grpc.Status;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Receipt;
@@ -13,6 +12,7 @@ import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Link;
 import io.starling.client.internal.transport.Loop;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

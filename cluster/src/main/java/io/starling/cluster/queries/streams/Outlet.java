@@ -69,7 +69,8 @@ final class Outlet {
 
     /** Watches wait behind the results of those that run. A slow stream takes a frame of receipts for each lap. */
     boolean hasRoomForWatches() {
-        return hasMemory() && (isSlow() ? receipts.size() < RECEIPT_BYTES_PER_FRAME : subscriber.backlogBytes() < limitBytes / 2);
+        return hasMemory()
+                && (isSlow() ? receipts.size() < RECEIPT_BYTES_PER_FRAME : subscriber.backlogBytes() < limitBytes / 2);
     }
 
     boolean hasNews() {

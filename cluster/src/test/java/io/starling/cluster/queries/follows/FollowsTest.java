@@ -28,7 +28,8 @@ class FollowsTest implements Followed.Listener {
 
     @Test
     void idsLeaveTheOneNodeThatFallsBehind() {
-        assertThat(endedSessionsInTenSeconds(node -> node.equals("a") ? 0.5 : 1)).isEqualTo(1);
+        assertThat(endedSessionsInTenSeconds(node -> node.equals("a") ? 0.5 : 1))
+                .isEqualTo(1);
     }
 
     /** Each of two nodes reports at every cut, but gets on only at its pace. */
@@ -55,10 +56,12 @@ class FollowsTest implements Followed.Listener {
             return message;
         });
         env.repeat(millis(10), () -> {
-            timeline.onCut(Cut.newBuilder().setSnapshot(timeline.newest() + 10_000).build());
+            timeline.onCut(
+                    Cut.newBuilder().setSnapshot(timeline.newest() + 10_000).build());
             follows.onCut();
             reports.forEach((node, report) -> {
-                report.setNumber(report.getNumber() + 1).setThrough((long) (pace.applyAsDouble(node) * (double) timeline.newest()));
+                report.setNumber(report.getNumber() + 1)
+                        .setThrough((long) (pace.applyAsDouble(node) * (double) timeline.newest()));
                 follows.onReport(node, report.build());
             });
         });
