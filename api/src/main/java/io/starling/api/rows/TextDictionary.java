@@ -1,7 +1,6 @@
 package io.starling.api.rows;
 
 import io.starling.api.Varints;
-import java.util.Arrays;
 
 /** Finds the texts that occur more than once in a message. The first use of each is spelled out, so one pass is enough. */
 final class TextDictionary {
@@ -14,9 +13,9 @@ final class TextDictionary {
 
     // By hash: in which message and where a text was seen, and its number once it has been seen again.
     private final long[] messages = new long[CELLS];
+    private final long[] hashes = new long[CELLS];
     private final int[] starts = new int[CELLS];
     private final int[] lengths = new int[CELLS];
-    private final int[] hashes = new int[CELLS];
     private final byte[] numbers = new byte[CELLS];
 
     private final int[] cellsByNumber = new int[MOST_TEXTS + 1];
@@ -32,11 +31,10 @@ final class TextDictionary {
 
     /** All texts of a message lie in one {@link Sheet#texts}. */
     int numberOf(byte[] texts, int start, int length) {
-        int hash = hash(texts, start, length);
-        int cell = hash >>> (Integer.SIZE - CELL_BITS);
+        long hash = hash(texts, start, length);
+        int cell = (int) (hash >>> (Long.SIZE - CELL_BITS));
         for (; messages[cell] == message; cell = (cell + 1) % CELLS) {
-            if (hashes[cell] == hash
-                    && Arrays.equals(texts, starts[cell], starts[cell] + lengths[cell], texts, start, start + length)) {
+            if (hashes[cell] == hash && lengths[cell] == length && haveEqualWords(texts, starts[cell], start, length)) {
                 return numbers[cell] == UNLISTED && count < MOST_TEXTS ? list(cell) : Byte.toUnsignedInt(numbers[cell]);
             } else if (numbers[cell] == UNLISTED) {
                 break;
@@ -71,13 +69,22 @@ final class TextDictionary {
         return count;
     }
 
-    private static int hash(byte[] texts, int start, int length) {
+    /** Two texts with the same hash, length and whole words also have the same last bytes. */
+    private static boolean haveEqualWords(byte[] texts, int one, int other, int length) {
+        long difference = 0;
+        for (int at = 0; at <= length - Long.BYTES; at += Long.BYTES) {
+            difference |= Varints.word(texts, one + at) ^ Varints.word(texts, other + at);
+        }
+        return difference == 0;
+    }
+
+    private static long hash(byte[] texts, int start, int length) {
         long hash = length;
         int whole = length & -Long.BYTES;
         for (int at = start; at < start + whole; at += Long.BYTES) {
             hash = Long.rotateLeft((hash ^ Varints.word(texts, at)) * ODD, Integer.SIZE);
         }
         long last = Varints.word(texts, start + whole) & ~(-1L << (Byte.SIZE * (length - whole)));
-        return (int) ((hash ^ last) * ODD >>> Integer.SIZE);
+        return (hash ^ last) * ODD;
     }
 }

@@ -22,6 +22,9 @@ final class BatchEncoder {
     /** A hint is renewed at this age and not at every use, which would cost a second look at it each time. */
     private static final int RENEWED_AFTER_PERIODS = 3;
 
+    /** More would push each other's pages out of the processor's table before they are used. */
+    private static final int FETCHED_ROWS = 128;
+
     private final Hints hints;
     private final long seed;
     private final LongSupplier newestSnapshot;
@@ -34,6 +37,9 @@ final class BatchEncoder {
 
     /** The sheet's rows by shard. Shard {@code s} has those from {@code starts[s]} up to the next. */
     private int[] order = {};
+
+    /** By the sheet's rows, the hint. */
+    private int[] found = {};
 
     private final int[] starts = new int[Shards.COUNT + 1];
     private final long[] checks = new long[Shards.COUNT];
@@ -65,12 +71,17 @@ final class BatchEncoder {
             dearRows += piece.dearRows();
         }
         order = order.length >= sheet.rows() ? order : new int[2 * sheet.rows()];
+        found = found.length == order.length ? found : new int[order.length];
         shardsWithHandles = 0;
         handles = 0;
         long now = newestSnapshot.getAsLong();
         Masks.forEach(forgetting, shard -> hints.onForgetting(shard, now));
         var awaited = new AwaitedHints(hints);
-        pieces.forEach(this::fetchHints);
+        for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
+            for (int from = 0; from < pieces.get(i).writes(); from += FETCHED_ROWS) {
+                findHints(pieces.get(i), from, Math.min(pieces.get(i).writes(), from + FETCHED_ROWS), first);
+            }
+        }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             // A forget could free a slot after its entry has been checked.
             long voidThrough = Masks.has(forgetting, shard) ? Long.MAX_VALUE : hints.voidThrough(shard, now);
@@ -88,13 +99,16 @@ final class BatchEncoder {
         return batch;
     }
 
-    /** Its loop is so tight that the misses overlap. */
-    private void fetchHints(SortedRows piece) {
+    /** The first loop is so tight that its misses overlap. The piece begins at row {@code first} of the sheet. */
+    private void findHints(SortedRows piece, int from, int to, int first) {
         int sum = 0;
-        for (int place = 0; place < piece.writes(); place++) {
+        for (int place = from; place < to; place++) {
             sum += hints.of(piece.anyShard(place)).touch(piece.key(place));
         }
         touched = sum;
+        for (int place = from; place < to; place++) {
+            found[first + place] = hints.of(piece.anyShard(place)).find(piece.key(place));
+        }
     }
 
     /** Lists the shard's rows, and swaps their ids for handles. */
@@ -110,7 +124,7 @@ final class BatchEncoder {
                 int place = piece.place(shard, row);
                 order[end] = first + place;
                 long key = piece.key(place);
-                int hint = key == SortedRows.NO_KEY ? HintTable.NONE : table.find(key);
+                int hint = found[first + place];
                 if (hint != HintTable.NONE && table.period(hint) > voidThrough) {
                     sheet.set(Columns.HANDLE, first + place, HintTable.slot(hint));
                     sheet.set(Columns.ID, first + place, Sheet.ABSENT);

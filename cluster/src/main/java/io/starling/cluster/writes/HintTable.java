@@ -35,6 +35,7 @@ final class HintTable {
     private byte[] cells = new byte[CELL_BYTES];
     private int capacity = 1;
     private int size;
+    private int highestSlot;
 
     /** Hints count their periods from this one. */
     private long base;
@@ -74,7 +75,10 @@ final class HintTable {
 
     /** A table that has all the memory that it may have takes no new key. */
     void put(long key, int slot, long period) {
-        int roomy = (int) Math.min(mostCells, Math.max(16 * stagger, size * 1.75));
+        highestSlot = Math.max(highestSlot, slot);
+        // Large steps leave less garbage, but the shard has no more ids than slots.
+        double wanted = Math.max(size * 1.5, Math.min(size * 3.0, highestSlot * 1.4));
+        int roomy = (int) Math.min(mostCells, Math.max(16 * stagger * stagger, wanted));
         if (isFull() && roomy > capacity && room.fits((long) roomy * CELL_BYTES)) {
             rebuild(period, roomy);
         } else if (period <= base || period - base >= PERIODS * stagger / 1.6) {

@@ -1,40 +1,40 @@
 package io.starling.cluster.writes;
-import io.starling.cluster.wire.BatchOutcome;
-import io.starling.cluster.ledger.table.Applier;
-import io.starling.api.rows.Sheet;
-import java.util.stream.IntStream;
-import io.starling.cluster.wire.ShardExceptions;
-import java.util.Map;
-import io.starling.cluster.shards.Shards;
-import io.starling.api.v1.Tags;
-import io.starling.cluster.env.Address;
-import io.starling.cluster.shards.Masks;
-import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.table.TableImage;
-import io.starling.api.rows.Columns;
-import io.starling.api.rows.RunWriter;
-import io.starling.cluster.wire.ImagePart;
-import io.starling.cluster.ledger.rows.GrowthLimit;
-import java.util.SplittableRandom;
-import io.starling.api.rows.WriteRows;
-import java.util.stream.LongStream;
-import io.starling.cluster.ledger.rows.DiskFormat;
-import io.starling.cluster.wire.WriteBatch;
-import java.util.HexFormat;
-import com.google.protobuf.ByteString;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import io.starling.api.v1.WriteRequest;
-import java.util.List;
-import io.starling.cluster.env.Env;
-import java.util.EnumMap;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.protobuf.ByteString;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.RunWriter;
+import io.starling.api.rows.Sheet;
+import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.Tags;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.rows.BatchLegend;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Entries;
 import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.BatchOutcome;
+import io.starling.cluster.wire.ImagePart;
+import io.starling.cluster.wire.ShardExceptions;
+import io.starling.cluster.wire.WriteBatch;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times each stage from a client's sheet to one copy's tables, and counts the bytes. A round has a batch from each of five
@@ -59,7 +59,13 @@ final class WritePathBenchmark {
         TAGGED
     }
 
-    private enum Stage { REQUEST, CHECK, BATCH, APPLY, LEARN }
+    private enum Stage {
+        REQUEST,
+        CHECK,
+        BATCH,
+        APPLY,
+        LEARN
+    }
 
     private final Fleet fleet;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -68,7 +74,9 @@ final class WritePathBenchmark {
     private final Packers packers;
     private final BatchEncoder encoder;
     private final Applier applier = new Applier(null);
-    private final List<Table> tables = IntStream.range(0, Shards.COUNT).mapToObj(shard -> new Table(shard, shard)).toList();
+    private final List<Table> tables = IntStream.range(0, Shards.COUNT)
+            .mapToObj(shard -> new Table(shard, shard))
+            .toList();
     private final long[] otherWork = new long[4 << 20];
     private final Map<Stage, long[]> nanos = new EnumMap<>(Stage.class);
     private long snapshot;
@@ -98,6 +106,10 @@ final class WritePathBenchmark {
         while (reports < 2L * IDS) {
             playRound();
         }
+        return measure();
+    }
+
+    private String measure() {
         requestBytes = 0;
         batchBytes = 0;
         nanos.values().forEach(all -> all[0] = 0);
@@ -109,18 +121,34 @@ final class WritePathBenchmark {
         }
         double rows = GATEWAYS * BATCH_ROWS;
         var text = new StringBuilder("median ns a row:");
-        nanos.forEach((stage, all) -> text.append(" %s %.0f".formatted(stage, (double) LongStream.of(all).sorted().toArray()[ROUNDS / 2] / rows)));
+        nanos.forEach((stage, all) -> text.append(" %s %.0f"
+                .formatted(stage, (double) LongStream.of(all).sorted().toArray()[ROUNDS / 2] / rows)));
         Table table = tables.get(0);
-        double imageBytes = TableImage.partsOf(table).stream().mapToInt(ImagePart::getSerializedSize).sum();
-        return text + "; bytes: request %.1f, batch %.1f, image %.1f, table %.1f".formatted((double) requestBytes / rows / ROUNDS, (double) batchBytes / rows / ROUNDS, imageBytes / table.ids(), (double) table.size().getHeld() / table.ids());
+        double imageBytes = TableImage.partsOf(table).stream()
+                .mapToInt(ImagePart::getSerializedSize)
+                .sum();
+        return text
+                + "; bytes: request %.1f, batch %.1f, image %.1f, table %.1f"
+                        .formatted(
+                                (double) requestBytes / rows / ROUNDS,
+                                (double) batchBytes / rows / ROUNDS,
+                                imageBytes / table.ids(),
+                                (double) table.size().getHeld() / table.ids());
     }
 
     private void playRound() {
         snapshot += 8_000;
-        List<EncodedBatch> batches = Stream.generate(this::batch).limit(GATEWAYS).toList();
-        List<WriteBatch> parts = batches.stream().map(batch -> batch.addTo(WriteBatch.newBuilder(), Masks.ALL).build()).toList();
-        List<BatchLegend> legends = parts.stream().map(part -> new BatchLegend(part.getLegend())).toList();
-        List<BatchOutcome.Builder> outcomes = Stream.generate(() -> BatchOutcome.newBuilder().setShards(Masks.ALL).setSnapshot(snapshot)).limit(GATEWAYS).toList();
+        List<EncodedBatch> batches =
+                Stream.generate(this::batch).limit(GATEWAYS).toList();
+        List<WriteBatch> parts = batches.stream()
+                .map(batch -> batch.addTo(WriteBatch.newBuilder(), Masks.ALL).build())
+                .toList();
+        List<BatchLegend> legends =
+                parts.stream().map(part -> new BatchLegend(part.getLegend())).toList();
+        List<BatchOutcome.Builder> outcomes = Stream.generate(
+                        () -> BatchOutcome.newBuilder().setShards(Masks.ALL).setSnapshot(snapshot))
+                .limit(GATEWAYS)
+                .toList();
         parts.forEach(part -> batchBytes += part.getSerializedSize());
         long start = System.nanoTime();
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -134,7 +162,8 @@ final class WritePathBenchmark {
     }
 
     private EncodedBatch batch() {
-        List<SortedRows> pieces = Stream.generate(this::request).limit(REQUESTS_PER_BATCH).toList();
+        List<SortedRows> pieces =
+                Stream.generate(this::request).limit(REQUESTS_PER_BATCH).toList();
         long start = System.nanoTime();
         EncodedBatch batch = encoder.encode(pieces);
         charge(Stage.BATCH, start);
@@ -176,7 +205,8 @@ final class WritePathBenchmark {
             sheet.set(Columns.FIX_MILLIS, row, snapshot / 1000 - random.nextInt(2000));
         }
         if (fleet == Fleet.TAGGED || reports < IDS || random.nextInt(100) == 0) {
-            var tags = Tags.newBuilder().addValues(random.nextInt(fleet == Fleet.TAGGED ? 200 : 2) == 0 ? "busy" : "free");
+            var tags =
+                    Tags.newBuilder().addValues(random.nextInt(fleet == Fleet.TAGGED ? 200 : 2) == 0 ? "busy" : "free");
             if (fleet == Fleet.TAGGED) {
                 tags.addValues("fleet:" + object % 5000).addValues("kind:" + object % 4);
             }
@@ -192,25 +222,39 @@ final class WritePathBenchmark {
         return now;
     }
 
-    private record OwnEntries(int shard, List<WriteBatch> parts, List<BatchLegend> legends, List<BatchOutcome.Builder> outcomes) implements Entries {
+    private record OwnEntries(
+            int shard, List<WriteBatch> parts, List<BatchLegend> legends, List<BatchOutcome.Builder> outcomes)
+            implements Entries {
         @Override
-        public int count() { return parts.size(); }
+        public int count() {
+            return parts.size();
+        }
 
         @Override
-        public ByteString rows(int entry) { return parts.get(entry).getEntries(shard); }
+        public ByteString rows(int entry) {
+            return parts.get(entry).getEntries(shard);
+        }
 
         @Override
-        public BatchLegend legend(int entry) { return legends.get(entry); }
+        public BatchLegend legend(int entry) {
+            return legends.get(entry);
+        }
 
         @Override
-        public int format(int entry) { return DiskFormat.CURRENT; }
+        public int format(int entry) {
+            return DiskFormat.CURRENT;
+        }
 
         @Override
-        public int limit(int entry) { return GrowthLimit.ANY; }
+        public int limit(int entry) {
+            return GrowthLimit.ANY;
+        }
 
         @Override
         public void onApplied(int entry, @Nullable ShardExceptions exceptions) {
-            if (exceptions != null) { outcomes.get(entry).addExceptions(exceptions); }
+            if (exceptions != null) {
+                outcomes.get(entry).addExceptions(exceptions);
+            }
         }
     }
 }

@@ -115,6 +115,10 @@ final class ObjectRecord {
         return getLong(EPOCH);
     }
 
+    static long epoch(byte[] page, int at) {
+        return getLong(page, at + EPOCH);
+    }
+
     /** The snapshot that applied the last report or removal. */
     long applied() {
         return getLong(APPLIED);

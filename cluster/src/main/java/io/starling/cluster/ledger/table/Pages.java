@@ -192,8 +192,11 @@ final class Pages implements IdIndex.Names {
         }
         int needed = (slot & (CHUNK_SLOTS - 1)) + 1;
         if (needed > capacities[chunk] || stride > strides[chunk]) {
-            int slots =
-                    needed > capacities[chunk] ? Math.min(CHUNK_SLOTS, wholePages(needed * 3 / 2)) : capacities[chunk];
+            // It grows by half of the whole table, so all but the first few chunks get their size at once, and leave no
+            // garbage.
+            int slots = needed > capacities[chunk]
+                    ? Math.min(CHUNK_SLOTS, wholePages(needed + slot / 2))
+                    : capacities[chunk];
             resize(chunk, slots, Math.max(stride, strides[chunk]));
         }
     }

@@ -185,6 +185,7 @@ final class ReportEffects {
         ObjectRecord record = table.pages.record(slot);
         boolean wasPlaced = record.state() == ObjectRecord.PLACED;
         table.beforeChange(slot);
+        table.versions.beforeEpoch(slot, row.epoch - record.epoch());
         record.unplace(row, applied);
         if (wasPlaced && watcher != null) {
             watcher.removed(table.key(slot), record.lonE7(), record.latE7());
@@ -199,6 +200,7 @@ final class ReportEffects {
         if (!ObjectRecord.areBehind(page, at, behind)) {
             table.versions.beforeReport(slot, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
         }
+        table.versions.beforeEpoch(slot, row.epoch - ObjectRecord.epoch(page, at));
         ObjectRecord.place(page, at, row, applied, expires, behind);
     }
 

@@ -35,7 +35,10 @@ final class Versions {
 
     private static final int REMOVAL_COLUMN = 4;
 
-    /** A version takes two, for its epoch and for its seq plus one. Their order is part of the disk format. */
+    /**
+     * A version takes two: how far its epoch is below the record's, which is seldom anything, and its seq plus one. Their order
+     * is part of the disk format.
+     */
     private final SlotColumn[] columns = new SlotColumn[COLUMNS];
 
     private final IntFunction<ObjectRecord> records;
@@ -84,6 +87,15 @@ final class Versions {
         }
         if (hasMarks && !record.isBehind(Part.MARKS.bit)) {
             write(Part.MARKS.column, slot, record.version());
+        }
+    }
+
+    /** Comes before a record's epoch changes by so much. */
+    void beforeEpoch(int slot, long rise) {
+        for (int column = 0; column < COLUMNS && rise != 0; column += 2) {
+            if (columns[column + 1].get(slot) != 0) {
+                columns[column].set(slot, columns[column].get(slot) + rise);
+            }
         }
     }
 
@@ -155,11 +167,12 @@ final class Versions {
     }
 
     private Version read(int column, int slot) {
-        return new Version(columns[column].get(slot), columns[column + 1].get(slot) - 1);
+        long seq = columns[column + 1].get(slot) - 1;
+        return seq < 0 ? Version.NONE : new Version(records.apply(slot).epoch() - columns[column].get(slot), seq);
     }
 
     private void write(int column, int slot, Version version) {
-        columns[column].set(slot, version.epoch());
+        columns[column].set(slot, version.seq() < 0 ? 0 : records.apply(slot).epoch() - version.epoch());
         columns[column + 1].set(slot, version.seq() + 1);
     }
 }
