@@ -36,7 +36,7 @@ public final class Edition {
     final long step;
     final long version;
     private final byte[] row;
-    final long @Nullable [] outline;
+    final long[] outline;
     /** The serial of its successor. */
     long until = Long.MAX_VALUE;
     /** As long as the catalog keeps that. */
@@ -55,7 +55,7 @@ public final class Edition {
         version = versionOf(stored.getRow());
         Fence put = stored.getRow().getPut();
         shape = stored.getRow().hasPut() ? Shape.of(put) : null;
-        outline = shape == null ? null : shape.outline();
+        outline = shape == null ? Shape.noOutline() : shape.outline();
         filter = put.getFilter().getSerializedSize() == 0 ? null : new LabelFilter(put.getFilter());
         channel = put.getChannel().intern();
         leaveAfterMicros = Math.round(put.getLeaveAfterSeconds() * 1e6);
@@ -81,7 +81,7 @@ public final class Edition {
     }
 
     public boolean contains(int lonE7, int latE7, Effort effort) {
-        return outline != null
+        return outline.length > 1
                 ? Shape.contains(outline, lonE7, latE7)
                 : shape != null && shape.contains(lonE7, latE7, effort);
     }

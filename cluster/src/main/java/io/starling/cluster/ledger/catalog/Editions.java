@@ -2,7 +2,6 @@ package io.starling.cluster.ledger.catalog;
 
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.model.geo.Box;
-import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -27,10 +26,10 @@ public final class Editions {
     /** Those after the floor, in order. */
     private final List<Edition> recent = new ArrayList<>();
 
-    private final FenceGrid grid = new FenceGrid();
-    private final FenceGrid crossable = new FenceGrid();
+    final FenceGrid grid = new FenceGrid();
+    final FenceGrid crossable = new FenceGrid();
     /** Those that some object has yet to meet, each also at the place of the one before it. */
-    private final FenceGrid unmet = new FenceGrid();
+    final FenceGrid unmet = new FenceGrid();
 
     private long floor;
     /** The grids lack what was replaced by then, which only checkpoints still need. */
@@ -80,8 +79,7 @@ public final class Editions {
         return edition;
     }
 
-    /** Takes what a search has found. */
-    public Edition found(int index) {
+    Edition at(int index) {
         return Objects.requireNonNull(all.get(index));
     }
 
@@ -89,36 +87,13 @@ public final class Editions {
         return !grid.isEmpty();
     }
 
-    /** Adds those that may hold the place. */
-    public void find(int lonE7, int latE7, IntArrayList into) {
-        grid.find(lonE7, latE7, into);
-    }
-
     /** Adds those that may begin or end a visit at the place, of all that some object has yet to meet. */
-    public void findUnmet(int lonE7, int latE7, IntArrayList into) {
+    public void findUnmet(int lonE7, int latE7, Hits into) {
         unmet.find(lonE7, latE7, into);
     }
 
-    /** Brings into the cache what searches at these {@link Place}s will read. The result means nothing. */
-    public int touch(long[] places, int count, IntArrayList scratch) {
-        int sum = grid.touch(places, count) + crossable.touch(places, count) + unmet.touch(places, count);
-        scratch.clear();
-        for (int i = 0; i < count; i++) {
-            grid.find(Place.lon(places[i]), Place.lat(places[i]), scratch);
-        }
-        for (int i = 0; i < scratch.size(); i++) {
-            Edition edition = found(scratch.getInt(i));
-            sum += (int) edition.serial + edition.name.length();
-        }
-        for (int i = 0; i < scratch.size(); i++) {
-            long[] outline = found(scratch.getInt(i)).outline;
-            sum += outline == null ? 0 : (int) outline[outline.length - 1];
-        }
-        return sum;
-    }
-
     /** Adds those with {@code cross} that the line may meet. */
-    public void findAlong(long from, long to, IntArrayList into) {
+    public void findAlong(long from, long to, Hits into) {
         crossable.findAlong(from, to, into);
     }
 

@@ -2,7 +2,6 @@ package io.starling.cluster.ledger.catalog;
 
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
 
@@ -71,7 +70,7 @@ final class FenceGrid {
     }
 
     /** Adds the numbers of the boxes that hold the place. */
-    void find(long lonE7, long latE7, IntArrayList into) {
+    void find(long lonE7, long latE7, Hits into) {
         for (int rest = used; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
             collect(cellAt(level, lonE7, latE7), lonE7, latE7, lonE7, latE7, into);
@@ -79,13 +78,24 @@ final class FenceGrid {
     }
 
     /** Brings the cells of these {@link Place}s into the cache, all at once. The result means nothing. */
-    int touch(long[] places, int count) {
+    int touch(long[] places, int count, int[] scratch) {
         int sum = 0;
         for (int rest = used; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
+            int[][] cells = levels[level];
             for (int i = 0; i < count; i++) {
-                int[] cell = cellAt(level, Place.lon(places[i]), Place.lat(places[i]));
-                sum += cell[cell.length - 1];
+                scratch[i] = index(
+                        level, (long) Place.lon(places[i]) >> bits(level), (long) Place.lat(places[i]) >> bits(level));
+            }
+            // The shorter a loop, the more of its reads are under way at once.
+            for (int i = 0; i < count; i++) {
+                sum += cells[scratch[i]] == null ? 1 : 0;
+            }
+            for (int i = 0; i < count; i++) {
+                sum += cells[scratch[i]].length;
+            }
+            for (int i = 0; i < count; i++) {
+                sum += cells[scratch[i]][cells[scratch[i]].length - 1];
             }
         }
         return sum;
@@ -96,7 +106,7 @@ final class FenceGrid {
     }
 
     /** Adds the numbers of the boxes that the line between two {@link Place}s may meet, some of them many times. */
-    void findAlong(long from, long to, IntArrayList into) {
+    void findAlong(long from, long to, Hits into) {
         long west = Math.min(Place.lon(from), Place.lon(to));
         long east = Math.max(Place.lon(from), Place.lon(to));
         long south = Math.min(Place.lat(from), Place.lat(to));
@@ -122,16 +132,19 @@ final class FenceGrid {
                         / ((long) Place.lon(to) - Place.lon(from));
     }
 
-    private static void collect(int[] cell, long west, long south, long east, long north, IntArrayList into) {
-        for (int at = 1; at < cell[0]; at += ENTRY) {
-            if (((east - cell[at + WEST])
-                            | (north - cell[at + SOUTH])
-                            | (cell[at + EAST] - west)
-                            | (cell[at + NORTH] - south))
-                    >= 0) {
-                into.add(cell[at + NUMBER]);
-            }
+    private static void collect(int[] cell, long west, long south, long east, long north, Hits into) {
+        int[] numbers = into.withRoom(cell.length / ENTRY);
+        int size = into.size;
+        // It has no branch, since the processor could not foresee one.
+        for (int at = 1, end = cell[0]; at < end; at += ENTRY) {
+            long margins = (east - cell[at + WEST])
+                    | (north - cell[at + SOUTH])
+                    | (cell[at + EAST] - west)
+                    | (cell[at + NORTH] - south);
+            numbers[size] = cell[at + NUMBER];
+            size += (int) (~margins >>> 63);
         }
+        into.size = size;
     }
 
     private void change(Box box, int added, UnaryOperator<int[]> change) {

@@ -10,7 +10,7 @@ import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 
 /** Where a fence is. Its tests are those of a query, and give the same on every JVM. They are part of the format. */
 public sealed interface Shape {
@@ -23,7 +23,11 @@ public sealed interface Shape {
     List<Box> boxes();
 
     /** All that a test needs in one short array, if it is simple: a circle in three words, or the corners of a ring. */
-    long @Nullable [] outline();
+    long[] outline();
+
+    static long[] noOutline() {
+        return new long[1];
+    }
 
     static boolean contains(long[] outline, int lonE7, int latE7) {
         if (outline.length > 3) {
@@ -94,8 +98,8 @@ public sealed interface Shape {
         }
 
         @Override
-        public long @Nullable [] outline() {
-            return polygons.shortRing();
+        public long[] outline() {
+            return Objects.requireNonNullElse(polygons.shortRing(), noOutline());
         }
     }
 }

@@ -8,14 +8,12 @@ import io.starling.api.v1.StoredVisit;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
+import io.starling.cluster.ledger.catalog.Hits;
+import io.starling.cluster.ledger.catalog.Lookahead;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -30,6 +28,7 @@ final class Judge {
 
     final SlotTimers dwells = new SlotTimers();
 
+    final Lookahead lookahead = new Lookahead();
     Editions editions = new Catalog().editions;
     /** How many editions the table's steps have made. */
     long seen;
@@ -43,24 +42,21 @@ final class Judge {
     long upSince;
 
     private final Fleet fleet;
-    private final IntArrayList found = new IntArrayList();
-    private final List<Edition> candidates = new ArrayList<>();
+    private final Hits found = new Hits();
+    private final Hits candidates = new Hits();
     private final Effort effort = new Effort();
 
     // The object that was last read.
     private int slot;
     private long met;
-    private ObjectState state = new ObjectState();
+    private final ObjectState state = new ObjectState();
     private boolean placed;
     // What it was before its change.
-    private ObjectState before = new ObjectState();
+    private final ObjectState before = new ObjectState();
     private boolean wasPlaced;
     private boolean hadReported;
     /** Whether its timers may now be too late. */
     private boolean unarmed;
-
-    private static final Comparator<Edition> IN_ORDER = (one, other) ->
-            one.fence != other.fence ? Long.compare(one.fence, other.fence) : Long.compare(one.serial, other.serial);
 
     Judge(Fleet fleet) {
         this.fleet = fleet;
@@ -72,11 +68,6 @@ final class Judge {
         met = editionsMet;
         placed = slot >= 0 && fleet.read(slot, state);
         hadReported = placed || (slot >= 0 && fleet.hasReported(slot));
-    }
-
-    /** See {@link TableFences#touch}. */
-    int touch(int[] slots, long[] places, int count) {
-        return editions.touch(places, count, found) + visits.touch(slots, count);
     }
 
     boolean isVisitor() {
@@ -104,7 +95,7 @@ final class Judge {
         found.clear();
         editions.findUnmet(state.lonE7, state.latE7, found);
         for (int i = 0; i < found.size(); i++) {
-            Edition edition = editions.found(found.getInt(i));
+            Edition edition = found.get(i, editions);
             if (edition.serial > from && edition.serial <= to) {
                 candidates.add(edition);
             }
@@ -117,9 +108,9 @@ final class Judge {
                 addEditions(visits.fence(visit), from, to);
             }
         }
-        sortCandidates();
+        candidates.sort(editions);
         for (int i = 0; i < candidates.size(); i++) {
-            meet(candidates.get(i));
+            meet(candidates.get(i, editions));
         }
         arm();
     }
@@ -196,9 +187,11 @@ final class Judge {
 
     /** Reads the object again after a write or the expiry of a mark. Returns whether it has a new report or removal. */
     boolean reread(int slotNow) {
-        ObjectState reused = before;
-        before = state;
-        state = reused;
+        before.epoch = state.epoch;
+        before.seq = state.seq;
+        before.lonE7 = state.lonE7;
+        before.latE7 = state.latE7;
+        before.expires = state.expires;
         wasPlaced = placed;
         slot = slotNow;
         placed = fleet.read(slot, state);
@@ -222,9 +215,9 @@ final class Judge {
             findHolding(state.lonE7, state.latE7);
         }
         for (int i = 0; i < candidates.size() || visit != Visits.NONE; ) {
-            long holding = i < candidates.size() ? candidates.get(i).fence : Long.MAX_VALUE;
+            long holding = i < candidates.size() ? candidates.get(i, editions).fence : Long.MAX_VALUE;
             if (visit == Visits.NONE || holding < visits.fence(visit)) {
-                arrive(candidates.get(i++), millis);
+                arrive(candidates.get(i++, editions), millis);
                 continue;
             }
             int next = visits.next(visit);
@@ -282,10 +275,11 @@ final class Judge {
             findCrossed(from, Place.of(edge, (int) (before.latE7 + north)));
             findCrossed(Place.of(-edge, (int) (before.latE7 + north)), to);
         }
-        sortCandidates();
+        candidates.sort(editions);
         for (int i = 0; i < candidates.size(); i++) {
             events.add(
-                    candidates.get(i), event(candidates.get(i), Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
+                    candidates.get(i, editions),
+                    event(candidates.get(i, editions), Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
         }
     }
 
@@ -293,7 +287,7 @@ final class Judge {
         found.clear();
         editions.findAlong(from, to, found);
         for (int i = 0; i < found.size(); i++) {
-            Edition edition = editions.found(found.getInt(i));
+            Edition edition = found.get(i, editions);
             if (edition.holdsAt(seen)
                     && !contains(edition, state.lonE7, state.latE7)
                     && !contains(edition, before.lonE7, before.latE7)
@@ -395,26 +389,14 @@ final class Judge {
     private void findHolding(int lonE7, int latE7) {
         candidates.clear();
         found.clear();
-        editions.find(lonE7, latE7, found);
+        lookahead.find(editions, lonE7, latE7, found);
         for (int i = 0; i < found.size(); i++) {
-            Edition edition = editions.found(found.getInt(i));
+            Edition edition = found.get(i, editions);
             if (edition.holdsAt(seen) && contains(edition, lonE7, latE7) && matches(edition)) {
                 candidates.add(edition);
             }
         }
-        sortCandidates();
-    }
-
-    /** Also drops repeats. */
-    private void sortCandidates() {
-        if (candidates.size() > 1) {
-            candidates.sort(IN_ORDER);
-            for (int i = candidates.size() - 1; i > 0; i--) {
-                if (candidates.get(i) == candidates.get(i - 1)) {
-                    candidates.remove(i);
-                }
-            }
-        }
+        candidates.sort(editions);
     }
 
     private Edition editionOf(int visit) {

@@ -10,7 +10,6 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceHead;
 import io.starling.cluster.wire.FencePage;
-import io.starling.model.geo.Place;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
@@ -40,7 +39,6 @@ public final class TableFences {
     /** The {@link GrowthLimit} of the last batch. */
     private int limit;
 
-    private long[] places = {};
     private int chores;
     private boolean active;
 
@@ -95,6 +93,7 @@ public final class TableFences {
     public void onStep(long last, long snapshot, long served, long downMicros) {
         judge.upSince = judge.seen > 0 && downMicros > judge.downMicros ? snapshot : judge.upSince;
         judge.snapshot = snapshot;
+        judge.lookahead.clear();
         judge.served = served;
         judge.downMicros = downMicros;
         chores = (int) Math.min(MOST_CHORES, Math.max(LEAST_CHORES, (snapshot - last) / MICROS_PER_CHORE));
@@ -147,11 +146,7 @@ public final class TableFences {
      * slots, which may be negative, and their places. The result means nothing.
      */
     public int touch(int[] slots, long[] lonsE7, long[] latsE7, int count) {
-        places = places.length < count ? new long[2 * count] : places;
-        for (int i = 0; i < count; i++) {
-            places[i] = Place.of((int) lonsE7[i], (int) latsE7[i]);
-        }
-        return judge.touch(slots, places, count);
+        return judge.lookahead.prepare(judge.editions, lonsE7, latsE7, count) + judge.visits.touch(slots, count);
     }
 
     public void beforeChange(int slot) {

@@ -45,6 +45,7 @@ final class Visits {
     /** Each fence's number of visits, and the first. */
     private final Long2LongOpenHashMap byFence = new Long2LongOpenHashMap();
 
+    private int[] touched = {};
     private int count;
     private int highest;
     private int free = NONE;
@@ -71,15 +72,28 @@ final class Visits {
         return (int) bySlot.get(slot * SLOT_WORDS + FIRST);
     }
 
+    /** Brings the visits of these slots into the cache, all at once. The result means nothing. */
     int touch(int[] slots, int slotCount) {
-        long sum = 0;
-        for (int i = 0; i < slotCount; i++) {
-            sum += first(Math.max(0, slots[i]));
+        if (touched.length < slotCount) {
+            touched = new int[2 * slotCount];
         }
         for (int i = 0; i < slotCount; i++) {
-            sum += fence(next(first(Math.max(0, slots[i]))));
+            touched[i] = first(Math.max(0, slots[i]));
         }
-        return (int) sum;
+        int sum = 0;
+        for (int left = slotCount; left > 0; ) {
+            int kept = 0;
+            for (int i = 0; i < left; i++) {
+                touched[kept] = touched[i];
+                kept += -touched[kept] >>> 31;
+            }
+            for (int i = 0; i < kept; i++) {
+                sum += slot(touched[i]);
+                touched[i] = next(touched[i]);
+            }
+            left = kept;
+        }
+        return sum;
     }
 
     int next(int visit) {
