@@ -1,14 +1,19 @@
 """A local cluster in which each node has a network namespace, and so an address and a firewall, of its own."""
+import collections
 import dataclasses
 import json
 import os
 import pathlib
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import time
 import urllib.request
+from collections.abc import Callable
+
+import usage
 
 HUB = "10.77.0.254"
 
@@ -67,6 +72,7 @@ class Node:
         self.environment = launch.environment | {"XDG_STATE_HOME": str(self.folder.resolve() / "notes")}
         self.command = self.adapt(launch.command)
         self.process: subprocess.Popen | None = None
+        self.frozen = False
         # This process holds the namespace, while the node's own may come and go.
         self.holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"],
                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -99,6 +105,7 @@ class Node:
                                             stdin=subprocess.DEVNULL, stdout=out, stderr=out)
 
     def signal(self, number: int) -> None:
+        self.frozen = number == signal.SIGSTOP
         self.process.send_signal(number)
 
     def drop(self, match: str) -> None:
@@ -115,13 +122,20 @@ class Node:
     def nft(self, script: str) -> None:
         subprocess.run([*self.within, "nft", "-f", "-"], input=script, text=True, check=True)
 
-    def status(self) -> dict | None:
+    def get(self, path: str, seconds: float) -> str:
+        """The text is empty if the node gives none in time."""
         try:
             opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-            with opener.open(f"http://{self.api}/v1/status", timeout=1) as reply:
-                return json.load(reply)
+            with opener.open(f"http://{self.api}{path}", timeout=seconds) as reply:
+                return reply.read().decode()
         except OSError:
-            return None
+            return ""
+
+    def status(self) -> dict | None:
+        return json.loads(self.get("/v1/status", 1) or "null")
+
+    def metrics(self) -> collections.Counter[str]:
+        return usage.series_in(self.get("/metrics", 3))
 
     def remove(self) -> None:
         ip(f"link delete node{self.index}")
@@ -132,14 +146,19 @@ class Node:
             shutil.rmtree(self.folder / part, ignore_errors=True)
 
 
+def is_whole(status: dict | None) -> bool:
+    return bool(status) and all(shard["copies"] >= 3 for shard in status["shards"])
+
+
 def is_clean(status: dict | None) -> bool:
-    return bool(status) and not status["problems"] and all(shard["copies"] >= 3 for shard in status["shards"])
+    return is_whole(status) and not status["problems"]
 
 
 class Cluster:
     """Its nodes run within a `with`. Their logs stay in the folder."""
 
-    def __init__(self, launches: list[Launch], folder: pathlib.Path):
+    def __init__(self, launches: list[Launch], folder: pathlib.Path, prepare: Callable[[Node], None] = lambda _: None):
+        self.prepare = prepare
         self.launches = launches
         self.folder = folder
         self.nodes: list[Node] = []
@@ -147,6 +166,7 @@ class Cluster:
     def add(self) -> None:
         index = len(self.nodes)
         self.nodes.append(Node(index, self.launches[min(index, len(self.launches) - 1)], self.folder))
+        self.prepare(self.nodes[-1])
         self.nodes[-1].start()
 
     def gateways(self) -> list[Node]:

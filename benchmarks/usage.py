@@ -56,6 +56,9 @@ def metrics(ports: range) -> collections.Counter[str]:
     sums: collections.Counter[str] = collections.Counter()
     for port in ports:
         with urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10) as reply:
-            for series, value in re.findall(r"^([^#].*) (\S+)$", reply.read().decode(), re.M):
-                sums[series] += float(value)
+            sums.update(series_in(reply.read().decode()))
     return sums
+
+
+def series_in(text: str) -> collections.Counter[str]:
+    return collections.Counter({series: float(value) for series, value in re.findall(r"^([^#].*) (\S+)$", text, re.M)})
