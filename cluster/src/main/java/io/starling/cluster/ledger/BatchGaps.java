@@ -174,8 +174,7 @@ final class BatchGaps {
             Step step = backlog.step(number);
             for (WriterRun run : (step == null ? Step.getDefaultInstance() : step).getWritersList()) {
                 for (long each = run.getAfter() + 1; each <= run.getThrough(); each++) {
-                    StoredBatch batch = backlog.batch(run.getWriter(), each);
-                    long lacking = batch == null ? shards : shards & ~batch.shards;
+                    long lacking = shards & ~backlog.heldShards(run.getWriter(), each);
                     if (lacking != 0) {
                         missing.put(new BatchName(run.getWriter(), each), lacking);
                     }

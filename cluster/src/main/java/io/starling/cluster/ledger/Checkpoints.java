@@ -63,6 +63,9 @@ final class Checkpoints {
         if (oldest != null) {
             long gapBytes = Math.max(
                     LEAST_GAP_BYTES, (long) LEAST_GAP_BLOCKS * env.disk().blockBytes());
+            if (log.isSaturated() && log.loggedBytes() - dueBytes < copies.tableBytes() / 2) {
+                return; // Live writes need the disk, and the log may grow a little for that.
+            }
             // What a burst has logged beyond the due point stays owed, up to one round of all copies.
             dueBytes =
                     Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes - copies.tableBytes()) + gapBytes;
@@ -108,7 +111,7 @@ final class Checkpoints {
 
     /** A batch that this node vouched for stays until two copies have stored its step, whether or not its own has. */
     private void trimLog() {
-        long step = backlog.head().getKept();
+        long step = backlog.stored();
         for (ShardCopy copy : copies) {
             step = Math.min(step, copy.stranded ? copy.needsAfter() : copy.saved);
         }

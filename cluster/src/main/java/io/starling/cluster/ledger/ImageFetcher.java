@@ -1,6 +1,8 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.ledger.table.TableImage;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
@@ -32,10 +33,8 @@ final class ImageFetcher {
     /** Larger images go quicker, so that a node still has them within a minute or two. */
     private static final long MOST_PACED_BYTES = 10 << 20;
 
-    private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
-    /** A fetch is given up after so many times the patience. */
-    private static final int MOST_ASKS = 3;
+    /** A source that answers none of so many, one for each tick, is left. A slow one is waited for. */
+    private static final int MOST_REMINDERS = 9;
 
     private final Env env;
     private final Env.Lane lane;
@@ -52,8 +51,6 @@ final class ImageFetcher {
     private long failed;
     private int nextShard;
     private long nextFetchNanos;
-    /** How long it waits before it asks again. On a slow link, repeats would crowd out the chunks that are awaited. */
-    private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     private static final class Fetch {
         final ShardCopy copy;
@@ -63,18 +60,17 @@ final class ImageFetcher {
         long step;
         long snapshot;
         long bytes;
-        long askedNanos;
-        long heardNanos;
+        int silentTicks;
+        int asks;
         boolean whole;
 
         @Nullable
         Table table;
 
-        Fetch(ShardCopy copy, String source, long token, long nowNanos) {
+        Fetch(ShardCopy copy, String source, long token) {
             this.copy = copy;
             this.source = source;
             this.token = token;
-            this.heardNanos = nowNanos;
         }
     }
 
@@ -103,9 +99,13 @@ final class ImageFetcher {
                 .findAny()
                 .orElse(null);
         if (fetch == null) {
-            // It was only late, so it was asked for again or given up too soon.
-            patienceNanos =
-                    Math.min(MOST_PATIENCE_NANOS, chunk.getPartsCount() > 0 ? 2 * patienceNanos : patienceNanos);
+            return;
+        }
+        fetch.silentTicks = 0;
+        if (chunk.hasQueued()) {
+            if (!chunk.getQueued() && chunk.getAsk() == fetch.asks) {
+                ask(fetch, false);
+            }
             return;
         } else if (chunk.getPartsCount() == 0
                 || contradictsSteps(chunk)
@@ -116,9 +116,6 @@ final class ImageFetcher {
         fetch.parts.addAll(chunk.getPartsList());
         fetch.step = chunk.getStep();
         fetch.snapshot = chunk.getSnapshot();
-        long enoughNanos = Math.max(patienceNanos * 7 / 8, 2 * (env.nanos() - fetch.heardNanos));
-        patienceNanos = Math.max(LEAST_PATIENCE_NANOS, Math.min(MOST_PATIENCE_NANOS, enoughNanos));
-        fetch.heardNanos = env.nanos();
         fetch.whole = chunk.getLast();
         pace(fetch, chunk.getSerializedSize());
         if (fetch.whole) {
@@ -126,7 +123,7 @@ final class ImageFetcher {
             long hashSeed = env.random().nextLong();
             lane.submit(() -> load(fetch, hashSeed), () -> cover(fetch));
         } else {
-            ask(fetch);
+            ask(fetch, false);
         }
     }
 
@@ -148,12 +145,11 @@ final class ImageFetcher {
     }
 
     void tick() {
-        long now = env.nanos();
         for (Fetch fetch : List.copyOf(fetches)) {
-            if (!fetch.whole && now - fetch.heardNanos > MOST_ASKS * patienceNanos) {
+            if (!fetch.whole && fetch.silentTicks++ == MOST_REMINDERS) {
                 giveUp(fetch);
-            } else if (!fetch.whole && now - fetch.askedNanos > patienceNanos) {
-                ask(fetch);
+            } else if (!fetch.whole) {
+                ask(fetch, true);
             }
         }
         startMore();
@@ -162,7 +158,7 @@ final class ImageFetcher {
     /** Saves a table as the copy's checkpoint, and then has the copy go on from it. */
     void install(
             ShardCopy copy, Table table, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
-        copy.fetchingFrom = Math.min(step, backlog.head().getKept());
+        copy.fetchingFrom = Math.min(step, backlog.stored());
         checkpoints.save(copy.shard, step, snapshot, parts, () -> {
             copy.fetchingFrom = ShardCopy.NONE;
             if (copies.get(copy.shard) == copy) {
@@ -179,15 +175,15 @@ final class ImageFetcher {
             nextShard = (nextShard + 1) % Shards.COUNT;
             ShardCopy copy = copies.get(nextShard);
             if (copy != null && copy.stranded && copy.fetchingFrom == ShardCopy.NONE && !copy.peers.isEmpty()) {
-                copy.fetchingFrom = Math.max(backlog.head().getKept(), copy.step + 1);
+                copy.fetchingFrom = Math.max(backlog.stored(), copy.step + 1);
                 // The last peer in the list is the least likely to feed regions.
                 String source = copy.peers.get(copy.peers.size() - 1);
                 for (String peer : copy.peers) {
                     source = failures.getOrDefault(peer, 0L) < failures.getOrDefault(source, 0L) ? peer : source;
                 }
-                var fetch = new Fetch(copy, source, env.random().nextLong(), env.nanos());
+                var fetch = new Fetch(copy, source, env.random().nextLong());
                 fetches.add(fetch);
-                ask(fetch);
+                ask(fetch, false);
             }
         }
     }
@@ -204,15 +200,19 @@ final class ImageFetcher {
         fetches.remove(fetch);
     }
 
-    private void ask(Fetch fetch) {
-        fetch.askedNanos = env.nanos();
+    private void ask(Fetch fetch, boolean reminder) {
         var ask = ImageAsk.newBuilder()
                 .setShard(fetch.copy.shard)
                 .setLeastStep(fetch.copy.fetchingFrom)
                 .setToken(fetch.token)
-                .setPatienceNanos(MOST_ASKS * patienceNanos)
+                .setReminder(reminder)
+                .setNumber(reminder ? fetch.asks : ++fetch.asks)
                 .setAfter(fetch.parts.size());
-        Mail.toLedger(env, fetch.source, LedgerMessage.newBuilder().setImageAsk(ask));
+        Mail.send(
+                env,
+                new Address(fetch.source, Address.LEDGER),
+                LedgerMessage.newBuilder().setImageAsk(ask),
+                Traffic.URGENT);
     }
 
     private static void load(Fetch fetch, long hashSeed) {

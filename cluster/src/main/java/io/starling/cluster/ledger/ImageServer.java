@@ -2,6 +2,7 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.ImageAsk;
 import io.starling.cluster.wire.ImageChunk;
@@ -16,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 final class ImageServer {
     private static final int MOST_TRANSFERS = 4;
     private static final int CHUNK_BYTES = 512 << 10;
-    private static final long LEAST_KEPT_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    /** An asker that waits sends reminders far more often. */
+    private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final Env env;
     private final ShardCopies copies;
@@ -35,6 +36,19 @@ final class ImageServer {
     void onAsk(Address from, ImageAsk ask) {
         var chunk = ImageChunk.newBuilder().setToken(ask.getToken()).setAfter(ask.getAfter());
         Transfer transfer = transfers.remove(ask.getToken());
+        if (ask.getReminder()) {
+            if (transfer != null) {
+                keep(ask.getToken(), transfer);
+            }
+            boolean queued = env.backlog(from, Traffic.REPAIR) > 0;
+            Mail.send(
+                    env,
+                    from,
+                    LedgerMessage.newBuilder()
+                            .setImageChunk(chunk.setQueued(queued).setAsk(ask.getNumber())),
+                    queued ? Traffic.URGENT : Traffic.REPAIR);
+            return;
+        }
         ShardCopy copy = copies.get(ask.getShard());
         if (transfer == null
                 && ask.getAfter() == 0
@@ -56,12 +70,14 @@ final class ImageServer {
             if (chunk.getLast()) {
                 image.close();
             } else {
-                long keptNanos = LEAST_KEPT_NANOS + Math.max(0, Math.min(MOST_PATIENCE_NANOS, ask.getPatienceNanos()));
-                transfers.put(
-                        ask.getToken(), new Transfer(transfer.step, transfer.snapshot, image, env.nanos() + keptNanos));
+                keep(ask.getToken(), transfer);
             }
         }
-        Mail.send(env, from, LedgerMessage.newBuilder().setImageChunk(chunk));
+        Mail.send(env, from, LedgerMessage.newBuilder().setImageChunk(chunk), Traffic.REPAIR);
+    }
+
+    private void keep(long token, Transfer transfer) {
+        transfers.put(token, new Transfer(transfer.step, transfer.snapshot, transfer.image, env.nanos() + KEPT_NANOS));
     }
 
     void tick() {

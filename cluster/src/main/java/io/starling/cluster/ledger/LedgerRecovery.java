@@ -103,7 +103,7 @@ final class LedgerRecovery {
             }
             fences.prune();
             copies.forEach(copy -> advance(copy, fences));
-            copies.trim(backlog, mostBacklogBytes);
+            copies.trim(backlog, mostBacklogBytes, batch -> true);
             logged.onSynced(record, offset);
             logged.forgetThrough(backlog.base());
             // Until the first step is dropped, a copy that is founded further on may need them all.

@@ -14,7 +14,11 @@ public final class Mail {
     private Mail() {}
 
     public static void send(Env env, Address to, LedgerMessage.Builder message) {
-        env.send(to, Envelope.newBuilder().setLedger(message).build());
+        send(env, to, message, Traffic.LIVE);
+    }
+
+    static void send(Env env, Address to, LedgerMessage.Builder message, Traffic traffic) {
+        env.send(to, Envelope.newBuilder().setLedger(message).build(), traffic);
     }
 
     static void sendRepair(Env env, Address to, LedgerMessage.Builder message) {

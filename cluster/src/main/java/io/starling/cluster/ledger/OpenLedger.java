@@ -29,8 +29,8 @@ final class OpenLedger {
     private static final Logger LOG = LoggerFactory.getLogger(Ledger.class);
 
     private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-    /** A copy that has lacked something for this long will not get it from a socket or a peer's first answer. */
-    private static final long STUCK_NANOS = MILLISECONDS.toNanos(400);
+    /** Batches are parked once the backlog has this part of its largest size. */
+    private static final int PARTS_BEFORE_PARKING = 8;
 
     /** A node that gets no view for this long is no longer a member. */
     private static final long LEFTOVER_NANOS = MILLISECONDS.toNanos(10_000);
@@ -47,6 +47,8 @@ final class OpenLedger {
     private final CutterLink cutter;
     private final Stepper stepper;
     private final BatchGaps gaps;
+    private final Parking parking;
+    private final Laggards laggards;
     private final Checkpoints checkpoints;
     private final ImageServer imageServer;
     private final ImageFetcher imageFetcher;
@@ -87,6 +89,8 @@ final class OpenLedger {
         fences = new FenceService(env, lane, fenceStore, copies, backlog);
         stepper = new Stepper(env, copies, backlog, watcher, reads, checks, fences);
         gaps = new BatchGaps(env, copies, backlog, logged);
+        parking = new Parking(copies, backlog, log, logged, mostBacklogBytes / PARTS_BEFORE_PARKING, stepper::onNews);
+        laggards = new Laggards(copies, backlog);
         checkpoints = new Checkpoints(env, lane, copies, backlog, log, fenceStore);
         imageServer = new ImageServer(env, copies, checks);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
@@ -169,8 +173,8 @@ final class OpenLedger {
 
             log.onHead(head);
             cutter.onHead(from, cluster, head.getNumber() > before + 1);
-            copies.trim(backlog, mostBacklogBytes);
-            backlog.shedThrough(copies.needsAfter(), batch -> log.hasSynced(batch.loggedBy));
+            copies.trim(backlog, mostBacklogBytes, log::holds);
+            backlog.shedThrough(copies.needsAfter(), log::holds);
             logged.index.forgetThrough(backlog.base());
         } else if (message.getSteps().getStepsList().contains(head)) {
             // A cutter that waits for this disk makes no newer step.
@@ -183,6 +187,7 @@ final class OpenLedger {
     void work() {
         log.flush();
         intake.chargeBacklog();
+        parking.readAhead();
         if (stepper.work() && !intake.isStalled()) {
             gaps.review();
         }
@@ -208,7 +213,7 @@ final class OpenLedger {
 
     /** The copy is new to this process, or has a new table. */
     private void onOpened(ShardCopy copy) {
-        copy.movedNanos = env.nanos();
+        copy.idleTicks = 0;
         copy.table.reach(copy.snapshot, null); // Marks may have expired in steps that brought this shard no rows.
         fences.onOpened(copy);
         watcher.opened(copy.shard, copy.table, copy.snapshot);
@@ -272,7 +277,8 @@ final class OpenLedger {
         if (copies.count() > 0 || hasLeftovers || log.isSyncing() || cluster == 0) {
             keepTicking();
         }
-        copies.forEach(this::reviewProgress);
+        laggards.tick();
+        parking.tick();
         log.tick();
         fences.tick();
         cutter.tick();
@@ -284,33 +290,16 @@ final class OpenLedger {
         report();
     }
 
-    /** Nobody keeps for a copy what the others went past long ago. */
-    private void reviewProgress(ShardCopy copy) {
-        Step next = backlog.step(copy.step + 1);
-        if (copy.step != copy.seenStep
-                || copy.step >= backlog.head().getNumber()
-                || backlog.ready(copy.step + 1, copy.shard) != null) {
-            copy.seenStep = copy.step;
-            copy.movedNanos = env.nanos();
-        }
-        if (copy.step < backlog.head().getKept() && (isStuck(copy) || (copy.step == 0 && next == null))) {
-            copy.strand();
-        }
-    }
-
     /** On a quiet cluster, a copy may be only a few steps behind what its peers have already dropped. */
     private boolean canCatchUp(ShardCopy copy) {
         return copy.step >= backlog.head().getKept() || backlog.ready(copy.step + 1, copy.shard) != null;
-    }
-
-    private boolean isStuck(ShardCopy copy) {
-        return copy.stranded || env.nanos() - copy.movedNanos > STUCK_NANOS;
     }
 
     private void report() {
         var report = LedgerReport.newBuilder()
                 .setBusy(env.busy())
                 .setSyncNanos(copies.count() > 0 || log.isSyncing() ? log.syncNanos() : 0)
+                .setDiskSaturated(log.isSaturated())
                 .setNewestStep(backlog.head().getNumber())
                 .setNewestSnapshot(backlog.head().getSnapshot());
         for (ShardCopy copy : copies) {
@@ -320,7 +309,7 @@ final class OpenLedger {
             var state = CopyReport.newBuilder()
                     .setShard(copy.shard)
                     .setStep(copy.step)
-                    .setStuck(isStuck(copy))
+                    .setStuck(Laggards.isStuck(copy))
                     .setUnconfirmed(!copy.table.clonedFrom.isEmpty())
                     .setSize(copy.table.size())
                     .setIds(copy.table.ids());

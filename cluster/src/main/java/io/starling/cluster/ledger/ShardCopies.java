@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The copies that a node has, in the order of their shards. They may be added and removed during an iteration. */
@@ -53,13 +54,14 @@ final class ShardCopies implements Iterable<ShardCopy> {
      * Drops from the backlog what nobody needs. While it is still too large, the copies that are furthest behind are
      * stranded, if others have gone on from there.
      */
-    void trim(StepBacklog backlog, long mostBytes) {
+    void trim(StepBacklog backlog, long mostBytes, Predicate<StoredBatch> isLogged) {
         long kept = backlog.head().getKept();
         backlog.dropThrough(Math.min(kept, needsAfter()));
-        while (backlog.bytes() > mostBytes && applied() < kept) {
+        while (backlog.bytes() > mostBytes && applied() < backlog.stored()) {
             long last = applied();
             all.stream().filter(copy -> copy.step == last).forEach(ShardCopy::strand);
             backlog.dropThrough(Math.min(kept, needsAfter()));
+            backlog.shedThrough(needsAfter(), isLogged);
         }
     }
 

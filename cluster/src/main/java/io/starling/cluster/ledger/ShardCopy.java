@@ -40,8 +40,8 @@ final class ShardCopy {
     /** While it fetches an image: the step that the image will have reached at least. Else {@link #NONE}. */
     long fetchingFrom = NONE;
 
-    /** When it was last found to have moved or to have nothing to do, and its step then. */
-    long movedNanos;
+    /** How many ticks ago it was last found to have moved or to have nothing to do, and its step then. */
+    int idleTicks;
 
     long seenStep = NONE;
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.wire.LogFact;
@@ -20,6 +21,8 @@ final class SharedLog {
     /** No ack waits for anything but a batch, so on an idle node the steps are synced only this often. */
     private static final long IDLE_SYNC_NANOS = MILLISECONDS.toNanos(400);
 
+    /** Each sync takes all that came during the one before, so they grow to this when the disk barely keeps up. */
+    private static final long SLOW_SYNC_NANOS = MILLISECONDS.toNanos(30);
     /** A record is ended once it has this size, which bounds the memory for writing and reading it. */
     private static final int ENOUGH_RECORD_BYTES = 2 << 20;
 
@@ -43,7 +46,9 @@ final class SharedLog {
     private final ArrayDeque<Long> spares = new ArrayDeque<>();
 
     private final List<LogFact> waiting = new ArrayList<>();
+    private final RecentShare slowSyncs = new RecentShare(SECONDS.toNanos(1));
     private long waitingBytes;
+    private long tickNanos;
     private Segment segment;
     private boolean segmentOpen;
     private boolean wanted;
@@ -71,6 +76,7 @@ final class SharedLog {
         segment = new Segment(finished.isEmpty() ? 1 : finished.getLast().number + 1);
         segmentStartNanos = env.nanos();
         syncStartNanos = segmentStartNanos;
+        tickNanos = segmentStartNanos;
         syncSeconds = env.meters().histogram("ledger_sync_seconds", "Time to write and sync one group of batches.");
         bytesCounter = env.meters().counter("ledger_logged_bytes_total", "Bytes written to the ledger's log.");
     }
@@ -88,6 +94,9 @@ final class SharedLog {
     }
 
     void tick() {
+        slowSyncs.add(
+                syncing && syncNanos() > SLOW_SYNC_NANOS ? 1 : 0, Math.min(IDLE_SYNC_NANOS, env.nanos() - tickNanos));
+        tickNanos = env.nanos();
         wanted |= env.nanos() - syncStartNanos > IDLE_SYNC_NANOS && copies.count() > 0;
     }
 
@@ -103,6 +112,15 @@ final class SharedLog {
 
     boolean hasSynced(long number) {
         return number <= syncs - (syncing ? 1 : 0);
+    }
+
+    boolean holds(StoredBatch batch) {
+        return hasSynced(batch.loggedBy);
+    }
+
+    /** Whether the disk has nothing to spare. */
+    boolean isSaturated() {
+        return slowSyncs.get() > 0.5;
     }
 
     boolean isSyncing() {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,8 +26,13 @@ final class StepBacklog {
     /** A peer behind a broken link has asked for a batch well within this. */
     private static final long RECENT_MICROS = 150_000;
 
+    private static final int USUAL_PARTS = 1000;
+
     private final Long2ObjectSortedMap<KnownStep> steps = new Long2ObjectAVLTreeMap<>();
     private final Map<Long, NavigableMap<Long, StoredBatch>> batchesByWriter = new TreeMap<>();
+
+    /** The shards of each batch that have left memory, and that a copy will read back from the log. */
+    final Map<BatchName, Long> parked = new HashMap<>();
 
     private Step head = Step.getDefaultInstance();
     /** The newest step that has been dropped, along with all that it and earlier ones committed. */
@@ -34,6 +40,7 @@ final class StepBacklog {
 
     private long bytes;
     private long parts;
+    private double usualEntryBytes;
     private long shedThrough;
     private Consumer<StoredBatch> onDropped = batch -> {};
 
@@ -59,6 +66,16 @@ final class StepBacklog {
     /** The newest step that is known. */
     Step head() {
         return head;
+    }
+
+    /** Two copies of each shard have this step on disk, so a third that is short of it is not needed. */
+    long stored() {
+        return Math.max(head.getKept(), head.getStored());
+    }
+
+    /** What one batch has lately had for one shard. */
+    double usualEntryBytes() {
+        return usualEntryBytes;
     }
 
     long bytes() {
@@ -99,6 +116,8 @@ final class StepBacklog {
                 .computeIfAbsent(part.getWriter(), writer -> new TreeMap<>())
                 .put(part.getNumber(), batch);
         parts++;
+        double entryBytes = (double) part.getSerializedSize() / Math.max(1, part.getEntriesCount());
+        usualEntryBytes += (entryBytes - usualEntryBytes) / (double) Math.min(parts, USUAL_PARTS);
         return news ? batch : null;
     }
 
@@ -112,6 +131,19 @@ final class StepBacklog {
     StoredBatch batch(long writer, long number) {
         NavigableMap<Long, StoredBatch> batches = batchesByWriter.get(writer);
         return batches == null ? null : batches.get(number);
+    }
+
+    /** The shards of the batch that no peer need be asked for. */
+    long heldShards(long writer, long number) {
+        StoredBatch batch = batch(writer, number);
+        return (batch == null ? 0 : batch.shards) | parked.getOrDefault(new BatchName(writer, number), 0L);
+    }
+
+    /** The steps that are here, of those after the first number and up to the second. */
+    List<Step> stepsBetween(long after, long through) {
+        return steps.subMap(after + 1, Math.max(after, through) + 1).values().stream()
+                .map(known -> known.step)
+                .toList();
     }
 
     /** The step with this number, if it is here with the shard's part of each of its batches. */
@@ -193,22 +225,31 @@ final class StepBacklog {
                 return;
             }
             shedThrough = known.step.getNumber();
-            known.shards = 0;
-            known.checkedAt = -1;
-            known.batches.clear();
-            for (WriterRun run : known.step.getWritersList()) {
-                var own = batchesByWriter.getOrDefault(run.getWriter(), Collections.emptyNavigableMap());
-                for (StoredBatch batch :
-                        List.copyOf(own.subMap(run.getAfter(), false, Math.max(run.getAfter(), run.getThrough()), true)
-                                .values())) {
-                    if (isElsewhere.test(batch)) {
-                        own.remove(batch.number);
-                        bytes -= batch.bytes();
-                        onDropped.accept(batch);
-                    }
+            shed(shedThrough, isElsewhere);
+        }
+    }
+
+    /** Forgets those batches of a known step that can be had elsewhere, and returns them. */
+    List<StoredBatch> shed(long number, Predicate<StoredBatch> isElsewhere) {
+        KnownStep known = steps.get(number);
+        known.shards = 0;
+        known.checkedAt = -1;
+        known.batches.clear();
+        List<StoredBatch> shed = new ArrayList<>();
+        for (WriterRun run : known.step.getWritersList()) {
+            var own = batchesByWriter.getOrDefault(run.getWriter(), Collections.emptyNavigableMap());
+            for (StoredBatch batch :
+                    List.copyOf(own.subMap(run.getAfter(), false, Math.max(run.getAfter(), run.getThrough()), true)
+                            .values())) {
+                if (isElsewhere.test(batch)) {
+                    own.remove(batch.number);
+                    bytes -= batch.bytes();
+                    onDropped.accept(batch);
+                    shed.add(batch);
                 }
             }
         }
+        return shed;
     }
 
     /** For a node that has handed over its last copy, and gets no more steps to drop the rest by. */

@@ -15,8 +15,8 @@ import java.util.Map;
 
 /** What the ledger nodes have said is on their disks, and so what a cut may commit and what may be forgotten. */
 final class LedgerDisks {
-    /** How long the third copy of a shard may lag before the others stop keeping what it needs. */
-    private static final long KEPT_MICROS = 2_000_000;
+    /** How long steps are kept for a copy that lags. It must outlast an absence, and then catching up on a full link. */
+    private static final long KEPT_MICROS = 30_000_000;
 
     private final ClusterState state;
     /** Every ledger node, whether or not it has reported. */

@@ -137,6 +137,7 @@ public final class ClusterState {
                 .setNumber(number)
                 .setSnapshot(snapshot)
                 .setKept(next.getKept())
+                .setStored(next.getStored())
                 .setDownMicros(next.getDownMicros())
                 .setDoubtedMicros(next.getDoubtedMicros())
                 .setClockGapMicros(next.getClockGapMicros());
