@@ -84,6 +84,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }} at p99, which delays acks."
+      - alert: StarlingLinkAtLimit
+        expr: max by (node) (max_over_time(starling_short_of_link[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The link of {{ $labels.node }} keeps reaching its limit. Add machines, or use larger ones."
+      - alert: StarlingCpuAtLimit
+        expr: max by (node) (max_over_time(starling_short_of_cpu[1m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The CPU of {{ $labels.node }} keeps reaching its limit. Add machines, or use larger ones."
       - alert: StarlingMessagesDropped
         expr: rate(starling_transport_dropped_messages_total[5m]) > 0
         for: 10m

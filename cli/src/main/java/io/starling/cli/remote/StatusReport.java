@@ -128,6 +128,14 @@ final class StatusReport {
         }
         findings("Cluster:     ", troubles(), "healthy, and nothing is late");
         findings("Subscribers: ", theirs, "all keep up");
+        List<String> shortages = cluster.getNodesList().stream()
+                .flatMap(node -> node.getShortOfList().stream()
+                        .map(resource -> "The " + resource.replace("cpu", "CPU") + " of " + node.getName()
+                                + " is at its limit."))
+                .toList();
+        if (!shortages.isEmpty()) {
+            findings("Resources:   ", shortages, "");
+        }
     }
 
     private static boolean isGatewayInUse(NodeStatus node) {

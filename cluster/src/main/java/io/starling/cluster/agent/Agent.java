@@ -233,6 +233,7 @@ public final class Agent implements Actor {
                 .setResidentBytes(usage.residentBytes())
                 .setMessagesSent(usage.messagesSent())
                 .setHeapBytes(platform.heapBytes())
+                .addAllBacklogged(some(platform.backlogged()))
                 .setComplaint(admin.complaint())
                 .setLateNanos(Math.max(0, lateNanos));
         reports.addTo(beat, now);

@@ -22,6 +22,11 @@ public interface Platform extends Spawner {
     /** The nodes to which a connection has failed in the last three seconds. May be called from any thread. */
     List<String> unreachable();
 
+    /** The nodes for which live messages have had to wait for much of the last second. Any thread may ask. */
+    default List<String> backlogged() {
+        return List.of();
+    }
+
     /** May be called from any thread. */
     Usage usage();
 

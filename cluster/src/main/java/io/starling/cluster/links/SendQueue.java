@@ -33,11 +33,17 @@ public final class SendQueue<M> {
         void discard(M message);
     }
 
+    /** Hears when live messages begin and cease to wait for the network or the receiving process. */
+    public interface Gauge {
+        void onChange(boolean full, long nowNanos);
+    }
+
     private record Waiting<M>(M message, int bytes) {}
 
     private record Ask(long nanos, long liveBytes, long repairBytes, boolean light) {}
 
     private final Wire<M> wire;
+    private final Gauge gauge;
     private final Map<Flow, Line> lines = new LinkedHashMap<>();
     private final ArrayDeque<Line> urgent = new ArrayDeque<>(1);
     private final Level live = new Level(new Window(64 << 10, TimeUnit.MILLISECONDS.toNanos(25)));
@@ -46,8 +52,10 @@ public final class SendQueue<M> {
     private final ArrayDeque<Ask> asks = new ArrayDeque<>(1);
     private int swampedSlots;
     private long heldBytes;
+    private boolean full;
 
-    public SendQueue(Wire<M> wire) {
+    public SendQueue(Wire<M> wire, Gauge gauge) {
+        this.gauge = gauge;
         this.wire = wire;
     }
 
@@ -80,8 +88,8 @@ public final class SendQueue<M> {
                 line.carry(Integer.MAX_VALUE);
             }
         }
-        live.pump(roundTrip.unloadedNanos(), nowNanos);
-        repair.pump(roundTrip.leastNanos(), nowNanos);
+        setFull(live.pump(roundTrip.unloadedNanos(), 0, nowNanos), nowNanos);
+        repair.pump(roundTrip.leastNanos(), roundTrip.queuedNanos(), nowNanos);
     }
 
     /** The receiver has answered so many more asks, and wants only urgent messages for these slots. */
@@ -105,7 +113,8 @@ public final class SendQueue<M> {
     }
 
     /** The connection is gone. Drops what waits, and tells all who used it. The queue is of no use afterwards. */
-    public void fail() {
+    public void fail(long nowNanos) {
+        setFull(false, nowNanos);
         lines.values().forEach(line -> line.giveUp(0));
     }
 
@@ -114,9 +123,11 @@ public final class SendQueue<M> {
         return heldBytes;
     }
 
-    /** Whether live messages wait for the network or the receiving process, and not just for a swamped actor. */
-    public boolean isFull() {
-        return live.full;
+    private void setFull(boolean next, long nowNanos) {
+        if (full != next) {
+            full = next;
+            gauge.onChange(next, nowNanos);
+        }
     }
 
     private ArrayDeque<Line> turnsOf(Flow flow) {
@@ -188,18 +199,17 @@ public final class SendQueue<M> {
         final Window window;
         long flyingBytes;
         long unaskedBytes;
-        boolean full;
 
         Level(Window window) {
             this.window = window;
         }
 
-        void pump(long roundTripNanos, long nowNanos) {
-            full = false;
+        /** Returns whether something is left waiting for the window. */
+        boolean pump(long roundTripNanos, long queuedNanos, long nowNanos) {
             if (turns.isEmpty()) {
-                return;
+                return false;
             }
-            long mostBytes = window.bytes(roundTripNanos, nowNanos);
+            long mostBytes = window.bytes(roundTripNanos, queuedNanos, nowNanos);
             long askBytes = Math.max(window.leastBytes / 2, mostBytes / RECEIPTS_PER_WINDOW);
             for (int passedOver = 0; passedOver < turns.size() && flyingBytes < mostBytes; ) {
                 Line line = turns.remove();
@@ -218,10 +228,10 @@ public final class SendQueue<M> {
                     ask(nowNanos);
                 }
             }
-            full = !turns.isEmpty() && flyingBytes >= mostBytes;
-            if (unaskedBytes >= window.leastBytes / 2) {
+            if (unaskedBytes >= Math.min(window.leastBytes / 2, mostBytes)) {
                 ask(nowNanos);
             }
+            return !turns.isEmpty() && flyingBytes >= mostBytes;
         }
 
         void onDelivered(long bytes, long nowNanos) {

@@ -9,7 +9,7 @@ package io.starling.cluster.links;
  * that may queue only briefly gives way to the rest.
  */
 final class Window {
-    private static final double MEMORY_NANOS = 100e6;
+    private static final double MEMORY_NANOS = 40e6;
 
     final int leastBytes;
     private final long queueNanos;
@@ -26,10 +26,12 @@ final class Window {
         deliveredNanos = nowNanos;
     }
 
-    long bytes(long roundTripNanos, long nowNanos) {
+    /** @param queuedNanos a queue that others may have made, to which the window gives way at once */
+    long bytes(long roundTripNanos, long queuedNanos, long nowNanos) {
         // A long path delivers in bursts that are a round trip apart, and is not idle in between.
         double rate = recentBytes(nowNanos - roundTripNanos) / MEMORY_NANOS;
-        return leastBytes + (long) (rate * (double) (roundTripNanos + queueNanos));
+        double bytes = leastBytes + rate * (double) (roundTripNanos + queueNanos);
+        return (long) Math.ceil(bytes * (double) queueNanos / (double) Math.max(queueNanos, queuedNanos));
     }
 
     private double recentBytes(long nanos) {

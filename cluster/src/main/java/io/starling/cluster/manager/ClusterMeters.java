@@ -2,10 +2,12 @@ package io.starling.cluster.manager;
 
 import io.starling.api.v1.SourceStatus;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,6 +24,7 @@ final class ClusterMeters {
     private final DoubleConsumer fullness;
     private final DoubleConsumer paceSeconds;
     private final Consumer<Map<String, Double>> sourceSeconds;
+    private final Map<String, Consumer<Map<String, Double>>> shortNodes = new HashMap<>();
 
     ClusterMeters(Meters meters) {
         leading = meters.gauge("leader", "1 on the node that leads the sequencer.");
@@ -31,11 +34,17 @@ final class ClusterMeters {
         fullness = meters.gauge(
                 "memory_fullness_ratio", "The fullest node's data, on the leader. New ids are refused at 1.");
         paceSeconds = meters.gauge("pace_seconds", "The recent time between cuts, on the leader.");
+        for (String resource : Shortages.RESOURCES) {
+            String help = "1 for each node whose " + resource + " is too slow for its load, on the leader.";
+            shortNodes.put(resource, meters.gauges("short_of_" + resource, help, "node"));
+        }
         sourceSeconds =
                 meters.gauges("source_behind_seconds", "The age of each source's watermark, on the leader.", "source");
     }
 
-    void update(Configuration configuration, Planner planner, CutNews news) {
+    void update(Configuration configuration, Planner planner, CutNews news, Shortages shortages) {
+        shortNodes.forEach((resource, gauges) ->
+                gauges.accept(shortages.nodes(resource).stream().collect(Collectors.toMap(node -> node, node -> 1.0))));
         leading.accept(1);
         fullness.accept(planner.fullness.share());
         members.accept(configuration.members().size());
@@ -51,5 +60,6 @@ final class ClusterMeters {
     void clear() {
         List.of(leading, members, regions, thinShards, fullness, paceSeconds).forEach(gauge -> gauge.accept(0));
         sourceSeconds.accept(Map.of());
+        shortNodes.values().forEach(gauges -> gauges.accept(Map.of()));
     }
 }

@@ -10,6 +10,7 @@ import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
@@ -35,6 +36,7 @@ final class StatusReport {
     private final String leader;
     private final long nowNanos;
     private final List<String> wantedVoters;
+    private final Shortages shortages;
 
     StatusReport(Configuration configuration, Roll roll, Planner planner, CutNews news, String leader, long nowNanos) {
         this.configuration = configuration;
@@ -43,6 +45,7 @@ final class StatusReport {
         this.news = news;
         this.leader = leader;
         this.nowNanos = nowNanos;
+        shortages = new Shortages(roll.answering(nowNanos));
         wantedVoters = planner.voters.wanted(planner.situation(news, nowNanos));
     }
 
@@ -144,6 +147,7 @@ final class StatusReport {
                 .setDraining(member.getDrain() != NodeRecord.Drain.NONE)
                 .setDrained(planner.drains.isDrained(member, news, leader))
                 .setProcess((int) member.getPeer().getIncarnation())
+                .addAllShortOf(shortages.of(name))
                 .setCaughtUp(isCaughtUp(member))
                 .setStopping(member.getDrain() == NodeRecord.Drain.BRIEF || member.getLeaving())
                 .setSilentMs((int) NANOSECONDS.toMillis(roll.silentNanos(name, nowNanos)));

@@ -11,6 +11,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.manager.members.Witnesses;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.AdminAnswer;
@@ -265,7 +266,7 @@ final class Term {
             }
             if (changing || advice.getVotersCount() > 0) {
                 tell(advice);
-                meters.update(configuration, planner, news);
+                meters.update(configuration, planner, news, new Shortages(roll.answering(env.nanos())));
             }
         }
     }

@@ -71,7 +71,7 @@ public final class Network {
 
         private Connection(Link link) {
             this.link = link;
-            segments = new Segments(nic(outward, link.pair.from), nic(inward, link.pair.to));
+            segments = new Segments(pipe(outward, link.pair.from), pipe(inward, link.pair.to));
         }
 
         /** Loses nothing. What the link does not carry waits until it is healed. */
@@ -112,10 +112,10 @@ public final class Network {
         /** Takes a few bytes back to the sender. They queue like any others, but no fault hits them. */
         void answer(Runnable arrive) {
             long delayNanos = isFinite() ? minDelayNanos + link(link.pair.to, link.pair.from).extraNanos : 0;
-            nic(outward, link.pair.to)
+            pipe(outward, link.pair.to)
                     .pass(
                             ANSWER_BYTES,
-                            () -> nic(inward, link.pair.from)
+                            () -> pipe(inward, link.pair.from)
                                     .pass(ANSWER_BYTES, () -> world.after(delayNanos, arrive)));
         }
 
@@ -215,8 +215,8 @@ public final class Network {
 
     private final World world;
     private final Map<Pair, Link> links = new LinkedHashMap<>();
-    private final Map<String, Nic> outward = new HashMap<>();
-    private final Map<String, Nic> inward = new HashMap<>();
+    private final Map<String, Pipe> outward = new HashMap<>();
+    private final Map<String, Pipe> inward = new HashMap<>();
     private final Map<Traffic, Map<String, Long>> sentBytes = new EnumMap<>(Traffic.class);
     int givenUp;
     private Tap tap = (from, to, message) -> message;
@@ -252,16 +252,16 @@ public final class Network {
 
     /** Limits what a node sends in all, and what it receives. That includes its clients' traffic. */
     public void capacity(String node, double megabitsPerSecond) {
-        nic(outward, node).capacity(megabitsPerSecond);
-        nic(inward, node).capacity(megabitsPerSecond);
+        pipe(outward, node).capacity(megabitsPerSecond);
+        pipe(inward, node).capacity(megabitsPerSecond);
     }
 
     public long bytesFrom(String node) {
-        return nic(outward, node).bytes;
+        return pipe(outward, node).bytes;
     }
 
     public long bytesTo(String node) {
-        return nic(inward, node).bytes;
+        return pipe(inward, node).bytes;
     }
 
     /** What actors have sent to other nodes so far, by kind. */
@@ -373,8 +373,8 @@ public final class Network {
         return known;
     }
 
-    private Nic nic(Map<String, Nic> direction, String node) {
-        return direction.computeIfAbsent(node, unused -> new Nic(world));
+    private Pipe pipe(Map<String, Pipe> direction, String node) {
+        return direction.computeIfAbsent(node, unused -> new Pipe(world));
     }
 
     private boolean happens(double chance) {

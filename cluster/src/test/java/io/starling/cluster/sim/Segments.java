@@ -9,13 +9,13 @@ final class Segments {
 
     private record Message(long bytes, Runnable then) {}
 
-    private final Nic out;
-    private final Nic in;
+    private final Pipe out;
+    private final Pipe in;
     private final ArrayDeque<Message> waiting = new ArrayDeque<>(0);
     private long offset;
     private long flyingBytes;
 
-    Segments(Nic out, Nic in) {
+    Segments(Pipe out, Pipe in) {
         this.out = out;
         this.in = in;
     }

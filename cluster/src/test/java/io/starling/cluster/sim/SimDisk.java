@@ -20,6 +20,7 @@ public final class SimDisk implements Disk {
 
     private final Map<String, SimFile> files = new TreeMap<>();
     private final BooleanSupplier full;
+    long written;
     private long syncs;
     private int powerFailsAtSync;
     private Runnable onPowerFailure = () -> {};
@@ -168,6 +169,7 @@ public final class SimDisk implements Disk {
             }
             byte[] bytes = new byte[from.remaining()];
             from.get(bytes);
+            written += bytes.length;
             change((contents, random, tear) -> {
                 int split = tear ? random.nextInt(bytes.length + 1) : 0;
                 if (tear && random.nextBoolean()) {

@@ -129,8 +129,9 @@ final class SimEnv extends SimThread implements Env {
             @Override
             public void submit(Runnable job, Runnable then) {
                 jobs.add(() -> {
+                    long before = node.bytesWritten();
                     job.run();
-                    execute(then);
+                    node.diskPipe.pass(node.bytesWritten() - before, () -> process.run(() -> finish(then)));
                 });
                 if (jobs.size() == 1) {
                     startNext();
@@ -138,13 +139,15 @@ final class SimEnv extends SimThread implements Env {
             }
 
             private void startNext() {
-                process.after(world.random().nextLong(node.minLaneNanos, node.maxLaneNanos + 1), () -> {
-                    jobs.element().run();
-                    jobs.remove();
-                    if (!jobs.isEmpty()) {
-                        startNext();
-                    }
-                });
+                process.after(world.random().nextLong(node.minLaneNanos, node.maxLaneNanos + 1), jobs.element());
+            }
+
+            private void finish(Runnable then) {
+                execute(then);
+                jobs.remove();
+                if (!jobs.isEmpty()) {
+                    startNext();
+                }
             }
         };
     }

@@ -16,7 +16,7 @@ final class SimLink implements SendQueue.Wire<SimLink.Letter> {
     private final Address to;
     private final SimNode receiver;
     private final Network.Connection connection;
-    private final SendQueue<Letter> queue = new SendQueue<>(this);
+    private final SendQueue<Letter> queue;
     /** Those that have lost a message, and the bytes that they will think are waiting until they hear of it. */
     private final Map<Flow, Long> losers = new LinkedHashMap<>();
 
@@ -29,6 +29,7 @@ final class SimLink implements SendQueue.Wire<SimLink.Letter> {
         this.to = to;
         this.connection = connection;
         receiver = sender.world.node(to.node());
+        queue = new SendQueue<>(this, sender.process.fullLinks.gaugeFor(to.node()));
         receiver.inbound.add(this);
     }
 
@@ -129,7 +130,7 @@ final class SimLink implements SendQueue.Wire<SimLink.Letter> {
         if (!failed) {
             failed = true;
             receiver.inbound.remove(this);
-            queue.fail();
+            queue.fail(sender.nanos());
             losers.forEach((flow, bytes) -> {
                 flow.onLoss();
                 flow.onGone(bytes);

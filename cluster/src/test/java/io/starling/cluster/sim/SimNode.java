@@ -5,6 +5,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeRoom;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.links.FullLinks;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class SimNode implements Platform {
         final Map<Integer, SimEnv> actors = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
         final Map<String, Long> failedNanos = new TreeMap<>();
+        final FullLinks fullLinks = new FullLinks();
         final long id = world.random().nextLong() | 1;
         final long originNanos = world.random().nextLong(-(1L << 60), 1L << 60);
         boolean alive = true;
@@ -77,6 +79,7 @@ public final class SimNode implements Platform {
     private Map<Integer, SimDisk> disks = new TreeMap<>();
     private final List<Runnable> resets = new ArrayList<>();
     final Set<SimLink> inbound = new LinkedHashSet<>();
+    final Pipe diskPipe;
     private Machine machine;
     private @Nullable Incarnation process;
     private long heapBytes = 4L << 30;
@@ -90,6 +93,7 @@ public final class SimNode implements Platform {
     SimNode(World world, String name) {
         this.world = world;
         this.name = name;
+        diskPipe = new Pipe(world);
         machine = new Machine(world, 1, 1);
     }
 
@@ -190,6 +194,11 @@ public final class SimNode implements Platform {
     }
 
     @Override
+    public List<String> backlogged() {
+        return running().fullLinks.nodes(running().originNanos + world.nanos());
+    }
+
+    @Override
     public Usage usage() {
         return new Usage(running().cpuNanos / 1_000, 0, running().messagesSent);
     }
@@ -246,6 +255,15 @@ public final class SimNode implements Platform {
     public void laneDelay(long minNanos, long maxNanos) {
         minLaneNanos = minNanos;
         maxLaneNanos = maxNanos;
+    }
+
+    /** Limits what the node's lanes write, all together. */
+    public void diskCapacity(double megabytesPerSecond) {
+        diskPipe.capacity(8 * megabytesPerSecond);
+    }
+
+    public long bytesWritten() {
+        return disks.values().stream().mapToLong(disk -> disk.written).sum();
     }
 
     /** Sets what {@link Env#busy} says, by slot, in a world without costs. */

@@ -115,6 +115,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     @Override
+    public List<String> backlogged() {
+        return transport.backlogged();
+    }
+
+    @Override
     public Usage usage() {
         return new Usage(process.cpuMicros(), process.residentBytes(), transport.messagesSent());
     }

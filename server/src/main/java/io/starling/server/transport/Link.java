@@ -39,7 +39,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     private final Endpoint endpoint;
     private final Address to;
     private final Dialer dialer;
-    private SendQueue<ByteBuf> queue = new SendQueue<>(this);
+    private SendQueue<ByteBuf> queue;
     private @Nullable Channel channel;
     private boolean welcomed;
     private int pauses;
@@ -51,6 +51,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
         this.transport = transport;
         this.endpoint = endpoint;
         this.to = to;
+        queue = new SendQueue<>(this, transport.fullLinks.gaugeFor(to.node()));
         dialer = new Dialer(to.node(), endpoint.loop, transport.resolver);
     }
 
@@ -120,20 +121,16 @@ final class Link implements SendQueue.Wire<ByteBuf> {
         return usedAtSweep;
     }
 
-    /** Closes a link that has long been idle. All that has left it has arrived by now. */
     void close() {
-        if (queue.heldBytes() > 0) {
-            queue.fail();
-        }
-        queue = new SendQueue<>(this);
+        dropWaiting();
         if (channel != null) {
             channel.close();
         }
     }
 
     private void dropWaiting() {
-        queue.fail();
-        queue = new SendQueue<>(this);
+        queue.fail(System.nanoTime());
+        queue = new SendQueue<>(this, transport.fullLinks.gaugeFor(to.node()));
     }
 
     private void dialIfDue() {

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.links.FullLinks;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class Transport {
     final FramePool pool =
             new FramePool(Math.min(MOST_SPARE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_SPARE));
     final FailedLinks failedLinks = new FailedLinks();
+    final FullLinks fullLinks = new FullLinks();
     final WireVersions versions = new WireVersions();
     final LongAdder messagesSent = new LongAdder();
 
@@ -81,6 +83,10 @@ public final class Transport {
     /** The nodes to which a connection has lately failed or could not be made. */
     public List<String> unreachable() {
         return failedLinks.nodes();
+    }
+
+    public List<String> backlogged() {
+        return fullLinks.nodes(System.nanoTime());
     }
 
     public long messagesSent() {

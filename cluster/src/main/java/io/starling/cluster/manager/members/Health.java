@@ -18,7 +18,7 @@ import java.util.Map;
 final class Health {
     static final long SILENT_NANOS = MILLISECONDS.toNanos(600);
     static final long LOST_NANOS = SECONDS.toNanos(8);
-    private static final long LATE_NANOS = MILLISECONDS.toNanos(15);
+    static final long LATE_NANOS = MILLISECONDS.toNanos(15);
     /** A node is unusual at this many times the median. */
     private static final int UNUSUAL = 4;
 

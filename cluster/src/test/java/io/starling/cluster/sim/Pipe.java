@@ -1,13 +1,13 @@
 package io.starling.cluster.sim;
 
-/** One direction of a node's link to the network. All its connections share it, first come first served. */
-final class Nic {
+/** A disk, or one direction of a node's link. All its users share it, first come first served. */
+final class Pipe {
     private final World world;
     private double nanosPerByte;
     private long busyUntilNanos;
     long bytes;
 
-    Nic(World world) {
+    Pipe(World world) {
         this.world = world;
     }
 
