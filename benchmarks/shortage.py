@@ -88,7 +88,7 @@ class Shortage:
             return False
         table = common.Table("Fault", "Depth", "Length s", "Applied meanwhile %", "Applied after %", "Fresh after s",
                              "City-seconds", "Whole after s", "New leaders")
-        origin = figures["window"][0] / 1000 - known.warmup
+        origin = figures["window"][0] / 1000 - known.warmup + 1  # The end of second 0
 
         def within(began: float, ended: float) -> list[Second]:
             return [second for second in load.seconds if began + 1 <= origin + second.number <= ended]
