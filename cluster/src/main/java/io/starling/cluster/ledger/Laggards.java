@@ -14,7 +14,7 @@ final class Laggards {
     /** A copy that has lacked something for this long will not get it from a socket or a peer's first answer. */
     private static final int STUCK_TICKS = 4;
     /** By then every peer has been asked, and even a full link has carried something. */
-    private static final int HOPELESS_TICKS = 20;
+    private static final int HOPELESS_TICKS = 40;
     /** An image has no index, and its columns are packed. */
     private static final int TABLE_PER_IMAGE = 2;
     /** What an image costs besides its bytes: it is synced, and compared with the other copies. */

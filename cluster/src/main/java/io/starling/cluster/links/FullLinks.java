@@ -6,13 +6,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** Finds the peers for which a node's live messages keep waiting. Any thread may use it. */
+/** What all of a node's links know of live messages that wait. Any thread may use it. */
 public final class FullLinks {
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
     /** Senders hold back once they have a backlog, so even a link that limits them is often free of one. */
     private static final double FULL_SHARE = 0.25;
 
+    /** A few rounds, in which a link that is still late says so again. */
+    private static final long PRESSED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
     private final Map<String, Peer> peers = new TreeMap<>();
+    private volatile long pressedUntilNanos;
 
     private static final class Peer {
         final RecentShare share = new RecentShare(MEMORY_NANOS);
@@ -30,9 +34,18 @@ public final class FullLinks {
         }
     }
 
-    /** Returns what a queue for this node tells when it becomes full, and when it no longer is. */
-    public SendQueue.Gauge gaugeFor(String node) {
-        return (full, nowNanos) -> onChange(node, full, nowNanos);
+    public FullLinks(long nowNanos) {
+        pressedUntilNanos = nowNanos;
+    }
+
+    /** Live messages from this node or to it have queued on their way. */
+    public void onLate(long nowNanos) {
+        pressedUntilNanos = nowNanos + PRESSED_NANOS;
+    }
+
+    /** Whether repair from this node or to it should give way. */
+    public boolean isPressed(long nowNanos) {
+        return nowNanos - pressedUntilNanos < 0;
     }
 
     public synchronized List<String> nodes(long nowNanos) {
@@ -43,7 +56,8 @@ public final class FullLinks {
                 .toList();
     }
 
-    private synchronized void onChange(String node, boolean full, long nowNanos) {
+    /** Live messages for the node have begun or ceased to wait for their window. */
+    synchronized void onChange(String node, boolean full, long nowNanos) {
         Peer peer = peers.computeIfAbsent(node, name -> new Peer(nowNanos));
         var unused = peer.shareAt(nowNanos);
         peer.fullQueues += full ? 1 : -1;

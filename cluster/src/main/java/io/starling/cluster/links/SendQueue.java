@@ -22,20 +22,22 @@ public final class SendQueue<M> {
 
     private static final int LEAST_PIECE_BYTES = 4 << 10;
     private static final int RECEIPTS_PER_WINDOW = 4;
+    /** Longer than a round's burst takes on a link that keeps up. */
+    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     public interface Wire<M> {
         /** Carries some bytes of a message. With its last ones the message belongs to the wire. */
         void carry(Flow flow, M message, int offset, int bytes);
 
-        /** Asks for a receipt, which the receiver gives once it has all that was carried before. */
-        void ask();
+        /** Asks for a receipt, which the receiver gives once it has all that was carried before. It also learns whether live messages are late here. */
+        void ask(boolean late);
+
+        /** Has {@link SendQueue#pump} called again after this long. */
+        void wakeAfter(long nanos);
 
         void discard(M message);
-    }
-
-    /** Hears when live messages begin and cease to wait for the network or the receiving process. */
-    public interface Gauge {
-        void onChange(boolean full, long nowNanos);
     }
 
     private record Waiting<M>(M message, int bytes) {}
@@ -43,19 +45,24 @@ public final class SendQueue<M> {
     private record Ask(long nanos, long liveBytes, long repairBytes, boolean light) {}
 
     private final Wire<M> wire;
-    private final Gauge gauge;
+    private final FullLinks node;
+    private final String peer;
     private final Map<Flow, Line> lines = new LinkedHashMap<>();
     private final ArrayDeque<Line> urgent = new ArrayDeque<>(1);
-    private final Level live = new Level(new Window(64 << 10, TimeUnit.MILLISECONDS.toNanos(25)));
+    private final Level live = new Level(new Window(32 << 10, TimeUnit.MILLISECONDS.toNanos(25)));
     private final Level repair = new Level(new Window(16 << 10, TimeUnit.MILLISECONDS.toNanos(6)));
     private final RoundTrip roundTrip = new RoundTrip();
     private final ArrayDeque<Ask> asks = new ArrayDeque<>(1);
     private int swampedSlots;
     private long heldBytes;
     private boolean full;
+    private boolean late;
+    private long restNanos;
+    private long restFromNanos;
 
-    public SendQueue(Wire<M> wire, Gauge gauge) {
-        this.gauge = gauge;
+    public SendQueue(Wire<M> wire, FullLinks node, String peer) {
+        this.node = node;
+        this.peer = peer;
         this.wire = wire;
     }
 
@@ -89,18 +96,44 @@ public final class SendQueue<M> {
             }
         }
         setFull(live.pump(roundTrip.unloadedNanos(), 0, nowNanos), nowNanos);
-        repair.pump(roundTrip.leastNanos(), roundTrip.queuedNanos(), nowNanos);
+        if (!isResting(nowNanos)) {
+            // If all of a rest counted, the window would grow to make up for it.
+            repair.pump(roundTrip.leastNanos() + restNanos / 2, roundTrip.queuedNanos(), nowNanos);
+        }
     }
 
-    /** The receiver has answered so many more asks, and wants only urgent messages for these slots. */
-    public void onReceipt(int answered, int swamped, long nowNanos) {
-        swampedSlots = swamped;
-        for (int i = 0; i < answered && !asks.isEmpty(); i++) {
+    public void onReceipt(Receipt receipt, long nowNanos) {
+        swampedSlots = receipt.swampedSlots();
+        for (int i = 0; i < receipt.answered() && !asks.isEmpty(); i++) {
             Ask ask = asks.remove();
             roundTrip.add(nowNanos - ask.nanos, ask.light, nowNanos);
             live.onDelivered(ask.liveBytes, nowNanos);
             repair.onDelivered(ask.repairBytes, nowNanos);
+            boolean queued = roundTrip.queuedNanos() > LATE_NANOS;
+            if (queued && ask.liveBytes > 0) {
+                late = true;
+                node.onLate(nowNanos);
+            }
+            if (ask.repairBytes > 0 && !isResting(nowNanos)) {
+                rest(!queued && (receipt.pressed() || node.isPressed(nowNanos)), nowNanos);
+            }
         }
+    }
+
+    /**
+     * A network that is fair to each connection shows repair no queue while it crowds out the live messages of others. So
+     * repair also rests for most of the time in which either node says that those are late.
+     */
+    private void rest(boolean needed, long nowNanos) {
+        restNanos = needed ? REST_NANOS : 0;
+        restFromNanos = nowNanos;
+        if (needed) {
+            wire.wakeAfter(restNanos);
+        }
+    }
+
+    private boolean isResting(long nowNanos) {
+        return restNanos > 0 && nowNanos - restFromNanos < restNanos;
     }
 
     /** Asks for a receipt. By itself that finds out whether a connection that is being waited for still exists. */
@@ -109,7 +142,8 @@ public final class SendQueue<M> {
         asks.add(new Ask(nowNanos, live.unaskedBytes, repair.unaskedBytes, light));
         live.unaskedBytes = 0;
         repair.unaskedBytes = 0;
-        wire.ask();
+        wire.ask(late);
+        late = false;
     }
 
     /** The connection is gone. Drops what waits, and tells all who used it. The queue is of no use afterwards. */
@@ -126,7 +160,7 @@ public final class SendQueue<M> {
     private void setFull(boolean next, long nowNanos) {
         if (full != next) {
             full = next;
-            gauge.onChange(next, nowNanos);
+            node.onChange(peer, next, nowNanos);
         }
     }
 

@@ -2,6 +2,8 @@ package io.starling.cluster.sim;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.links.Flow;
+import io.starling.cluster.links.FullLinks;
+import io.starling.cluster.links.Receipt;
 import io.starling.cluster.links.SendQueue;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -29,7 +31,7 @@ final class SimLink implements SendQueue.Wire<SimLink.Letter> {
         this.to = to;
         this.connection = connection;
         receiver = sender.world.node(to.node());
-        queue = new SendQueue<>(this, sender.process.fullLinks.gaugeFor(to.node()));
+        queue = new SendQueue<>(this, sender.process.fullLinks, to.node());
         receiver.inbound.add(this);
     }
 
@@ -70,22 +72,33 @@ final class SimLink implements SendQueue.Wire<SimLink.Letter> {
     }
 
     @Override
-    public void ask() {
+    public void wakeAfter(long nanos) {
+        sender.process.after(nanos, () -> queue.pump(sender.nanos()));
+    }
+
+    @Override
+    public void ask(boolean late) {
         connection.afterAll(() -> {
             if (receiver.up()) {
-                receiver.running().run(() -> giveReceipt(1));
+                receiver.running().run(() -> giveReceipt(1, late));
             } else {
                 doom();
             }
         });
     }
 
-    private void giveReceipt(int answered) {
+    private void giveReceipt(int answered, boolean late) {
+        FullLinks links = receiver.running().fullLinks;
+        long nowNanos = receiver.running().originNanos + sender.world.nanos();
+        if (late) {
+            links.onLate(nowNanos);
+        }
         SimEnv actor = receiver.running().actors.get(to.slot());
-        boolean swamped = actor != null && actor.holdsBack(() -> giveReceipt(0));
+        boolean swamped = actor != null && actor.holdsBack(() -> giveReceipt(0, false));
+        var receipt = new Receipt(answered, swamped ? SendQueue.bitOf(to.slot()) : 0, links.isPressed(nowNanos));
         connection.answer(() -> sender.process.run(() -> {
             if (!failed) {
-                queue.onReceipt(answered, swamped ? SendQueue.bitOf(to.slot()) : 0, sender.nanos());
+                queue.onReceipt(receipt, sender.nanos());
                 queue.pump(sender.nanos());
             }
         }));

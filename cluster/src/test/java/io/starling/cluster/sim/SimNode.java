@@ -35,9 +35,9 @@ public final class SimNode implements Platform {
         final Map<Integer, SimEnv> actors = new TreeMap<>();
         final List<Runnable> deferred = new ArrayList<>();
         final Map<String, Long> failedNanos = new TreeMap<>();
-        final FullLinks fullLinks = new FullLinks();
         final long id = world.random().nextLong() | 1;
         final long originNanos = world.random().nextLong(-(1L << 60), 1L << 60);
+        final FullLinks fullLinks = new FullLinks(originNanos + world.nanos());
         boolean alive = true;
         boolean paused;
         long messagesSent;

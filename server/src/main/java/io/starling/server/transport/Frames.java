@@ -8,9 +8,11 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.links.Flow;
+import io.starling.cluster.links.Receipt;
 import io.starling.cluster.wire.Envelope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /**
  * A frame is a four-byte length, two bytes for each of the two actors' slots, and then a body of that length.
@@ -34,17 +36,26 @@ public final class Frames {
         return header(PIECE | bytes, flow.precedence() == Traffic.REPAIR ? ~slots : slots);
     }
 
-    static ByteBuf ask() {
-        return header(0, OWN_SLOT);
+    /** In place of the sender's slot it says whether live messages are late. */
+    static ByteBuf ask(boolean late) {
+        return header(0, (late ? 1 : 0) << Short.SIZE | OWN_SLOT);
     }
 
-    static ByteBuf receipt(int answered, int swampedSlots) {
-        return header(2 * Integer.BYTES, OWN_SLOT).writeInt(answered).writeInt(swampedSlots);
+    static Receipt receipt(Frame frame) {
+        ByteBuffer body = ByteBuffer.wrap(frame.array(), 0, frame.length());
+        return new Receipt(body.getInt(), body.getInt(), body.get() != 0);
+    }
+
+    static ByteBuf encode(Receipt receipt) {
+        return header(2 * Integer.BYTES + 1, OWN_SLOT)
+                .writeInt(receipt.answered())
+                .writeInt(receipt.swampedSlots())
+                .writeBoolean(receipt.pressed());
     }
 
     private static ByteBuf header(int length, int slots) {
         return ByteBufAllocator.DEFAULT
-                .directBuffer(2 * HEADER_BYTES)
+                .directBuffer(3 * HEADER_BYTES)
                 .writeInt(length)
                 .writeInt(slots);
     }

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.links.Receipt;
 import io.starling.cluster.links.SendQueue;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
@@ -45,6 +46,9 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
             greet(Hello.parse(frame));
         } else if (frame.toSlot() == Frames.OWN_SLOT) {
             unansweredAsks++;
+            if (frame.fromSlot() != 0) {
+                transport.fullLinks.onLate(System.nanoTime());
+            }
         } else if (endpoint.isCurrent(from, this)) {
             endpoint.receiver.receive(from.node(), frame, frame.parse());
         }
@@ -71,9 +75,9 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
 
     private void giveReceipt() {
         toldSwamped = endpoint.swampedSlots();
-        int answered = unansweredAsks;
+        var receipt = new Receipt(unansweredAsks, toldSwamped, transport.fullLinks.isPressed(System.nanoTime()));
         unansweredAsks = 0;
-        channel.writeAndFlush(Frames.receipt(answered, toldSwamped), channel.voidPromise());
+        channel.writeAndFlush(Frames.encode(receipt), channel.voidPromise());
     }
 
     private void greet(Hello hello) {

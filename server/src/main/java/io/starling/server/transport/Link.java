@@ -13,7 +13,6 @@ import io.starling.server.net.HostPort;
 import io.starling.server.net.Sockets;
 import io.starling.server.net.Tls;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
         this.transport = transport;
         this.endpoint = endpoint;
         this.to = to;
-        queue = new SendQueue<>(this, transport.fullLinks.gaugeFor(to.node()));
+        queue = new SendQueue<>(this, transport.fullLinks, to.node());
         dialer = new Dialer(to.node(), endpoint.loop, transport.resolver);
     }
 
@@ -99,8 +98,13 @@ final class Link implements SendQueue.Wire<ByteBuf> {
     }
 
     @Override
-    public void ask() {
-        put(Frames.ask());
+    public void ask(boolean late) {
+        put(Frames.ask(late));
+    }
+
+    @Override
+    public void wakeAfter(long nanos) {
+        endpoint.loop.schedule(this::flush, nanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -130,7 +134,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
 
     private void dropWaiting() {
         queue.fail(System.nanoTime());
-        queue = new SendQueue<>(this, transport.fullLinks.gaugeFor(to.node()));
+        queue = new SendQueue<>(this, transport.fullLinks, to.node());
     }
 
     private void dialIfDue() {
@@ -209,8 +213,7 @@ final class Link implements SendQueue.Wire<ByteBuf> {
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             arrived = true;
             if (frame.toSlot() == Frames.OWN_SLOT) {
-                ByteBuffer receipt = ByteBuffer.wrap(frame.array(), 0, frame.length());
-                queue.onReceipt(receipt.getInt(), receipt.getInt(), System.nanoTime());
+                queue.onReceipt(Frames.receipt(frame), System.nanoTime());
                 flush();
             } else if (frame.length() == 0) {
                 onWelcome();

@@ -33,7 +33,7 @@ public final class Transport {
     final FramePool pool =
             new FramePool(Math.min(MOST_SPARE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_SPARE));
     final FailedLinks failedLinks = new FailedLinks();
-    final FullLinks fullLinks = new FullLinks();
+    final FullLinks fullLinks = new FullLinks(System.nanoTime());
     final WireVersions versions = new WireVersions();
     final LongAdder messagesSent = new LongAdder();
 

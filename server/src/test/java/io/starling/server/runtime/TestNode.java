@@ -86,6 +86,8 @@ public final class TestNode implements AutoCloseable {
     public static final class Probe implements Actor {
         public final Env env;
         public final BlockingQueue<Delivery> inbox = new LinkedBlockingQueue<>();
+        public final BlockingQueue<Address> rooms = new LinkedBlockingQueue<>();
+        public final BlockingQueue<Address> losses = new LinkedBlockingQueue<>();
 
         Probe(Env env) {
             this.env = env;
@@ -94,6 +96,16 @@ public final class TestNode implements AutoCloseable {
         @Override
         public void onMessage(Address from, Envelope message) {
             inbox.add(new Delivery(from, message));
+        }
+
+        @Override
+        public void onRoom(Address to) {
+            rooms.add(to);
+        }
+
+        @Override
+        public void onLoss(Address to) {
+            losses.add(to);
         }
 
         public void send(Address to, Envelope message) {

@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
 import io.starling.server.net.Certificates;
 import io.starling.server.net.HostPort;
@@ -25,12 +26,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,47 @@ class TransportTest {
         } finally {
             release.complete(null);
         }
+    }
+
+    @ParameterizedTest(name = "TLS {0}")
+    @ValueSource(booleans = {false, true})
+    void aSenderSeesItsBacklogWhichAnUrgentMessagePassesAndHearsOfRoomAndLoss(boolean secure) throws Exception {
+        Tls tls = secure ? tls("ours", "127.0.0.1") : null;
+        Probe sender = start("test", tls).spawn(Address.LEDGER);
+        TestNode to = start("test", tls);
+        Probe receiver = to.spawn(Address.LEDGER);
+        Address address = receiver.env.self();
+        byte[] noise = new byte[1 << 20];
+        new Random(1).nextBytes(noise);
+        List<Envelope> sent = IntStream.range(0, 10)
+                .mapToObj(i -> message(i, ByteString.copyFrom(noise)))
+                .toList();
+
+        boolean hadRoom = CompletableFuture.supplyAsync(
+                        () -> {
+                            for (int i = 0; i < sent.size(); i++) {
+                                sender.env.send(address, sent.get(i), i < 5 ? Traffic.REPAIR : Traffic.LIVE);
+                            }
+                            sender.env.send(address, message(99), Traffic.URGENT);
+                            return sender.env.hasRoom(address, Traffic.REPAIR);
+                        },
+                        sender.env::execute)
+                .get();
+
+        assertThat(hadRoom).isFalse();
+        assertThat(receiver.next().number()).isEqualTo(99);
+        List<Envelope> received = new ArrayList<>();
+        while (received.size() < sent.size()) {
+            received.add(receiver.next().message());
+        }
+        received.sort(Comparator.comparing(each -> each.getCut().getSnapshot() >= 5));
+        assertThat(received.equals(sent))
+                .as("whole, and in order within each precedence")
+                .isTrue();
+        assertThat(sender.rooms.take()).isEqualTo(address);
+        assertThat(sender.losses).isEmpty();
+        to.close();
+        assertThat(sender.losses.take()).isEqualTo(address);
     }
 
     @Test
