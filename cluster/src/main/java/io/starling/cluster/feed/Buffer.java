@@ -1,6 +1,8 @@
 package io.starling.cluster.feed;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
+import io.starling.api.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -15,7 +17,7 @@ final class Buffer {
     /** A larger array is given up once it has been nearly empty for longer than a fleet takes between two bursts. */
     private static final int KEPT_BYTES = 16 << 10;
 
-    private static final int SPARSE_ROUNDS = 1024;
+    static final int SPARSE_ROUNDS = 1024;
 
     byte[] bytes = EMPTY;
     int size;
@@ -39,9 +41,9 @@ final class Buffer {
         return size - count;
     }
 
-    void addInt(int value) {
-        int at = reserve(Integer.BYTES);
-        INT.set(bytes, at, value);
+    void addVarint(long value) {
+        int at = reserve(CodedOutputStream.computeUInt64SizeNoTag(value));
+        Varints.put(bytes, at, value);
     }
 
     void addLong(long value) {
@@ -59,15 +61,7 @@ final class Buffer {
         source.copyTo(bytes, at);
     }
 
-    static void setInt(byte[] bytes, int at, int value) {
+    void setInt(int at, int value) {
         INT.set(bytes, at, value);
-    }
-
-    static int intAt(byte[] bytes, int at) {
-        return (int) INT.get(bytes, at);
-    }
-
-    static long longAt(byte[] bytes, int at) {
-        return (long) LONG.get(bytes, at);
     }
 }

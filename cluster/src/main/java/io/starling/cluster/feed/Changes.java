@@ -1,43 +1,47 @@
 package io.starling.cluster.feed;
 
 import io.starling.api.Bytes;
-import io.starling.model.Invariant;
-import it.unimi.dsi.fastutil.longs.Long2ObjectFunction;
-import java.util.function.LongUnaryOperator;
+import io.starling.api.Cursor;
+import io.starling.api.rows.Legend;
+import org.jspecify.annotations.Nullable;
 
-/** The changes of one message: pieces, each with its region (8 bytes), snapshot (8) and length (4), and then its rows. */
+/**
+ * The changes of one message are a series of pieces, each behind its region plus one (varint), snapshot (8 bytes) and length (4). In
+ * place of a region, a 0 brings the legend for the moves of the pieces that follow.
+ */
 final class Changes {
-    private static final int SNAPSHOT = 8;
-    private static final int LENGTH = 16;
-    private static final int ROWS = 20;
+    private static final int LEGEND = 0;
+
+    interface Taker {
+        /** The bytes are valid only during the call. */
+        void take(long region, long snapshot, @Nullable Legend moves, Bytes piece);
+    }
 
     private Changes() {}
 
-    /** Leaves room for the piece's rows, and returns where that starts. */
-    static int addPiece(long region, long snapshot, int length, Buffer changes) {
-        changes.addLong(region);
-        changes.addLong(snapshot);
-        changes.addInt(length);
-        return changes.reserve(length);
+    static void addLegend(RowSorter rows, Buffer changes) {
+        changes.addVarint(LEGEND);
+        rows.writeLegendOfMoves(changes);
     }
 
-    /**
-     * Copies each piece to its region, unless that has been closed.
-     *
-     * @param shardsBySnapshot gives the shards whose rows are news
-     */
-    static void deliver(Bytes message, Long2ObjectFunction<RegionFeed> regions, LongUnaryOperator shardsBySnapshot) {
-        byte[] changes = message.array();
-        int to = message.to();
-        for (int at = message.from(); at < to; ) {
-            int length = Buffer.intAt(changes, at + LENGTH);
-            Invariant.check(length >= 0 && length <= to - at - ROWS, "A piece of a feed overruns its message");
-            RegionFeed region = regions.get(Buffer.longAt(changes, at));
-            if (region != null) {
-                long snapshot = Buffer.longAt(changes, at + SNAPSHOT);
-                region.addChanges(snapshot, shardsBySnapshot.applyAsLong(snapshot), changes, at + ROWS, length);
+    static void addPiece(long region, long snapshot, RowSorter rows, int piece, Buffer changes) {
+        changes.addVarint(1 + region);
+        changes.addLong(snapshot);
+        int start = changes.reserve(Integer.BYTES) + Integer.BYTES;
+        rows.write(piece, changes);
+        changes.setInt(start - Integer.BYTES, changes.size - start);
+    }
+
+    static void read(Bytes changes, Taker taker) {
+        Cursor in = new Cursor().open(changes.array(), changes.from(), changes.to());
+        Legend moves = null;
+        while (in.hasMore()) {
+            long head = in.varint();
+            if (head == LEGEND) {
+                moves = Legend.read(in, Rows.COLUMNS);
+            } else {
+                taker.take(head - 1, in.fixed64(), moves, new Bytes(in.bytes(), in.skip(in.fixed32()), in.position()));
             }
-            at += ROWS + length;
         }
     }
 }

@@ -11,7 +11,6 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedOffer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -42,10 +41,8 @@ public final class FeedPublisher implements ShardWatcher {
     /** By thread. */
     private final Router[] routers;
 
-    /** The changes for all hosts, and where each host's begin. */
+    /** Those of one host. */
     private final Buffer changes = new Buffer();
-
-    private final IntArrayList starts = new IntArrayList();
 
     /** Catching up goes round the shards, so that none waits for ever. */
     private int nextShard;
@@ -156,24 +153,23 @@ public final class FeedPublisher implements ShardWatcher {
 
     private void sendAll() {
         List<Subscription> listed = subscriptions.listed();
-        for (int i = 0; i < listed.size(); i++) {
-            starts.add(changes.size);
-            for (Router router : routers) {
-                router.layOut(listed.get(i), changes);
-            }
-        }
-        starts.add(changes.size);
         for (Router router : routers) {
-            router.moveTo(changes);
+            router.sort();
         }
         for (int i = 0; i < listed.size(); i++) {
             Subscription session = listed.get(i);
+            changes.size = 0;
+            for (Router router : routers) {
+                router.write(session, changes);
+            }
             session.outbox.reviewLink();
-            session.send(listed.size(), newSnapshots.list(), changes.bytes, starts.getInt(i), starts.getInt(i + 1));
+            session.send(listed.size(), newSnapshots.list(), changes);
             session.sendContents();
         }
+        for (Router router : routers) {
+            router.clear();
+        }
         changes.clear();
-        starts.clear();
         newSnapshots.clear();
         subscriptions.endIdle();
     }

@@ -28,7 +28,7 @@ public final class FeedReader {
     private static final int WINDOWS_QUEUED = 16;
 
     /** A burst of reports fits, and a host applies it in a small part of the time that results stay fresh. */
-    private static final int MOST_WINDOW_BYTES = 8 << 20;
+    private static final int MOST_WINDOW_BYTES = 4 << 20;
 
     private final Env env;
     private final Runnable onLost;

@@ -156,7 +156,12 @@ final class Inflow {
             return false;
         }
         sources.onCrowd(data.getHosts());
-        Changes.deliver(changes, regions, snapshot -> Progress.before(snapshot, through) & ~data.getGone());
+        Changes.read(changes, (id, snapshot, moves, rows) -> {
+            RegionFeed region = regions.get(id);
+            if (region != null) {
+                region.addChanges(snapshot, Progress.before(snapshot, through) & ~data.getGone(), moves, rows);
+            }
+        });
         boolean advanced = false;
         for (int i = 0; i < data.getThroughCount(); i++) {
             long snapshot = data.getThrough(i).getSnapshot();
@@ -210,7 +215,7 @@ final class Inflow {
     /** Regions that queries wait for come first, and alone. */
     private FeedOrder.Builder lacks(long shards) {
         FeedOrder.Builder order = FeedOrder.newBuilder()
-                .setBytes(windowBytes / 2)
+                .setBytes(windowBytes)
                 .setPressing(
                         regions.values().stream().anyMatch(region -> region.isPressing() && region.lacksAnyOf(shards)));
         regions.forEach((id, region) -> {

@@ -10,7 +10,6 @@ import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class Loader {
     /** A step reads or writes about so much: a millisecond or two of work. */
     private static final int BYTES_PER_STEP = 1 << 20;
+
+    /** For each region that loads. Changes may have to wait behind so much on a link. */
+    private static final int BYTES_PER_REGION = 128 << 10;
 
     /** What it costs to look at a slot, and to send a region a run, in bytes of rows. */
     private static final int SLOT_BYTES = 16;
@@ -32,7 +34,7 @@ final class Loader {
     private final List<Target> loading = new ArrayList<>();
     private final ObjectState stored = new ObjectState();
     private final BoxTree.Batch batch = new BoxTree.Batch();
-    private final RowSorter sorter = new RowSorter();
+    private RowSorter sorter = new RowSorter();
 
     /** Of the regions that were loading when the targets last changed. */
     private Routes routes = new Routes(List.of());
@@ -58,6 +60,7 @@ final class Loader {
     boolean hasTargets() {
         if (!loading.isEmpty()) {
             loading.removeIf(target -> target.lacking() == 0);
+            sorter = loading.isEmpty() ? new RowSorter() : sorter; // It would keep its memory.
         }
         return !loading.isEmpty();
     }
@@ -66,7 +69,8 @@ final class Loader {
     boolean step() {
         served = false;
         // Many regions make a longer step, or their messages would be most of the work.
-        bytesLeft = BYTES_PER_STEP + RUN_BYTES * loading.size();
+        bytesLeft =
+                (int) Math.min(BYTES_PER_STEP, (long) BYTES_PER_REGION * loading.size()) + RUN_BYTES * loading.size();
         for (int tried = 0; tried < Shards.COUNT && bytesLeft > 0; tried++) {
             ShardFeed feed = feeds[shard];
             if (feed == null || load(feed)) {
@@ -82,6 +86,7 @@ final class Loader {
         List<Target> takers = loading.stream()
                 .filter(target -> Masks.has(target.lacking(), shard)
                         && target.subscription.isAt(shard, snapshot)
+                        && !target.subscription.isLate()
                         && target.subscription.order.hasRoom())
                 .toList();
         if (takers.isEmpty() || snapshot == 0) {
@@ -108,12 +113,7 @@ final class Loader {
             routes.locate(batch, count);
             int done = 0;
             for (; done < count && bytesLeft > 0; done++) {
-                int cell = routes.cellOf(batch, done);
-                for (int j = 0; j < routes.holders(cell); j++) {
-                    if (first + done >= fromSlots[routes.holder(cell, j)]) {
-                        put(contents, first + done, snapshot, routes.holder(cell, j));
-                    }
-                }
+                put(contents, first + done, snapshot, routes.cellOf(batch, done));
             }
             first += done;
             bytesLeft -= SLOT_BYTES * done;
@@ -121,35 +121,40 @@ final class Loader {
         return first;
     }
 
-    private void put(Contents contents, int slot, long snapshot, int taker) {
-        contents.readReport(slot, stored);
-        contents.readIdAndLabels(slot, stored);
-        int bytes = sorter.put(taker, stored, snapshot, Rows.HAS_ID | Rows.HAS_LABELS);
-        // Labels that have come before take no room, but they take time.
-        bytesLeft -= Math.max(bytes, Objects.requireNonNull(stored.labels).size() / 4);
+    private void put(Contents contents, int slot, long snapshot, int cell) {
+        int row = -1;
+        for (int i = 0; i < routes.holders(cell); i++) {
+            int taker = routes.holder(cell, i);
+            if (slot >= fromSlots[taker]) {
+                if (row < 0) {
+                    contents.readReport(slot, stored);
+                    contents.readIdAndLabels(slot, stored);
+                    row = sorter.addNamed(stored, snapshot, true);
+                }
+                bytesLeft -= Rows.ROW_WEIGHT + stored.idLength + sorter.putNamed(taker, row);
+            }
+        }
     }
 
     private void handOut(List<Target> takers, long snapshot, int end, int slots) {
-        var rows = new byte
-                [takers.stream().mapToInt(taker -> sorter.sizeOf(taker.number)).sum()];
-        int at = 0;
+        sorter.sort();
         for (Target taker : takers) {
             int from = fromSlots[taker.number];
-            int size = sorter.sizeOf(taker.number);
-            sorter.place(taker.number, at);
+
             if (from < end || end >= slots) {
+                var rows = new Buffer();
+                sorter.write(taker.number, rows);
                 FeedRows.Builder run = FeedRows.newBuilder()
                         .setRegion(taker.region)
                         .setSnapshot(snapshot)
-                        .setRows(UnsafeByteOperations.unsafeWrap(rows, at, size))
+                        .setRows(UnsafeByteOperations.unsafeWrap(rows.bytes, 0, rows.size))
                         .setShard(shard)
                         .setFirstSlot(from)
                         .setNextSlot(end < slots ? end : 0)
                         .setShare(slots == 0 ? 1 : (float) end / slots);
                 taker.subscription.add(taker, run.build());
             }
-            at += size;
         }
-        sorter.moveTo(rows);
+        sorter.clear();
     }
 }

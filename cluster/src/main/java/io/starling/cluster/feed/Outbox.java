@@ -80,18 +80,18 @@ final class Outbox {
     }
 
     /** The array may be reused afterwards. */
-    void send(byte[] changes, int from, int to, FeedData.Builder rest) {
+    void send(byte[] changes, int length, FeedData.Builder rest) {
         int most = rest.getSkipTo() == 0 ? CHANGES_BYTES : MERGED_CHANGES_BYTES;
-        if (to - from <= most && waiting.isEmpty()) {
-            post(rest.setChanges(UnsafeByteOperations.unsafeWrap(changes, from, to - from)));
+        if (length <= most && waiting.isEmpty()) {
+            post(rest.setChanges(UnsafeByteOperations.unsafeWrap(changes, 0, length)));
             return;
         }
-        int at = from;
-        for (; to - at > most; at += most) {
+        int at = 0;
+        for (; length - at > most; at += most) {
             ByteString fragment = ByteString.copyFrom(changes, at, most);
             waiting.add(FeedData.newBuilder().setChanges(fragment).setContinued(true));
         }
-        waiting.add(rest.setChanges(ByteString.copyFrom(changes, at, to - at)));
+        waiting.add(rest.setChanges(ByteString.copyFrom(changes, at, length - at)));
         sendWaiting();
     }
 

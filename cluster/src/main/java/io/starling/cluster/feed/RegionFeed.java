@@ -1,8 +1,10 @@
 package io.starling.cluster.feed;
 
 import io.starling.api.Bytes;
-import io.starling.cluster.feed.RowQueue.Kind;
-import io.starling.cluster.feed.RowQueue.Piece;
+import io.starling.api.rows.Legend;
+import io.starling.api.rows.RunReader;
+import io.starling.api.rows.Sheet;
+import io.starling.cluster.feed.Piece.Kind;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FeedRows;
@@ -19,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RegionFeed {
     /** Some 25,000 rows: milliseconds as a rule, and under a second if each brings the longest labels. */
-    private static final int SLICE_BYTES = 1 << 20;
+    private static final int SLICE_WEIGHT = 1 << 20;
 
-    private static final byte[] NOTHING = {};
+    private static final Bytes NO_ROWS = new Bytes(new byte[0], 0, 0);
 
     final Box box;
 
@@ -38,7 +40,9 @@ public final class RegionFeed {
     private final long[] firstContents = new long[Shards.COUNT];
     private final float[] shares = new float[Shards.COUNT];
     private final RowQueue queue = new RowQueue();
-    private final ObjectState row = new ObjectState();
+    private final RunReader reader = new RunReader(Rows.BLOCK_ROWS, Integer.MAX_VALUE);
+    private final Sheet block = new Sheet();
+    private final ObjectState object = new ObjectState();
 
     /** It can be exact at no snapshot before this one. */
     private long ahead;
@@ -97,12 +101,12 @@ public final class RegionFeed {
 
     /** Whether {@link #reach} would have more than a slice of rows to apply. */
     public boolean isFarFrom(long snapshot) {
-        return isFilledBy(snapshot) && queue.exceeds(SLICE_BYTES, snapshot);
+        return isFilledBy(snapshot) && queue.exceeds(SLICE_WEIGHT, snapshot);
     }
 
     /** Applies a slice of them. The region is then exact at no snapshot, until it has reached this one. */
     public void approach(long snapshot, RegionSink sink) {
-        apply(snapshot, SLICE_BYTES, sink);
+        apply(snapshot, SLICE_WEIGHT, sink);
     }
 
     /** Makes the region exact at a snapshot that {@link FeedReader#next} has given. */
@@ -154,9 +158,9 @@ public final class RegionFeed {
         loadTo = wasFilled() ? 0 : loadTo;
     }
 
-    void addChanges(long snapshot, long shards, byte[] rows, int from, int length) {
+    void addChanges(long snapshot, long shards, @Nullable Legend moves, Bytes rows) {
         if (shards != 0) {
-            queue.add(Kind.CHANGES, snapshot, shards, rows, from, length);
+            queue.add(Kind.CHANGES, snapshot, shards, rows).moves = moves;
         }
     }
 
@@ -165,18 +169,12 @@ public final class RegionFeed {
         int shard = run.getShard();
         boolean first = !Masks.has(received.begun(), shard);
         if (run.getSnapshot() >= floors[shard] && received.advance(shard, run.getFirstSlot(), run.getNextSlot())) {
-            Bytes rows = Bytes.of(run.getRows());
-            Piece piece = queue.add(
-                    Kind.CONTENTS,
-                    run.getSnapshot(),
-                    Masks.of(shard),
-                    rows.array(),
-                    rows.from(),
-                    run.getRows().size());
+
+            Piece piece = queue.add(Kind.CONTENTS, run.getSnapshot(), Masks.of(shard), Bytes.of(run.getRows()));
             piece.firstSlot = run.getFirstSlot();
             piece.endSlot = run.getNextSlot();
             piece.share = run.getShare();
-            contentsBytes += piece.rows.size;
+            contentsBytes += piece.size();
             floors[shard] = run.getSnapshot();
             firstContents[shard] = first ? run.getSnapshot() : firstContents[shard];
             ahead = Math.max(ahead, run.getSnapshot());
@@ -193,7 +191,7 @@ public final class RegionFeed {
         }
         if (spoilt != 0) {
             received.forget(spoilt);
-            queue.add(Kind.GAP, snapshot, spoilt, NOTHING, 0, 0);
+            queue.add(Kind.GAP, snapshot, spoilt, NO_ROWS);
             ahead = Math.max(ahead, snapshot);
         }
     }
@@ -216,21 +214,21 @@ public final class RegionFeed {
     private void apply(long snapshot, long enoughBytes, RegionSink sink) {
         long left = enoughBytes;
         for (Piece piece = nextThrough(snapshot); piece != null && left > 0; piece = nextThrough(snapshot)) {
-            int from = piece.read;
             if (piece.kind == Kind.GAP) {
                 drop(piece.shards, sink);
-                left -= SLICE_BYTES;
-            } else if (piece.kind == Kind.CHANGES || from > 0 || beginContents(piece)) {
-                applyRows(piece, from + (int) Math.min(piece.rows.size - from, left), sink);
-                left -= piece.read - from;
-            } else {
-                piece.read = piece.rows.size;
+                left -= SLICE_WEIGHT;
+            } else if (piece.kind == Kind.CONTENTS && !piece.begun) {
+                beginContents(piece);
             }
-            if (piece.read == piece.rows.size) {
+            if (piece.hasRows()) {
+                left -= piece.weight();
+                applyBlock(piece, sink);
+                left += piece.weight();
+            }
+            if (!piece.hasRows()) {
                 finish(piece);
             }
         }
-        row.idBytes = NOTHING; // It would keep a buffer from the collector.
     }
 
     private void drop(long shards, RegionSink sink) {
@@ -239,36 +237,42 @@ public final class RegionFeed {
         sink.removeIf(key -> Masks.has(shards, key % Shards.COUNT));
     }
 
-    /** Returns false for the rest of contents that a gap has spoilt. */
-    private boolean beginContents(Piece run) {
-        return applied.advance(Long.numberOfTrailingZeros(run.shards), run.firstSlot, run.endSlot);
+    private void beginContents(Piece run) {
+        run.begun = true;
+        if (!applied.advance(Long.numberOfTrailingZeros(run.shards), run.firstSlot, run.endSlot)) {
+            run.skipRows(); // A gap has spoilt the runs before it.
+        }
     }
 
     private void finish(Piece piece) {
         if (piece.kind == Kind.CONTENTS) {
-            contentsBytes -= piece.rows.size;
+            contentsBytes -= piece.size();
             shares[Long.numberOfTrailingZeros(piece.shards)] = piece.share;
         }
         queue.removeFirst();
     }
 
-    private void applyRows(Piece piece, int stop, RegionSink sink) {
-        byte[] rows = piece.rows.bytes;
+    private void applyBlock(Piece piece, RegionSink sink) {
+        piece.readBlock(reader, block);
         long open = piece.shards & applied.whole();
-        int at = piece.read;
-        while (at < stop) {
-            boolean leaves = Rows.isLeave(rows, at);
-            at = Rows.read(rows, at, piece.snapshot, row);
-            if (!Masks.has(open, row.key % Shards.COUNT) && !takes(piece, row.key)) {
+        boolean named = block.uses(Rows.LABELS);
+        object.idLength = 0;
+        object.labels = null;
+        for (int row = 0; row < block.rows(); row++) {
+            int key = Rows.key(block, row);
+            if (!Masks.has(open, key % Shards.COUNT) && !takes(piece, key)) {
                 continue;
             }
-            if (leaves) {
-                sink.remove(row.key);
+            if (Rows.isLeave(block, row)) {
+                sink.remove(key);
             } else {
-                sink.put(row);
+                Rows.readReport(block, row, piece.snapshot, object);
+                if (named) {
+                    piece.readNames(block, row, object);
+                }
+                sink.put(object);
             }
         }
-        piece.read = at;
     }
 
     private boolean takes(Piece piece, int key) {

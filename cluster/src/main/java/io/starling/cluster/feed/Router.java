@@ -29,7 +29,7 @@ final class Router {
 
     private final long enoughLongLabelsBytes;
     private final long mostLongLabelsBytes;
-    private final RowSorter sorter = new RowSorter();
+
     private final Trails trails = new Trails();
     private final IntArrayList formerCells = new IntArrayList();
     private final ObjectState stored = new ObjectState();
@@ -39,6 +39,9 @@ final class Router {
     /** Those that rows have been gathered for. Each has a piece for every target. */
     private final LongArrayList snapshots = new LongArrayList();
 
+    private RowSorter sorter = new RowSorter();
+    private int mostRows;
+    private int sparseRounds;
     private List<Target> targets = List.of();
     private long longLabelsBytes;
 
@@ -100,22 +103,39 @@ final class Router {
         return read;
     }
 
-    /** Adds the heads of the subscriber's pieces to the message, and leaves room for their rows. */
-    void layOut(Subscription subscriber, Buffer message) {
+    /** Comes after routing, and before the subscribers' rows are written. */
+    void sort() {
+        if (!snapshots.isEmpty()) {
+            sorter.sort();
+        }
+    }
+
+    void write(Subscription subscriber, Buffer message) {
+        boolean hasLegend = false;
         for (int i = 0; i < snapshots.size(); i++) {
             for (int j = 0; j < subscriber.regions.length; j++) {
                 int piece = i * targets.size() + subscriber.firstTarget + j;
-                int size = sorter.sizeOf(piece);
-                if (size > 0) {
-                    sorter.place(piece, Changes.addPiece(subscriber.regions[j], snapshots.getLong(i), size, message));
+                if (!hasLegend && sorter.hasMoves(piece)) {
+                    Changes.addLegend(sorter, message);
+                    hasLegend = true;
+                }
+                if (sorter.hasRows(piece)) {
+                    Changes.addPiece(subscriber.regions[j], snapshots.getLong(i), sorter, piece, message);
                 }
             }
         }
     }
 
-    /** Fills in the rows once all subscribers have been laid out, and starts anew. */
-    void moveTo(Buffer messages) {
-        sorter.moveTo(messages.bytes);
+    /** Starts anew, and gives up the memory of a burst that is long past. */
+    void clear() {
+        mostRows = Math.max(mostRows, sorter.rows());
+        sparseRounds = sorter.rows() < mostRows / 8 ? sparseRounds + 1 : 0;
+        if (sparseRounds == Buffer.SPARSE_ROUNDS) {
+            sorter = new RowSorter();
+            mostRows = 0;
+        } else if (!snapshots.isEmpty()) {
+            sorter.clear();
+        }
         snapshots.clear();
         longLabelsBytes = 0;
     }
@@ -178,10 +198,10 @@ final class Router {
     private void move(Contents contents, int slot, long change, int cell, Routes routes) {
         if (routes.holders(cell) > 0) {
             contents.readReport(slot, stored);
-            sorter.write(stored, snapshot);
+            int row = sorter.addMove(stored, snapshot);
             for (int i = 0; i < routes.holders(cell); i++) {
                 if (change >= firstChanges[routes.holder(cell, i)]) {
-                    sorter.putLast(firstPiece + routes.holder(cell, i));
+                    sorter.putMove(firstPiece + routes.holder(cell, i), row);
                 }
             }
         }
@@ -194,8 +214,7 @@ final class Router {
             for (int i = 0; i < routes.holders(before); i++) {
                 int target = routes.holder(before, i);
                 if (change >= firstChanges[target] && !routes.holds(target, after)) {
-                    sorter.writeLeave(slot * Shards.COUNT + feed.shard);
-                    sorter.putLast(firstPiece + target);
+                    sorter.putLeave(firstPiece + target, slot * Shards.COUNT + feed.shard);
                 }
             }
         }
@@ -203,7 +222,9 @@ final class Router {
             feed.contents.readReport(slot, stored);
             feed.contents.readIdAndLabels(slot, stored);
         }
-        int labels = (flags & History.LABELS_CHANGED) != 0 ? Rows.HAS_LABELS : 0;
+        // Twins mostly need the same row.
+        int named = -1;
+        boolean namedHasId = false;
         for (int i = 0; i < routes.holders(after); i++) {
             int target = routes.holder(after, i);
             if (change >= firstChanges[target]) {
@@ -211,14 +232,20 @@ final class Router {
                 for (int former = 0; former < formerCells.size(); former++) {
                     held &= routes.holds(target, formerCells.getInt(former));
                 }
-                put(target, held ? labels : Rows.HAS_ID | Rows.HAS_LABELS);
+                if (held && (flags & History.LABELS_CHANGED) == 0) {
+                    sorter.putMove(firstPiece + target, sorter.addMove(stored, snapshot));
+                } else {
+                    named = named >= 0 && namedHasId != held ? named : sorter.addNamed(stored, snapshot, !held);
+                    namedHasId = !held;
+                    putNamed(target, named);
+                }
             }
         }
     }
 
-    private void put(int target, int names) {
-        int bytes = sorter.put(firstPiece + target, stored, snapshot, names);
-        if (bytes > RowSorter.LONG_LABELS_BYTES) {
+    private void putNamed(int target, int row) {
+        int bytes = sorter.putNamed(firstPiece + target, row);
+        if (bytes >= RowSorter.LONG_LABELS_BYTES) {
             longLabelsBytes += bytes;
             if (longLabelsBytes > mostLongLabelsBytes) {
                 targets.get(target).subscription.overflow();

@@ -1,5 +1,6 @@
 package io.starling.cluster.feed;
 
+import io.starling.api.Bytes;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ final class RowQueue {
     private static final int MOST_SPARE_BYTES = 1 << 20;
 
     private static final int MOST_SPARE_PIECES = 64;
-    private static final int PIECE_BYTES = 128;
+    private static final int PIECE_BYTES = 256;
 
     private final PriorityQueue<Piece> pieces = new PriorityQueue<>((one, other) -> one.snapshot != other.snapshot
             ? Long.compare(one.snapshot, other.snapshot)
@@ -20,42 +21,20 @@ final class RowQueue {
     private long lastNumber;
     private long bytes;
 
-    enum Kind {
-        /** Those of its rows count that belong to its shards. */
-        CHANGES,
-        /** The objects in a run of one shard's slots. */
-        CONTENTS,
-        /** The objects of its shards are void. */
-        GAP
-    }
+    /** Of all pieces, as they came. */
+    private long weight;
 
-    static final class Piece {
-        final Buffer rows = new Buffer();
-        Kind kind = Kind.CHANGES;
-        long snapshot;
-        long shards;
-
-        /** How many of its bytes have been applied. */
-        int read;
-
-        // Of contents.
-        int firstSlot;
-        int endSlot;
-        float share;
-
-        private long number;
-    }
-
-    Piece add(Kind kind, long snapshot, long shards, byte[] rows, int from, int length) {
+    Piece add(Piece.Kind kind, long snapshot, long shards, Bytes rows) {
         Piece piece = spare.isEmpty() ? new Piece() : spare.removeLast();
-        spareBytes -= piece.rows.bytes.length;
+        spareBytes -= piece.capacityBytes();
         piece.kind = kind;
         piece.snapshot = snapshot;
         piece.shards = shards;
-        piece.read = 0;
+
         piece.number = ++lastNumber;
-        piece.rows.add(rows, from, length);
-        bytes += PIECE_BYTES + length;
+        piece.fill(rows);
+        bytes += PIECE_BYTES + piece.size();
+        weight += piece.wholeWeight;
         pieces.add(piece);
         return piece;
     }
@@ -69,26 +48,27 @@ final class RowQueue {
 
     void removeFirst() {
         Piece spent = pieces.remove();
-        bytes -= PIECE_BYTES + spent.rows.size;
-        spent.rows.clear();
-        if (spare.size() < MOST_SPARE_PIECES && spareBytes + spent.rows.bytes.length <= MOST_SPARE_BYTES) {
-            spareBytes += spent.rows.bytes.length;
+        bytes -= PIECE_BYTES + spent.size();
+        weight -= spent.wholeWeight;
+        spent.clear();
+        if (spare.size() < MOST_SPARE_PIECES && spareBytes + spent.capacityBytes() <= MOST_SPARE_BYTES) {
+            spareBytes += spent.capacityBytes();
             spare.add(spent);
         }
     }
 
     long bytes() {
-        return pieces.isEmpty() ? 0 : bytes - pieces.element().read;
+        return pieces.isEmpty() ? 0 : bytes - pieces.element().readBytes();
     }
 
-    /** Whether more than so many bytes of rows wait up to the snapshot. */
-    boolean exceeds(long mostBytes, long snapshot) {
-        if (bytes <= mostBytes) {
+    /** Whether the rows up to the snapshot weigh more than this. */
+    boolean exceeds(long mostWeight, long snapshot) {
+        if (weight <= mostWeight) {
             return false;
         }
-        long left = mostBytes;
+        long left = mostWeight;
         for (Piece piece : pieces) {
-            left -= piece.snapshot <= snapshot ? piece.rows.size - piece.read : 0;
+            left -= piece.snapshot <= snapshot ? piece.weight() : 0;
             if (left < 0) {
                 return true;
             }

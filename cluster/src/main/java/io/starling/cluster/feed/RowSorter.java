@@ -1,122 +1,148 @@
 package io.starling.cluster.feed;
 
+import com.google.protobuf.ByteString;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.RunWriter;
+import io.starling.api.rows.Sheet;
 import io.starling.model.ObjectState;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Takes rows in any order, and sorts them into numbered pieces. A row is written once however many pieces get it. All
- * lies in a few flat arrays, since a buffer for each piece would cost a cache miss for each row.
- */
+/** Takes rows in any order, sorts them into numbered pieces, and writes those as {@link Rows} describes. */
 final class RowSorter {
-    /** Shorter labels are not worth looking for. */
+    /** Shorter labels are counted for each row, whether or not its piece has had them. */
     static final int LONG_LABELS_BYTES = 256;
 
-    private static final int ENTRY_BYTES = 12;
+    private final PieceRows moves = new PieceRows();
+    private final RunWriter movesWriter = new RunWriter();
 
-    private final Buffer rows = new Buffer();
+    /** Leaves, and rows with an id or labels. Their column of labels has places in the list. */
+    private final PieceRows others = new PieceRows();
 
-    /** For each row of each piece, three ints: the piece, and the row's start and length. */
-    private final Buffer entries = new Buffer();
+    private final List<ByteString> labels = new ArrayList<>();
 
-    /** By piece: its size, and once it has been placed, where its next row goes. */
-    private int[] sizes = {};
+    /** Pairs of a piece and the hash of long labels that it has. */
+    private final LongOpenHashSet longLabels = new LongOpenHashSet();
 
-    private int pieces;
-    private int lastRow;
-
-    /** By piece and checksum, where long labels stand in the piece and where in the rows. */
-    private @Nullable Long2LongOpenHashMap longLabels;
+    private final Sheet block = new Sheet();
+    private final RunWriter blockWriter = new RunWriter();
+    private final List<ByteString> newSets = new ArrayList<>();
 
     /** Makes room for so many more pieces, and returns the number of the first. */
     int addPieces(int count) {
-        if (pieces + count > sizes.length) {
-            sizes = Arrays.copyOf(sizes, pieces + pieces / 2 + count);
+        others.addPieces(count);
+        return moves.addPieces(count);
+    }
+
+    /** Stores a row without id and labels, and returns its number for {@link #putMove}. */
+    int addMove(ObjectState object, long snapshot) {
+        return Rows.addReport(moves.sheet, object, snapshot);
+    }
+
+    void putMove(int piece, int row) {
+        moves.put(piece, row);
+    }
+
+    void putLeave(int piece, int key) {
+        others.put(piece, Rows.addLeave(others.sheet, key));
+    }
+
+    /** Stores a row with its labels, and returns its number for {@link #putNamed}. */
+    int addNamed(ObjectState object, long snapshot, boolean withId) {
+        int row = Rows.addReport(others.sheet, object, snapshot);
+        others.sheet.set(Rows.LABELS, row, labels.size());
+        labels.add(Objects.requireNonNull(object.labels));
+        if (withId) {
+            others.sheet.setText(Columns.ID, row, object.idBytes, object.idOffset, object.idLength);
         }
-        Arrays.fill(sizes, pieces, pieces + count, 0);
-        pieces += count;
-        return pieces - count;
+        return row;
     }
 
-    /** Writes a row without id and labels, for {@link #putLast}. */
-    void write(ObjectState object, long snapshot) {
-        lastRow = rows.size;
-        Rows.write(rows, object, snapshot, 0);
+    /** Returns how many bytes of labels that adds to the piece. */
+    int putNamed(int piece, int row) {
+        others.put(piece, row);
+        ByteString set = labels.get((int) others.sheet.get(Rows.LABELS, row));
+        boolean adds = set.size() < LONG_LABELS_BYTES
+                || longLabels.add((long) piece << Integer.SIZE | Integer.toUnsignedLong(set.hashCode()));
+        return adds ? set.size() : 0;
     }
 
-    void writeLeave(int key) {
-        lastRow = rows.size;
-        Rows.writeLeave(rows, key);
+    int rows() {
+        return moves.sheet.rows() + others.sheet.rows();
     }
 
-    void putLast(int piece) {
-        int length = rows.size - lastRow;
-        int at = entries.reserve(ENTRY_BYTES);
-        Buffer.setInt(entries.bytes, at, piece);
-        Buffer.setInt(entries.bytes, at + Integer.BYTES, lastRow);
-        Buffer.setInt(entries.bytes, at + 2 * Integer.BYTES, length);
-        sizes[piece] += length;
+    /** Comes after the last row, and before the methods below. */
+    void sort() {
+        moves.sort();
+        others.sort();
+        movesWriter.encode(moves.sheet);
     }
 
-    /** Writes a row with any of {@link Rows#HAS_ID} and {@link Rows#HAS_LABELS} for one piece, and returns its size. */
-    int put(int piece, ObjectState object, long snapshot, int names) {
-        lastRow = rows.size;
-        Rows.write(rows, object, snapshot, names);
-        int labelsBytes = (names & Rows.HAS_LABELS) == 0
-                ? 0
-                : Objects.requireNonNull(object.labels).size();
-        if (labelsBytes >= LONG_LABELS_BYTES) {
-            shareLabels(piece, rows.size - labelsBytes - Integer.BYTES);
+    boolean hasRows(int piece) {
+        return hasMoves(piece) || others.count(piece) > 0;
+    }
+
+    boolean hasMoves(int piece) {
+        return moves.count(piece) > 0;
+    }
+
+    void writeLegendOfMoves(Buffer out) {
+        int at = out.reserve(movesWriter.legendBytes());
+        movesWriter.writeLegend(out.bytes, at);
+    }
+
+    /** The moves come last, since an object may have entered and then moved. All its rows have the same report. */
+    void write(int piece, Buffer out) {
+        out.addVarint(moves.count(piece) + (long) others.count(piece));
+        if (others.count(piece) > 0) {
+            var numbers = new Object2IntOpenHashMap<ByteString>();
+            for (int from = others.start(piece); from < others.end(piece); ) {
+                from = writeOthers(from, Math.min(others.end(piece), from + Rows.BLOCK_ROWS), numbers, out);
+            }
         }
-        putLast(piece);
-        return rows.size - lastRow;
-    }
-
-    /** Until the piece is placed. */
-    int sizeOf(int piece) {
-        return sizes[piece];
-    }
-
-    /** Says where the piece is to begin. Each that has rows must be placed. */
-    void place(int piece, int at) {
-        sizes[piece] = at;
-    }
-
-    /** Copies the rows to where their pieces have been placed, and starts anew. */
-    void moveTo(byte[] out) {
-        byte[] from = rows.bytes;
-        byte[] all = entries.bytes;
-        for (int at = 0; at < entries.size; at += ENTRY_BYTES) {
-            int piece = Buffer.intAt(all, at);
-            int length = Buffer.intAt(all, at + 2 * Integer.BYTES);
-            Rows.copy(from, Buffer.intAt(all, at + Integer.BYTES), out, sizes[piece], length);
-            sizes[piece] += length;
+        for (int from = moves.start(piece); from < moves.end(piece); from += Rows.BLOCK_ROWS) {
+            int to = Math.min(moves.end(piece), from + Rows.BLOCK_ROWS);
+            out.addVarint(0);
+            int at = out.reserve(movesWriter.runBytes(moves.sorted, from, to));
+            movesWriter.writeRun(moves.sorted, from, to, out.bytes, at);
         }
-        rows.clear();
-        entries.clear();
-        pieces = 0;
-        longLabels = null;
     }
 
-    /** Replaces the last row's labels, whose length stands here, if the piece has had the same. */
-    private void shareLabels(int piece, int at) {
-        byte[] bytes = rows.bytes;
-        int length = rows.size - at;
-        int inPiece = sizes[piece] + at - lastRow;
-        var checksum = new CRC32C();
-        checksum.update(bytes, at, length);
-        if (longLabels == null) {
-            longLabels = new Long2LongOpenHashMap();
+    void clear() {
+        moves.clear();
+        others.clear();
+        labels.clear();
+        longLabels.clear();
+    }
+
+    /** Writes one block, which ends early if its labels are long. Returns where the next begins. */
+    private int writeOthers(int from, int to, Object2IntOpenHashMap<ByteString> numbers, Buffer out) {
+        int next = from;
+        for (int labelsBytes = 0; next < to && labelsBytes < Rows.BLOCK_ROWS * LONG_LABELS_BYTES; next++) {
+            int row = block.add(others.sheet, others.sorted[next]);
+            if (block.has(Rows.LABELS, row)) {
+                ByteString set = labels.get((int) block.get(Rows.LABELS, row));
+                int number = numbers.getOrDefault(set, numbers.size());
+                if (number == numbers.size()) {
+                    numbers.put(set, number);
+                    newSets.add(set);
+                    labelsBytes += set.size();
+                }
+                block.set(Rows.LABELS, row, number);
+            }
         }
-        long key = (long) piece << Integer.SIZE | checksum.getValue();
-        long first = longLabels.computeIfAbsent(key, unused -> (long) inPiece << Integer.SIZE | at);
-        int firstAt = (int) first;
-        if (firstAt != at && Arrays.equals(bytes, firstAt, firstAt + length, bytes, at, at + length)) {
-            rows.size = at;
-            rows.addInt((int) (first >>> Integer.SIZE) - inPiece);
+        out.addVarint(1L + newSets.size());
+        for (ByteString set : newSets) {
+            out.addVarint(set.size());
+            out.add(set);
         }
+        int at = out.reserve(blockWriter.encode(block).wholeBytes());
+        blockWriter.writeWhole(out.bytes, at);
+        block.clear();
+        newSets.clear();
+        return next;
     }
 }

@@ -1,143 +1,95 @@
 package io.starling.cluster.feed;
 
-import com.google.protobuf.ByteString;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
 import io.starling.model.ObjectState;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Objects;
 
 /**
- * Writes rows at the ledger, and reads them at the host. A piece has those of one region at one snapshot.
+ * The columns of a feed's rows. A row has the whole report, so that it rests on no earlier one, or only the key if the object has left.
  *
- * <p>A row is a flag byte and the key. Unless the object left, place, speed and heading follow as four ints, and seq and
- * expiry as two longs. Then come those whose flags are set: the epoch, the report's snapshot if it is not the rows' own,
- * the id behind a byte with its length, and the labels behind an int with theirs. If that int is negative, it says how
- * far back in the piece the same labels stand, so objects that share long labels cost here what they cost in the table.
+ * <p>Nearly all rows are plain moves, and share one narrow legend for a whole message. The others have legends of their own.
+ *
+ * <pre>
+ * piece: the number of rows, and then blocks
+ * block: 0 and a run of moves; or one more than the number of new sets of labels, each one's length and bytes, a legend and a run
+ * </pre>
  */
 final class Rows {
-    static final int HAS_ID = 1;
-    static final int HAS_LABELS = 2;
 
-    private static final int LEFT = 4;
-    private static final int HAS_EPOCH = 8;
-    private static final int HAS_REPORTED = 16;
+    /** So many stay in the nearest cache while they are read. */
+    static final int BLOCK_ROWS = 256;
 
-    private static final int KEY = 1;
-    private static final int LON = 5;
-    private static final int LAT = 9;
-    private static final int SPEED = 13;
-    private static final int HEADING = 17;
-    private static final int SEQ = 21;
-    private static final int EXPIRES = 29;
-    private static final int EXTRAS = 37;
+    /** To write or apply a row takes about as long as so many bytes of labels do. */
+    static final int ROW_WEIGHT = 32;
 
-    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    /** The piece's snapshot less the report's. */
+    private static final int AGE_MICROS = Columns.FIRST_OWN;
+
+    /** The number of a set among those of the piece. So objects that share labels cost here what they cost in the table. */
+    static final int LABELS = AGE_MICROS + 1;
+
+    static final long COLUMNS = Columns.mask(
+            Columns.HANDLE,
+            Columns.EPOCH,
+            Columns.SEQ,
+            Columns.LON_E7,
+            Columns.LAT_E7,
+            Columns.SPEED_MICROS,
+            Columns.HEADING_E7,
+            Columns.TTL_MICROS,
+            Columns.ID,
+            AGE_MICROS,
+            LABELS);
 
     private Rows() {}
 
-    static void writeLeave(Buffer buffer, int key) {
-        int at = buffer.reserve(LON);
-        buffer.bytes[at] = LEFT;
-        INT.set(buffer.bytes, at + KEY, key);
+    /** Like the next method, it returns the row's number. */
+    static int addLeave(Sheet sheet, int key) {
+        int row = sheet.add();
+        sheet.set(Columns.HANDLE, row, key);
+        return row;
     }
 
-    /** @param names which of {@link #HAS_ID} and {@link #HAS_LABELS} the row is to have */
-    static void write(Buffer buffer, ObjectState object, long snapshot, int names) {
-        int flags = names | (object.epoch != 0 ? HAS_EPOCH : 0) | (object.reported != snapshot ? HAS_REPORTED : 0);
-        int at = buffer.reserve(EXTRAS);
-        byte[] out = buffer.bytes;
-        out[at] = (byte) flags;
-        INT.set(out, at + KEY, object.key);
-        INT.set(out, at + LON, object.lonE7);
-        INT.set(out, at + LAT, object.latE7);
-        INT.set(out, at + SPEED, object.speedMicros);
-        INT.set(out, at + HEADING, object.headingE7);
-        LONG.set(out, at + SEQ, object.seq);
-        LONG.set(out, at + EXPIRES, object.expires);
-        if (flags != 0) {
-            writeExtras(buffer, object, flags);
+    static int addReport(Sheet sheet, ObjectState object, long snapshot) {
+        int row = addLeave(sheet, object.key);
+        sheet.set(Columns.EPOCH, row, object.epoch);
+        sheet.set(Columns.SEQ, row, object.seq);
+        sheet.set(Columns.LON_E7, row, object.lonE7);
+        sheet.set(Columns.LAT_E7, row, object.latE7);
+        sheet.set(
+                Columns.SPEED_MICROS,
+                row,
+                object.speedMicros == ObjectState.NO_SPEED ? Sheet.ABSENT : object.speedMicros);
+        sheet.set(
+                Columns.HEADING_E7, row, object.headingE7 == ObjectState.NO_HEADING ? Sheet.ABSENT : object.headingE7);
+        sheet.set(
+                Columns.TTL_MICROS,
+                row,
+                object.expires == ObjectState.NEVER ? Sheet.ABSENT : object.expires - object.reported);
+        if (object.reported != snapshot) {
+            sheet.set(AGE_MICROS, row, snapshot - object.reported);
         }
+        return row;
     }
 
-    /** Most rows have no extras, and for so few bytes a call would cost more than the copying. */
-    static void copy(byte[] in, int from, byte[] out, int to, int length) {
-        if (length != EXTRAS) {
-            System.arraycopy(in, from, out, to, length);
-            return;
-        }
-        for (int at = 0; at < EXPIRES; at += Long.BYTES) {
-            LONG.set(out, to + at, (long) LONG.get(in, from + at));
-        }
-        LONG.set(out, to + EXPIRES, (long) LONG.get(in, from + EXPIRES));
+    static int key(Sheet sheet, int row) {
+        return (int) sheet.get(Columns.HANDLE, row);
     }
 
-    static boolean isLeave(byte[] in, int at) {
-        return (in[at] & LEFT) != 0;
+    static boolean isLeave(Sheet sheet, int row) {
+        return !sheet.has(Columns.LON_E7, row);
     }
 
-    /** Reads the row at this offset, or the key of a leave, and returns where the next one starts. */
-    static int read(byte[] in, int at, long snapshot, ObjectState scratch) {
-        int flags = in[at];
-        scratch.key = (int) INT.get(in, at + KEY);
-        if ((flags & LEFT) != 0) {
-            return at + LON;
-        }
-        scratch.lonE7 = (int) INT.get(in, at + LON);
-        scratch.latE7 = (int) INT.get(in, at + LAT);
-        scratch.speedMicros = (int) INT.get(in, at + SPEED);
-        scratch.headingE7 = (int) INT.get(in, at + HEADING);
-        scratch.seq = (long) LONG.get(in, at + SEQ);
-        scratch.expires = (long) LONG.get(in, at + EXPIRES);
-        scratch.epoch = 0;
-        scratch.reported = snapshot;
-        scratch.idLength = 0;
-        scratch.labels = null;
-        return flags == 0 ? at + EXTRAS : readExtras(in, at + EXTRAS, flags, scratch);
-    }
-
-    private static void writeExtras(Buffer buffer, ObjectState object, int flags) {
-        if ((flags & HAS_EPOCH) != 0) {
-            buffer.addLong(object.epoch);
-        }
-        if ((flags & HAS_REPORTED) != 0) {
-            buffer.addLong(object.reported);
-        }
-        if ((flags & HAS_ID) != 0) {
-            int at = buffer.reserve(1 + object.idLength);
-            buffer.bytes[at] = (byte) object.idLength;
-            System.arraycopy(object.idBytes, object.idOffset, buffer.bytes, at + 1, object.idLength);
-        }
-        if ((flags & HAS_LABELS) != 0) {
-            ByteString labels = Objects.requireNonNull(object.labels);
-            buffer.addInt(labels.size());
-            buffer.add(labels);
-        }
-    }
-
-    private static int readExtras(byte[] in, int from, int flags, ObjectState into) {
-        int at = from;
-        if ((flags & HAS_EPOCH) != 0) {
-            into.epoch = (long) LONG.get(in, at);
-            at += Long.BYTES;
-        }
-        if ((flags & HAS_REPORTED) != 0) {
-            into.reported = (long) LONG.get(in, at);
-            at += Long.BYTES;
-        }
-        if ((flags & HAS_ID) != 0) {
-            into.idBytes = in;
-            into.idLength = Byte.toUnsignedInt(in[at]);
-            into.idOffset = at + 1;
-            at += 1 + into.idLength;
-        }
-        if ((flags & HAS_LABELS) != 0) {
-            int length = (int) INT.get(in, at);
-            int labels = at + Math.min(length, 0);
-            into.labels = ByteString.copyFrom(in, labels + Integer.BYTES, (int) INT.get(in, labels));
-            at += Integer.BYTES + Math.max(length, 0);
-        }
-        return at;
+    /** Fills in all but the id and the labels. */
+    static void readReport(Sheet sheet, int row, long snapshot, ObjectState into) {
+        into.key = key(sheet, row);
+        into.epoch = sheet.get(Columns.EPOCH, row);
+        into.seq = sheet.get(Columns.SEQ, row);
+        into.lonE7 = (int) sheet.get(Columns.LON_E7, row);
+        into.latE7 = (int) sheet.get(Columns.LAT_E7, row);
+        into.speedMicros = (int) sheet.get(Columns.SPEED_MICROS, row, ObjectState.NO_SPEED);
+        into.headingE7 = (int) sheet.get(Columns.HEADING_E7, row, ObjectState.NO_HEADING);
+        into.reported = snapshot - sheet.get(AGE_MICROS, row, 0);
+        into.expires = into.reported + sheet.get(Columns.TTL_MICROS, row, ObjectState.NEVER - into.reported);
     }
 }

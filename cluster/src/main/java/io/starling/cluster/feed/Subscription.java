@@ -181,7 +181,7 @@ final class Subscription {
     }
 
     /** Sends these changes and all else that has been gathered, if there is anything to say. */
-    void send(int hosts, LongList snapshots, byte[] changes, int from, int to) {
+    void send(int hosts, LongList snapshots, Buffer changes) {
         if (!hasNews || shards == 0) {
             return;
         }
@@ -193,7 +193,7 @@ final class Subscription {
             data.addSnapshots(snapshots.getLong(i));
         }
         Progress.tell(shards, through, data::addThrough);
-        outbox.send(changes, from, overflowed ? from : to, data.setSkipTo(skipTo));
+        outbox.send(changes.bytes, overflowed ? 0 : changes.size, data.setSkipTo(skipTo));
         overflowed = false;
         hasNews = false;
         skipTo = 0;

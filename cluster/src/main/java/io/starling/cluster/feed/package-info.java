@@ -3,8 +3,7 @@
  * io.starling.cluster.feed.FeedPublisher} is the ledger's end, and {@link io.starling.cluster.feed.FeedReader} the
  * host's. It knows neither the tables' layout nor the index.
  *
- * <p>Limits: a message has under 8 MB, and a session 12 MB on its way. A copy remembers three seconds of changes. A host
- * that needs older ones, or over 64 MB of long labels at once, or has a quarter of its heap waiting, loses its regions, and they are loaded anew.
+ * <p>A copy remembers a few seconds of changes. A host that needs older ones of a shard, or too many long labels at once, loads that shard anew.
  */
 @NullMarked
 package io.starling.cluster.feed;

@@ -13,6 +13,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -274,6 +275,11 @@ final class FeedMesh {
             into.latE7 = lats[into.key];
             into.reported = reported[into.key];
             into.expires = ObjectState.NEVER;
+            // Rows that are alike would take hardly any bytes.
+            into.epoch = HashCommon.murmurHash3(1L + into.key);
+            into.seq = HashCommon.murmurHash3(into.epoch);
+            into.speedMicros = (int) into.seq;
+            into.headingE7 = (int) into.epoch;
         }
 
         @Override

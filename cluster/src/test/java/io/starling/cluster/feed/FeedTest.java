@@ -3,6 +3,7 @@ package io.starling.cluster.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.Bytes;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
@@ -486,17 +487,18 @@ class FeedTest {
     @Test
     void aRegionKeepsNoLargeBufferOfRowsThatItHasApplied() {
         var queue = new RowQueue();
-        byte[] rows = new byte[2 << 20];
+        var rows = new Bytes(new byte[2 << 20], 0, 2 << 20);
         for (int i = 0; i < 8; i++) {
-            assertThat(queue.add(RowQueue.Kind.CHANGES, 1, 1, rows, 0, rows.length).rows.bytes.length)
-                    .isLessThan(2 * rows.length);
+            assertThat(queue.add(Piece.Kind.CHANGES, 1, 1, rows).capacityBytes())
+                    .isLessThan(2 * rows.to());
         }
         while (queue.firstThrough(1) != null) {
             queue.removeFirst();
         }
 
         assertThat(queue.bytes()).isZero();
-        assertThat(queue.add(RowQueue.Kind.CHANGES, 2, 1, rows, 0, 1).rows.bytes.length)
+        assertThat(queue.add(Piece.Kind.CHANGES, 2, 1, new Bytes(rows.array(), 0, 1))
+                        .capacityBytes())
                 .isLessThan(1 << 20);
     }
 

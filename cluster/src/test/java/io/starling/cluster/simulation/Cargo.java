@@ -8,9 +8,9 @@ enum Cargo {
     /** Rows for a ledger copy, which logs and applies them. */
     WRITES(0.2, 3),
     /** Rows for a region. */
-    CHANGES(3, 12),
+    CHANGES(11, 38),
     /** The rows that a new region starts from. */
-    CONTENTS(3, 10),
+    CONTENTS(9, 30),
     /** A table for a new copy. */
     IMAGE(1, 3),
     /** Parts of queries to start. */

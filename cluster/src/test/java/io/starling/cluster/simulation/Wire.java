@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.feed.FeedCargo;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.queries.Installs;
 import io.starling.cluster.relay.Parcels;
@@ -102,7 +103,7 @@ final class Wire {
             }
             case FEED -> {
                 FeedData data = message.getFeed().getData();
-                scales.add(Cargo.CHANGES, data.getChanges().size());
+                scales.add(Cargo.CHANGES, FeedCargo.rowBytes(data));
                 for (FeedRows run : message.getFeed().getContents().getRunsList()) {
                     scales.add(Cargo.CONTENTS, run.getRows().size());
                     scales.add(Cargo.SCANNED_SHARDS, 1L << run.getShard());

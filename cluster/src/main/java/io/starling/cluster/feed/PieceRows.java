@@ -1,0 +1,67 @@
+package io.starling.cluster.feed;
+
+import io.starling.api.rows.Sheet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+/**
+ * Rows, and which of them each numbered piece gets. A row is stored once however many pieces get it. All lies in a few flat
+ * arrays, since a list for each piece would cost a cache miss for each row.
+ */
+final class PieceRows {
+    final Sheet sheet = new Sheet();
+
+    /** Once they are sorted, the rows' numbers piece by piece. */
+    int[] sorted = {};
+
+    /** Pairs of a piece and a row. */
+    private final IntArrayList entries = new IntArrayList();
+
+    /** By piece: how many rows it has, and once they are sorted, where those end. */
+    private final IntArrayList ends = new IntArrayList();
+
+    /** Makes room for so many more pieces, and returns the number of the first. */
+    int addPieces(int count) {
+        ends.size(ends.size() + count);
+        return ends.size() - count;
+    }
+
+    void put(int piece, int row) {
+        entries.add(piece);
+        entries.add(row);
+        ends.elements()[piece]++;
+    }
+
+    void sort() {
+        int[] next = ends.elements();
+        int total = 0;
+        for (int piece = 0; piece < ends.size(); piece++) {
+            int count = next[piece];
+            next[piece] = total;
+            total += count;
+        }
+        sorted = sorted.length >= total ? sorted : new int[total + total / 2];
+        int[] pairs = entries.elements();
+        for (int at = 0; at < entries.size(); at += 2) {
+            sorted[next[pairs[at]]++] = pairs[at + 1];
+        }
+    }
+
+    int start(int piece) {
+        return piece == 0 ? 0 : end(piece - 1);
+    }
+
+    int end(int piece) {
+        return ends.getInt(piece);
+    }
+
+    int count(int piece) {
+        return end(piece) - start(piece);
+    }
+
+    void clear() {
+
+        sheet.clear();
+        entries.clear();
+        ends.clear();
+    }
+}
