@@ -2,11 +2,16 @@ package io.starling.cluster.feed;
 
 import io.starling.api.Bytes;
 import io.starling.cluster.bounds.Boxes;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Masks;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedData;
 import io.starling.cluster.wire.FeedMessage;
 import io.starling.cluster.wire.FeedOrder;
+import io.starling.cluster.wire.FeedProbe;
 import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.FeedSubscribe;
 import io.starling.cluster.wire.Shard;
@@ -25,7 +30,7 @@ final class Inflow {
     private final long[] through;
     private final int windowBytes;
     private final Sources sources;
-
+    private final Timer probing;
     private final Map<String, LedgerSession> sessions = new TreeMap<>();
     private long lastAmendment;
     private boolean regionsChanged;
@@ -40,6 +45,7 @@ final class Inflow {
         this.through = through;
         this.windowBytes = windowBytes;
         sources = new Sources(through);
+        probing = new Timer(env, this::probe);
     }
 
     void onShards(List<Shard> shards) {
@@ -59,7 +65,11 @@ final class Inflow {
     /** Returns whether it has brought any shard further. Its bytes are not needed afterwards. */
     boolean onMessage(String node, FeedMessage message) {
         LedgerSession session = sessions.get(node);
-        if (message.hasContents()) {
+        if (message.hasOffer()) {
+            if (sources.onOffer(node, message.getOffer(), env.nanos())) {
+                reconcile();
+            }
+        } else if (message.hasContents()) {
             for (FeedRows run : message.getContents().getRunsList()) {
                 RegionFeed region = regions.get(run.getRegion());
                 if (region != null) {
@@ -119,8 +129,23 @@ final class Inflow {
                 session.order(lacks(session.shards), Progress.least(session.shards & lacking, through));
             }
         }
-        if (!regions.isEmpty() && sources.review(env.nanos())) {
-            reconcile();
+        probe();
+    }
+
+    private void probe() {
+        if (regions.isEmpty()) {
+            return;
+        }
+        long now = env.nanos();
+        for (Map.Entry<String, Long> asked : sources.review(now).entrySet()) {
+            FeedMessage.Builder message = FeedMessage.newBuilder()
+                    .setIncarnation(env.incarnation())
+                    .setProbe(FeedProbe.newBuilder().setShards(asked.getValue()).setSentNanos(now));
+            env.send(
+                    new Address(asked.getKey(), Address.LEDGER),
+                    Envelope.newBuilder().setFeed(message).build(),
+                    Traffic.URGENT);
+            probing.setAt(now + sources.reviewNanos());
         }
     }
 

@@ -2,10 +2,13 @@ package io.starling.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.FeedOffer;
+import io.starling.cluster.wire.FeedProgress;
 import io.starling.cluster.wire.Shard;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +16,9 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Chooses the node that a host reads each shard from. A shard that is overdue goes to its next copy at once, and back to its first once it has settled.
+ * Chooses the node that a host reads each shard from. Lateness alone moves nothing: it makes the host probe another copy,
+ * and the shard goes there only if the answer proves that copy better. The same answer brings it back to the first of its
+ * copies. So a pause in the cuts, or a shortage that all share, turns nobody away, and a dead node is never tried.
  */
 final class Sources {
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
@@ -48,6 +53,14 @@ final class Sources {
         long overdueNanos;
 
         int turns;
+
+        /** The probes since it last moved on, and when the next one may go. */
+        int probes;
+
+        long probeNanos;
+
+        /** When its first copy may next be asked whether it can take the shard back. */
+        long returnNanos;
     }
 
     /** @param through by shard, the snapshot up to which the host has the changes. The caller keeps it up to date. */
@@ -65,7 +78,10 @@ final class Sources {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Choice choice = choices[shard];
             List<String> copies = shard < shards.size() ? shards.get(shard).getReplicasList() : List.of();
-
+            if (!copies.equals(choice.copies)) {
+                choice.probeNanos = nowNanos;
+                choice.returnNanos = nowNanos;
+            }
             choice.copies = copies;
             if (!copies.contains(choice.node)) {
                 move(choice, copies.isEmpty() ? "" : copies.get(0), nowNanos);
@@ -85,34 +101,52 @@ final class Sources {
         Masks.forEach(shards, shard -> move(choices[shard], choices[shard].node, nowNanos));
     }
 
-    /** Returns whether any shard has moved. */
-    boolean review(long nowNanos) {
+    /** Returns the shards about which each node should be probed now. */
+    Map<String, Long> review(long nowNanos) {
         for (long snapshot : through) {
             newest = Math.max(newest, snapshot);
         }
-        boolean moved = false;
+        Map<String, Long> probes = Map.of();
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Choice choice = choices[shard];
             if (through[shard] >= choice.awaited) {
+                choice.probes = newest > choice.awaited ? 0 : choice.probes;
                 choice.awaited = newest;
-                choice.awaitedNanos = nowNanos;
+                choice.awaitedNanos = nowNanos - choice.awaitedNanos > 0 ? nowNanos : choice.awaitedNanos;
             }
-            if (choice.copies.size() < 2) {
-                continue;
+            String node = choice.copies.size() > 1 && nowNanos - choice.probeNanos >= 0 ? toProbe(shard, nowNanos) : "";
+            if (!node.isEmpty()) {
+                probes = probes.isEmpty() ? new TreeMap<>() : probes;
+                probes.merge(node, Masks.of(shard), Masks::or);
             }
-            int place = choice.copies.indexOf(choice.node);
-            choice.turns = nowNanos - choice.overdueNanos > SETTLED_NANOS ? 0 : choice.turns;
-            if (isOverdue(shard, nowNanos) || nowNanos - choice.heardNanos > MOST_PATIENCE_NANOS + PATIENCE_NANOS) {
-                choice.overdueNanos = nowNanos;
-                choice.turns++;
-                move(choice, choice.copies.get((place + 1) % choice.copies.size()), nowNanos);
-                moved = true;
-            } else if (choice.turns == 0 && place != 0) {
-                move(choice, choice.copies.get(0), nowNanos);
-                moved = true;
+        }
+        return probes;
+    }
+
+    /** Returns whether any shard has gone to that node. */
+    boolean onOffer(String node, FeedOffer offer, long nowNanos) {
+        boolean moved = false;
+        for (FeedProgress reached : offer.getReachedList()) {
+            newest = Math.max(newest, reached.getSnapshot());
+            for (long rest = reached.getShards(); rest != 0; rest &= rest - 1) {
+                int shard = Long.numberOfTrailingZeros(rest);
+                Choice choice = choices[shard];
+                if (!node.equals(choice.node)
+                        && choice.copies.contains(node)
+                        && isBetter(shard, node, reached.getSnapshot(), offer)) {
+                    choice.turns += isOverdue(shard, offer.getProbeNanos()) ? 1 : 0;
+                    // Its first changes will take as long as its answer has.
+                    move(choice, node, nowNanos + (nowNanos - offer.getProbeNanos()));
+                    moved = true;
+                }
             }
         }
         return moved;
+    }
+
+    /** How soon to review again while probes are out. */
+    long reviewNanos() {
+        return patienceNanos / 2;
     }
 
     Map<String, Long> shardsByNode() {
@@ -122,6 +156,27 @@ final class Sources {
         }
         masks.remove("");
         return masks;
+    }
+
+    /** The other copies take turns. Returns "" for none. */
+    private String toProbe(int shard, long nowNanos) {
+        Choice choice = choices[shard];
+        // If all sources are lost together, only another copy can show that the cuts go on.
+        if (isOverdue(shard, nowNanos) || nowNanos - choice.heardNanos > MOST_PATIENCE_NANOS) {
+            List<String> others = choice.copies.stream()
+                    .filter(node -> !node.equals(choice.node))
+                    .toList();
+            choice.overdueNanos = nowNanos;
+            choice.probeNanos =
+                    nowNanos + Math.min(MOST_PATIENCE_NANOS, reviewNanos() * (1 + choice.probes / others.size()));
+            return others.get(choice.probes++ % others.size());
+        }
+        choice.turns = nowNanos - choice.overdueNanos > SETTLED_NANOS ? 0 : choice.turns;
+        if (choice.turns > 0 || choice.node.equals(choice.copies.get(0)) || nowNanos - choice.returnNanos < 0) {
+            return "";
+        }
+        choice.returnNanos = nowNanos + SETTLED_NANOS / 4;
+        return choice.copies.get(0);
     }
 
     /**
@@ -138,9 +193,21 @@ final class Sources {
         return atNanos - choice.heardNanos >= patienceNanos;
     }
 
+    private boolean isBetter(int shard, String node, long reached, FeedOffer offer) {
+        Choice choice = choices[shard];
+        long lagMicros = newest - reached;
+        if (isOverdue(shard, offer.getProbeNanos())) {
+            boolean farAhead = !offer.getBusy() && reached - through[shard] > 2 * lagMicros;
+            return reached >= choice.awaited && (farAhead || isSilent(choice, offer.getProbeNanos()));
+        }
+        boolean onTime = !offer.getBusy() && reached > 0 && lagMicros <= NANOSECONDS.toMicros(patienceNanos / 2);
+        return onTime && choice.turns == 0 && node.equals(choice.copies.get(0));
+    }
+
     private static void move(Choice choice, String node, long fromNanos) {
         choice.node = node;
         choice.awaitedNanos = fromNanos;
         choice.heardNanos = fromNanos;
+        choice.probes = 0;
     }
 }
