@@ -18,7 +18,7 @@ public final class RunReader {
     /** The length that the sheet's texts must not pass. */
     private long textLimit;
 
-    /** Takes bounds for one run. Its bytes are none, since equal rows take no bytes. */
+    /** Takes bounds for one run. Its own size is none, since equal rows take no bytes. Lists and payloads may count twice. */
     public RunReader(int mostRows, int mostTextBytes) {
         this.mostRows = mostRows;
         this.mostTextBytes = mostTextBytes;
@@ -73,9 +73,13 @@ public final class RunReader {
         long[] lists = sheet.column(Columns.LIST);
         long[] payloads = sheet.column(Columns.PAYLOAD);
         int end = (legend.columns & Columns.TEXTS) == 0 ? first : sheet.rows();
+        boolean whole = legend.has(Columns.ID) && legend.textLengths[Legend.STEM] == 0;
+        long shift = whole ? copyTail(sheet) : 0;
         for (int row = first; row < end; row++) {
             if (ids[row] != ABSENT) {
-                ids[row] = readId(legend, shared[row], ids[row], sheet);
+                ids[row] = whole && shared[row] == 0
+                        ? (tail.skip(ids[row]) + shift) << Integer.SIZE | ids[row]
+                        : readId(legend, shared[row], ids[row], sheet);
             }
             if (lists[row] != ABSENT) {
                 lists[row] = readList(legend, lists[row], sheet);
@@ -92,6 +96,13 @@ public final class RunReader {
         if (legend.has(Columns.ID_SHARED)) {
             Arrays.fill(shared, first, end, ABSENT);
         }
+    }
+
+    /** Ids without a stem lie whole in the tail, so one copy serves them all. Returns how far it has moved them. */
+    private long copyTail(Sheet sheet) {
+        long shift = (long) sheet.textBytes() - tail.position();
+        append(tail.bytes(), tail.position(), tail.remaining(), sheet);
+        return shift;
     }
 
     private long readId(Legend legend, long shared, long length, Sheet sheet) {

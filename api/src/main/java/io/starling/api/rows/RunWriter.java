@@ -26,6 +26,8 @@ import java.util.List;
 public final class RunWriter {
     static final int MOST_LENGTH_BYTES = 5;
 
+    private static final int SAMPLED_IDS = 16;
+
     private final TextDictionary dictionary = new TextDictionary();
     private final Fields items = new Fields();
     private final List<Scale> scales = new ArrayList<>();
@@ -167,24 +169,40 @@ public final class RunWriter {
         long[] ids = sheet.column(Columns.ID);
         long[] lists = sheet.column(Columns.LIST);
         long[] payloads = sheet.column(Columns.PAYLOAD);
+        long[] shared = tails.column(Columns.ID_SHARED);
+        // Ids that follow each other in the sheet are copied together.
+        int from = 0;
+        int to = 0;
         for (int row = 0; row < rows; row++) {
             if (ids[row] != ABSENT) {
-                int shared = (int) tails.get(Columns.ID_SHARED, row);
-                tails.set(Columns.ID, row, textLength(ids[row]));
-                tails.appendText(texts, textStart(ids[row]) + shared, textLength(ids[row]) - shared);
+                int rest = textStart(ids[row]) + (int) shared[row];
+                if (rest != to) {
+                    tails.appendText(texts, from, to - from);
+                    from = rest;
+                }
+                to = textStart(ids[row]) + textLength(ids[row]);
             }
-            if (lists[row] != ABSENT) {
-                tails.set(Columns.LIST, row, encodeList(texts, textStart(lists[row]), textLength(lists[row])));
+            if (lists[row] != ABSENT || payloads[row] != ABSENT) {
+                tails.appendText(texts, from, to - from);
+                from = to;
+                encodeRest(texts, row, lists[row], payloads[row]);
             }
-            if (payloads[row] != ABSENT) {
-                tails.set(Columns.PAYLOAD, row, textLength(payloads[row]));
-                tails.appendText(texts, textStart(payloads[row]), textLength(payloads[row]));
-            }
-            tailStarts[row + 1] = tails.textBytes();
+            tailStarts[row + 1] = tails.textBytes() + to - from;
+        }
+        tails.appendText(texts, from, to - from);
+    }
+
+    private void encodeRest(byte[] texts, int row, long listCell, long payload) {
+        if (listCell != ABSENT) {
+            tails.set(Columns.LIST, row, encodeList(texts, textStart(listCell), textLength(listCell)));
+        }
+        if (payload != ABSENT) {
+            tails.set(Columns.PAYLOAD, row, textLength(payload));
+            tails.appendText(texts, textStart(payload), textLength(payload));
         }
     }
 
-    /** The stem is as much of the first id as any other begins with. */
+    /** Fills the columns of the ids. The stem is as much of the first id as any other begins with. */
     private void findStem(Sheet sheet) {
         long[] ids = sheet.column(Columns.ID);
         int first = 0;
@@ -196,15 +214,30 @@ public final class RunWriter {
             return;
         }
         long[] shared = tails.writable(Columns.ID_SHARED);
-        for (int row = first + 1; row < rows; row++) {
+        long[] lengths = tails.writable(Columns.ID);
+        boolean stemmed = beginAlike(sheet.texts(), ids, first);
+        for (int row = first; row < rows; row++) {
             if (ids[row] != ABSENT) {
-                int bytes = sharedBytes(sheet.texts(), ids[first], ids[row]);
+                int bytes = stemmed && row > first ? sharedBytes(sheet.texts(), ids[first], ids[row]) : 0;
                 shared[row] = bytes;
+                lengths[row] = textLength(ids[row]);
                 stemLength = Math.max(stemLength, bytes);
             }
         }
         stemStart = textStart(ids[first]);
         shared[first] = stemLength;
+    }
+
+    /** Whether a stem would save the next few ids a byte each. Without one, both ends copy all ids at once. */
+    private boolean beginAlike(byte[] texts, long[] ids, int first) {
+        int saved = 0;
+        for (int row = first + 1, tried = 0; row < rows && tried < SAMPLED_IDS; row++) {
+            if (ids[row] != ABSENT) {
+                saved += sharedBytes(texts, ids[first], ids[row]) - 1;
+                tried++;
+            }
+        }
+        return saved >= 0;
     }
 
     private static int sharedBytes(byte[] texts, long one, long other) {

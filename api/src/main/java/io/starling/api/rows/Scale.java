@@ -90,7 +90,7 @@ record Scale(int column, long base, int exponent, int bits, boolean gaps, int fi
         int shift = firstBit % Byte.SIZE;
         int at = firstBit / Byte.SIZE;
         for (int row = bits == 0 ? rows : 0; row < rows; row++, at += stride) {
-            long code = cells[row] == ABSENT ? gap : (cells[row] - base) * inverse >>> exponent;
+            long code = cells[row] == ABSENT ? gap : ((cells[row] - base) * inverse) >>> exponent;
             WORD.set(codes, at, (long) WORD.get(codes, at) | code << shift);
         }
     }

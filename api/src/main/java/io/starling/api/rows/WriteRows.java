@@ -35,9 +35,9 @@ public final class WriteRows {
     public static final long COLUMNS = Columns.mask(
             KIND, EPOCH, SEQ, LON_E7, LAT_E7, SPEED_MICROS, HEADING_E7, TTL_MICROS, FIX_MILLIS, ID, LIST, PAYLOAD);
 
-    // The bounds of one request.
+    // The bounds of one request, as a RunReader counts them.
     public static final int MOST_ROWS = 8192;
-    public static final int MOST_TEXT_BYTES = 4 << 20;
+    public static final int MOST_TEXT_BYTES = 6 << 20;
 
     private static final long TURN_E7 = 3_600_000_000L;
 

@@ -133,7 +133,7 @@ final class HintTable {
     }
 
     private int home(long key) {
-        return (int) ((key >>> Integer.SIZE) * capacity >>> Integer.SIZE) * CELL_BYTES;
+        return (int) (((key >>> Integer.SIZE) * capacity) >>> Integer.SIZE) * CELL_BYTES;
     }
 
     private static int hintAt(byte[] cells, int at) {

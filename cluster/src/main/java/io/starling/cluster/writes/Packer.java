@@ -9,6 +9,7 @@ import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.model.BadInput;
@@ -27,12 +28,12 @@ final class Packer {
     private final WriteFields write = new WriteFields();
     private final PackedWrites packed = new PackedWrites();
     private final RunReader reader = Writes.newReader();
-    private final long seed;
+    private final SecretHash secret;
     private Sheet sheet = new Sheet();
 
-    /** Takes the seed of {@link Handles#print}. */
+    /** Takes the seed for the check of {@link Handles}. */
     Packer(long seed) {
-        this.seed = seed;
+        secret = new SecretHash(seed);
     }
 
     /** What it keeps alive, which includes the last request. */
@@ -128,9 +129,9 @@ final class Packer {
             SortedRows piece = blank.apply(to - from);
             // A small piece must not hold a sheet that a large request has left.
             if (to - from == count && count >= Packers.LEAST_WRITES_FOR_SPARES) {
-                sheet = piece.take(sheet, seed);
+                sheet = piece.take(sheet, secret);
             } else {
-                piece.take(sheet, from, to, seed);
+                piece.take(sheet, from, to, secret);
             }
             pieces.add(piece);
         }

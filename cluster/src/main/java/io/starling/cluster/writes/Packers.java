@@ -12,7 +12,7 @@ final class Packers {
     /** A smaller request takes no spare rows, since it could hold far more memory than it is charged. */
     static final int LEAST_WRITES_FOR_SPARES = 32;
 
-    /** That of {@link Handles#print}. */
+    /** For the check of {@link Handles}. */
     final long seed;
 
     private final Spares<Packer> packers;

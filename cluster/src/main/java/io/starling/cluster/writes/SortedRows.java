@@ -8,6 +8,7 @@ import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import java.util.ArrayList;
@@ -41,19 +42,19 @@ final class SortedRows {
     private int firstWrite;
     private int bytes;
 
-    /** Takes over a sheet with a whole request, and returns a spare one. The seed is that of {@link Handles#print}. */
-    Sheet take(Sheet request, long seed) {
+    /** Takes over a sheet with a whole request, and returns a spare one. The secret is for the check of {@link Handles}. */
+    Sheet take(Sheet request, SecretHash secret) {
         Sheet spare = sheet;
         sheet = request;
-        sort(0, seed);
+        sort(0, secret);
         return spare;
     }
 
     /** Copies a piece of one. */
-    void take(Sheet request, int from, int to, long seed) {
+    void take(Sheet request, int from, int to, SecretHash secret) {
         sheet.clear();
         sheet.addAll(request, from, to);
-        sort(from, seed);
+        sort(from, secret);
     }
 
     /** It has the valid ones among so many writes of its request, from {@link #firstWrite} on. */
@@ -147,7 +148,7 @@ final class SortedRows {
         return prints[place];
     }
 
-    private void sort(int first, long seed) {
+    private void sort(int first, SecretHash secret) {
         int count = sheet.rows();
         if (order.length < count) {
             order = new int[count + count / 4];
@@ -161,7 +162,7 @@ final class SortedRows {
         bytes = 0;
         Arrays.fill(starts, 0);
         for (int row = 0; row < count; row++) {
-            int shard = sheet.has(Columns.ID, row) ? hashId(row, seed) : noteForget(row);
+            int shard = sheet.has(Columns.ID, row) ? hashId(row, secret) : noteForget(row);
             shards[row] = (byte) shard;
             if (shard != INVALID) {
                 starts[shard]++;
@@ -181,10 +182,10 @@ final class SortedRows {
     }
 
     /** Returns the shard. Two ids have both the same key and the same print only if they collide in two hashes. */
-    private int hashId(int row, long seed) {
+    private int hashId(int row, SecretHash secret) {
         long id = sheet.get(Columns.ID, row);
         long hash = IdBytes.longHash(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id), 0);
-        prints[row] = Handles.print(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id), seed);
+        prints[row] = secret.longOf(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id));
         keys[row] = RowWriter.isReport(sheet, row) ? (hash + prints[row]) | 1 : NO_KEY;
         return IdBytes.shard(hash);
     }

@@ -29,9 +29,11 @@ public final class BatchLegend {
     private static final int MOST_ENTRY_ROWS = 1 << 20;
     private static final int MOST_ENTRY_TEXT_BYTES = 64 << 20;
 
+    private static final SecretHash NO_PRINTS = new SecretHash(0);
+
     private final ByteString encoded;
     private @Nullable Legend legend;
-    private long seed;
+    private SecretHash prints = NO_PRINTS;
 
     /** If it is damaged, no entry can be read with it. */
     public BatchLegend(ByteString encoded) {
@@ -39,7 +41,7 @@ public final class BatchLegend {
         try {
             Cursor in = new Cursor().open(Bytes.of(encoded));
             Legend read = encoded.isEmpty() ? null : Legend.read(in, COLUMNS);
-            seed = read != null && read.has(Columns.HANDLE) ? in.fixed64() : 0;
+            prints = read != null && read.has(Columns.HANDLE) ? new SecretHash(in.fixed64()) : prints;
             legend = in.hasMore() ? null : read;
         } catch (Cursor.Broken broken) {
             legend = null;
@@ -64,9 +66,9 @@ public final class BatchLegend {
         return encoded;
     }
 
-    /** See {@link Handles#print}. */
-    public long seed() {
-        return seed;
+    /** See {@link Handles}. */
+    public SecretHash prints() {
+        return prints;
     }
 
     /** Adds an entry's rows to the sheet, and leaves the cursor before the check. Throws {@link Cursor.Broken}. */

@@ -14,12 +14,10 @@ public final class Handles {
 
     private Handles() {}
 
-    /** The seed is the gateway's secret, so that no caller can prepare two ids with one print. */
-    public static long print(byte[] id, int offset, int length, long seed) {
-        return IdBytes.longHash(id, offset, length, seed);
-    }
-
-    /** A check starts at 0. It depends on the order, since two ids may have swapped their slots. */
+    /** A check starts at 0, and depends on the order, since two ids may have swapped their slots.
+     *
+     * @param print the id's {@link SecretHash}, whose seed the gateway has drawn
+     */
     public static long extend(long check, long print) {
         return HashCommon.murmurHash3(check + print);
     }

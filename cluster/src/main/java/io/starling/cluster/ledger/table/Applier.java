@@ -106,7 +106,7 @@ public final class Applier {
             row.limit = entries.limit(entry);
             table.horizon.begin(table.applied > 0, table.snapshot);
             // Only now, since the entry before it may have freed a slot.
-            if (group.passes(table, from, ends[member], entries.legend(entry).seed(), checks[member])) {
+            if (group.passes(table, from, ends[member], entries.legend(entry).prints(), checks[member])) {
                 applyRows(table, from, ends[member]);
             } else {
                 effects.exceptions.stale(ends[member] - from);

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.ledger.rows.SecretHash;
 import java.util.Arrays;
 
 /**

@@ -7,6 +7,7 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.ledger.rows.SecretHash;
 
 /** The rows of a few entries, and the slots that they are likely to be for. */
 final class RowGroup {
@@ -54,7 +55,7 @@ final class RowGroup {
     }
 
     /** Whether the {@link Handles} of these rows stand for the ids that their gateway meant, until all have applied. */
-    boolean passes(Table table, int from, int to, long seed, long expected) {
+    boolean passes(Table table, int from, int to, SecretHash prints, long expected) {
         long[] handles = sheet.column(Columns.HANDLE);
         Pages pages = table.pages;
         long check = 0;
@@ -66,7 +67,7 @@ final class RowGroup {
                 if (length == 0) {
                     return false;
                 }
-                check = Handles.extend(check, Handles.print(pages.idBytes(slot), pages.idOffset(slot), length, seed));
+                check = Handles.extend(check, prints.longOf(pages.idBytes(slot), pages.idOffset(slot), length));
                 any = true;
             }
         }

@@ -19,6 +19,7 @@ import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowWriter;
+import io.starling.cluster.ledger.rows.SecretHash;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -150,9 +151,9 @@ class HandlesTest {
     void theCheckNeverChanges() {
         long check = 0;
         for (String id : List.of("car-1", "0123456789abcdefghij")) {
-            check = Handles.extend(check, Handles.print(id.getBytes(UTF_8), 0, id.length(), SEED));
+            check = Handles.extend(check, new SecretHash(SEED).longOf(id.getBytes(UTF_8), 0, id.length()));
         }
-        assertThat(check).isEqualTo(0x3B61A0916DA03D4FL);
+        assertThat(check).isEqualTo(0x57473BEC83D1DB53L);
     }
 
     private void goAway(String... ids) {

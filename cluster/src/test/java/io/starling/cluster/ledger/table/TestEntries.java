@@ -10,6 +10,7 @@ import io.starling.api.rows.WriteRows;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.wire.ShardExceptions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class TestEntries implements Entries {
             long id = sheet.get(Columns.ID, row);
             if (sheet.has(Columns.HANDLE, row)) {
                 check = Handles.extend(
-                        check, Handles.print(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id), seed));
+                        check, new SecretHash(seed).longOf(sheet.texts(), Sheet.textStart(id), Sheet.textLength(id)));
                 sheet.set(Columns.ID, row, Sheet.ABSENT);
             }
         }

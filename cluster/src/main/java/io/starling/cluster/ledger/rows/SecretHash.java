@@ -1,14 +1,13 @@
-package io.starling.cluster.ledger.table;
+package io.starling.cluster.ledger.rows;
 
-import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.model.Limits;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.SplittableRandom;
 
-/** A hash with secret keys, so that nobody can prepare names that collide. It is stored nowhere. */
-final class SecretHash {
+/** A hash with secret keys, so that nobody can prepare names that collide. With {@link Handles} it is part of the disk format. */
+public final class SecretHash {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final long a;
@@ -18,20 +17,23 @@ final class SecretHash {
     private final long e;
     private final long f;
 
-    SecretHash(long seed) {
-        var random = new SplittableRandom(seed);
-        a = random.nextLong();
-        b = random.nextLong();
-        c = random.nextLong();
-        d = random.nextLong();
-        e = random.nextLong();
-        f = random.nextLong();
+    public SecretHash(long seed) {
+        a = next(seed);
+        b = next(a);
+        c = next(b);
+        d = next(c);
+        e = next(d);
+        f = next(e);
+    }
+
+    public int of(byte[] name, int from, int length) {
+        return (int) longOf(name, from, length);
     }
 
     /** For a name as long as an id, the products do not wait for each other, and there is no loop. */
-    int of(byte[] name, int from, int length) {
+    public long longOf(byte[] name, int from, int length) {
         if (length < Long.BYTES || length > Limits.ID_BYTES) {
-            return IdBytes.hash(name, from, length, a);
+            return IdBytes.longHash(name, from, length, a);
         }
         int last = from + length - Long.BYTES;
         long sum = product(word(name, from) ^ a, word(name, Math.min(from + 8, last)) ^ b)
@@ -40,7 +42,11 @@ final class SecretHash {
             sum = product(sum ^ e, word(name, from + 32) ^ c)
                     + product(word(name, Math.min(from + 40, last)) ^ f, word(name, Math.min(from + 48, last)) ^ a);
         }
-        return (int) product(sum + length, product(word(name, last) ^ e, f) ^ d);
+        return product(sum + length, product(word(name, last) ^ e, f) ^ d);
+    }
+
+    private static long next(long key) {
+        return HashCommon.murmurHash3(key + 1);
     }
 
     private static long word(byte[] name, int at) {
