@@ -21,6 +21,8 @@ record Machine(int cores, long memoryMb) {
     /** It spares a load's first seconds some markings. Idle, it is not touched. */
     private static final long FIRST_HEAP_MB = 640;
 
+    private static final long YOUNG_MB = 192;
+
     static Machine current() {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         return new Machine(Runtime.getRuntime().availableProcessors(), system.getTotalMemorySize() >> 20);
@@ -49,7 +51,11 @@ record Machine(int cores, long memoryMb) {
         String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.25" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         String firstHeap = share > 1 && !own.contains("-Xmx") ? " -Xms" + Math.min(FIRST_HEAP_MB, heapMb) + "m" : "";
-        String heap = "-Xmx" + heapMb + "m" + firstHeap;
+        // The launcher's small young generation is for a machine of two cores. Here a busy node takes more than its
+        // share.
+        boolean roomyYoung = share == 2 && cores > 2 && !own.contains("-Xmx");
+        String heap =
+                "-Xmx" + heapMb + "m" + firstHeap + (roomyYoung ? " -Xmn" + Math.min(YOUNG_MB, heapMb / 3) + "m" : "");
         Map<String, String> environment = Map.of(
                 "STARLING_NODE_SIZE",
                 share > 1 ? "large" : "small",
