@@ -199,6 +199,10 @@ public final class RegionIndex {
         }
     }
 
+    int grids() {
+        return queries == null ? 0 : queries.grids();
+    }
+
     /** The distinct tags and label sets that it keeps. */
     int labels() {
         return fleet.labels.size();

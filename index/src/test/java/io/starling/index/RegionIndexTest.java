@@ -1,5 +1,6 @@
 package io.starling.index;
 
+import io.starling.index.cells.Grid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.within;
@@ -377,32 +378,32 @@ class RegionIndexTest {
 
     @Test
     void aQueryThatNothingHitsDoesNotKeepAWideGridAlive() {
-        long[] bytes = new long[2];
-        for (int stragglers = 0; stragglers < 2; stragglers++) {
-            var room = new SmallRoom(1 << 30);
-            var checked = new CheckedRegion(Box.GLOBE, room);
-            for (int key = 0; key < 400; key++) {
-                checked.put(Report.still(key, LON + 100 * key, LAT, 1, key % 4 == 0 ? "free" : "busy"), true);
-            }
-            long wide = checked.watch(nearest(1).toBuilder().setAheadSeconds(30).build(), ANYWHERE, false);
-            checked.settle(0);
-            Query free = lookAhead("free").toBuilder().addExclude("nobody").build();
-            List<Long> riders = new ArrayList<>();
-            for (int i = 0; i < 60; i++) {
-                riders.add(checked.watch(free, ANYWHERE, false));
-            }
-            checked.settle(1);
-            // The first started before the others had paid for a grid of free cars, and the last after.
-            riders.remove(stragglers == 1 ? 0 : riders.size() - 1);
-            riders.remove(riders.size() - 1);
-            riders.forEach(checked::unwatch);
-            checked.unwatch(wide);
-            for (int second = 1; second < 20; second++) {
-                checked.settle(second * 1_000_000L);
-            }
-            bytes[stragglers] = room.usedBytes;
+        for (int key = 0; key < 400; key++) {
+            put(key, LON + 100 * key, LAT, key % 4 == 0 ? "free" : "busy");
         }
-        assertThat(bytes[1]).isEqualTo(bytes[0]);
+        long wide = region.watch(nearest(1).toBuilder().setAheadSeconds(30).build(), ANYWHERE, false);
+        for (int i = 0; i < 60; i++) {
+            region.watch(lookAhead("free").toBuilder().addExclude("nobody").build(), ANYWHERE, false);
+        }
+        region.settle(0);
+        assertThat(region.index.grids()).isEqualTo(2 * Grid.SPEED_CLASSES);
+        region.unwatch(wide);
+        for (int second = 1; second < 10; second++) {
+            region.settle(second * 1_000_000L);
+        }
+        assertThat(region.index.grids()).isEqualTo(Grid.SPEED_CLASSES);
+    }
+
+    @Test
+    void theFirstQueryWithATagMakesNoGridOfAllObjects() {
+        for (int key = 0; key < 400; key++) {
+            drive(key, key % 4 == 0 ? "free" : "busy");
+        }
+        for (int i = 0; i < 60; i++) {
+            region.watch(lookAhead("free").toBuilder().addExclude("nobody").build(), ANYWHERE, false);
+        }
+        region.settle(0);
+        assertThat(region.index.grids()).isEqualTo(Grid.SPEED_CLASSES);
     }
 
     @Test

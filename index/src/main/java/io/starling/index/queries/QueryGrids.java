@@ -87,8 +87,8 @@ final class QueryGrids {
         return grids.isEmpty() && tree.size() == 1;
     }
 
-    boolean hasGrids() {
-        return !grids.isEmpty();
+    int grids() {
+        return grids.count();
     }
 
     /** Whether any query's plan has objects that fail its filter. */

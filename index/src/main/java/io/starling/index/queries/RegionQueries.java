@@ -65,6 +65,10 @@ public final class RegionQueries {
         return table.subscribers() == 0 && plans.isEmpty();
     }
 
+    public int grids() {
+        return plans.grids();
+    }
+
     public boolean hasWork() {
         return !waiting.isEmpty() || !wide.isEmpty() || !gathering.isEmpty();
     }
@@ -155,7 +159,7 @@ public final class RegionQueries {
         }
         gatherPieces(sink);
         settlement.writer.flush(sink);
-        fleet.logChanges(plans.hasGrids());
+        fleet.logChanges(grids() > 0);
         if (!hasWork()) {
             catchUp.dropForgotten();
         }

@@ -56,6 +56,10 @@ public final class Grids {
         ahead = GridFrame.ahead(fleet.box);
     }
 
+    public int count() {
+        return count;
+    }
+
     public boolean isEmpty() {
         return count == 0;
     }
