@@ -1,6 +1,5 @@
 package io.starling.index;
 
-import io.starling.index.cells.Grid;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.within;
@@ -11,6 +10,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.index.cells.Grid;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.PartialSink;
 import io.starling.index.selections.Grids;
@@ -374,6 +374,24 @@ class RegionIndexTest {
                 .hasSizeBetween(5, 15);
         region.settle(2);
         assertThat(region.subscribers.values()).allMatch(subscriber -> subscriber.complete);
+    }
+
+    @Test
+    void aCrowdJustBeyondAFarRidersGuardCostsItLittle() {
+        for (int key = 0; key < 10; key++) {
+            put(key, LON, LAT + 130_000 + key);
+        }
+        int rider = region.subscribers.get(region.watch(nearest(1), ANYWHERE, false)).handle;
+        for (int step = 0; step < 400; step++) {
+            region.settle(step * 10_000L);
+            for (int i = 0; i < 5; i++) {
+                int key = 10 + (5 * step + i) % 300;
+                put(key, LON + step % 7, LAT + 100_000 + 90 * key);
+            }
+        }
+        assertThat(region.index.cost(rider).nanosPerSecond())
+                .as("far less than judging 500 reports a second")
+                .isLessThan(10_000);
     }
 
     @Test

@@ -29,7 +29,7 @@ final class NearestStart {
         if (!(query.live && keepCandidates(query)) && !search.fill(query)) {
             return false;
         }
-        plans.refit(query);
+        plans.refit(query, false);
         send(query, query);
         return true;
     }

@@ -11,6 +11,12 @@ final class NearestUpkeep {
     /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than all of them. */
     private static final int HITS_PER_CANDIDATE = 3;
 
+    /**
+     * So many hits from beyond a guard cost about as much as a listing. The query that has the last is listed tightly, so
+     * each is as likely to be as it has wasted. A little slack holds thousands of objects if a crowd begins at the guard.
+     */
+    private static final int VAIN_HITS_PER_LISTING = 24;
+
     private final Settlement settlement;
     private final QueryTable table;
     private final QueryRows rows;
@@ -24,6 +30,8 @@ final class NearestUpkeep {
 
     /** The changes that have hit the query whose turn it is. */
     private int[] changes = {};
+
+    private int vainHits;
 
     NearestUpkeep(Settlement settlement, QueryGrids plans, NearestSearch search) {
         this.settlement = settlement;
@@ -60,7 +68,12 @@ final class NearestUpkeep {
             settlement.sendPutOff(row, members);
             return false;
         }
-        if (ranking.guard(row) != guard && plans.refit((NearestQuery) table.at(row)) && known && !mayRelist()) {
+        boolean tight = vainHits >= VAIN_HITS_PER_LISTING;
+        vainHits %= VAIN_HITS_PER_LISTING;
+        if ((tight || ranking.guard(row) != guard)
+                && plans.refit((NearestQuery) table.at(row), tight)
+                && known
+                && !mayRelist()) {
             roster.clear();
             settlement.sendPutOff(row, members);
             return false;
@@ -191,6 +204,7 @@ final class NearestUpkeep {
     /** Returns the rank that the object has been given, or {@link Ranking#NONE}. */
     private int offer(int row, int slot, double meters, boolean wasCandidate) {
         int rank = meters < 0 ? Ranking.NONE : ranking.rankFor(row, slot, meters);
+        vainHits += wasCandidate ? 0 : rank >>> 31;
         if (rank == Ranking.NONE
                 || (rows.is(row, QueryRows.CHOOSY)
                         && !wasCandidate

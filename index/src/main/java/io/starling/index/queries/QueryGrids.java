@@ -193,11 +193,12 @@ final class QueryGrids {
     }
 
     /** Lists it afresh unless the disc under which it is listed still fits its guard. Returns whether it will. */
-    boolean refit(NearestQuery query) {
+    boolean refit(NearestQuery query, boolean tightly) {
         double meters = query.reachMeters();
         boolean shifted = query.listedMeters != RegionQuery.UNLISTED && query.listedPlace != query.place();
         double shift = shifted ? query.metersTo(query.listedPlace) + Ranking.ROUNDING_METERS : 0;
-        boolean misfits = meters + shift > query.listedMeters || meters * LOOSEST_DISC < query.listedMeters;
+        boolean misfits =
+                meters + shift > query.listedMeters || meters * (tightly ? 1 : LOOSEST_DISC) < query.listedMeters;
         if (misfits) {
             relist(query);
         }

@@ -94,9 +94,13 @@ final class Delivery {
         }
     }
 
-    /** A distance that has shrunk may grow again, so the reach stays until it has cost about as much as a placing. */
+    /**
+     * A distance that has shrunk may grow again, so the reach stays until it has cost about as much as a placing.
+     * To end parts is less work for a host at once. Only to start the last anew, so that it needs no merge, must wait for time.
+     */
     private boolean hasEarnedNarrowing(Plan plan) {
-        return ++plan.wastefulChanges > CHANGES_PER_PLACED_PART * plan.parts && mayNarrow.test(plan);
+        plan.wastefulChanges += (int) Math.min(CHANGES_PER_PLACED_PART, Reach.waste(plan));
+        return plan.wastefulChanges > CHANGES_PER_PLACED_PART * plan.parts && (plan.parts > 1 || mayNarrow.test(plan));
     }
 
     private void deliver(Plan plan, long snapshot, byte[] bytes, int offset, int length, boolean more) {

@@ -127,6 +127,7 @@ final class Placer {
     }
 
     private void place(Plan plan, Parts.Router routes) {
+        boolean shedsParts = plan.wastefulChanges > 0 && plan.parts > 1 && plan.exactAt != 0;
         List<Twins> boxes =
                 plan.search.isNearest() ? surround(plan) : hosts.map().tile(plan.boxesNeeded());
         if (boxes.isEmpty() || table.size() + boxes.size() > PartIds.SLOTS) {
@@ -148,7 +149,7 @@ final class Placer {
         if (plan instanceof Scout) {
             startScout(plan);
         } else if (plan.search.isNearest()) {
-            startNearest(plan);
+            startNearest(plan, shedsParts);
         } else {
             startArea(plan);
         }
@@ -189,9 +190,13 @@ final class Placer {
         }
     }
 
-    /** Its reader needs a reset unless the members were merged before and still are. */
-    private void startNearest(Plan plan) {
-        boolean alone = plan.parts == 1 && plan.scout == null;
+    /**
+     * Its reader needs a reset unless the members were merged before and still are.
+     *
+     * @param keepsMerge even with one part, which then need not start again
+     */
+    private void startNearest(Plan plan, boolean keepsMerge) {
+        boolean alone = plan.parts == 1 && plan.scout == null && !keepsMerge;
         NearestMerge merge = alone ? null : plan.merge;
         boolean overfull = merge != null && merge.horizonMeters() < Double.POSITIVE_INFINITY;
         if (merge == null) {

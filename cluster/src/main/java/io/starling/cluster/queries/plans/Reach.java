@@ -72,6 +72,12 @@ final class Reach {
         return !wasteful && (reaches || table.count(part) >= search.k);
     }
 
+    /** How many times the area that is wasteful its parts cover, or 1. */
+    static double waste(Plan plan) {
+        double times = plan.reachMeters / (WASTEFUL * plan.idealMeters);
+        return times > 1 ? times * times : 1;
+    }
+
     /** Corrects the reach of a plan that has no members, by what the scout for its filter knows. */
     static void consult(Plan plan, Scout scout) {
         if (plan.merge == null ? !plan.exploring : plan.merge.size() > 0) {
@@ -156,7 +162,8 @@ final class Reach {
         }
         remember(plan);
         boolean overfull = horizonMeters < Double.POSITIVE_INFINITY;
-        return merge != null && (overfull || plan.reachMeters > WASTEFUL * plan.idealMeters)
+        boolean alone = plan.parts == 1 && plan.scout == null;
+        return merge != null && (overfull || alone || plan.reachMeters > WASTEFUL * plan.idealMeters)
                 ? Verdict.EXACT_BUT_WASTEFUL
                 : Verdict.EXACT;
     }
