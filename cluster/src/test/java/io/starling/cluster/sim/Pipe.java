@@ -19,6 +19,10 @@ final class Pipe {
         return nanosPerByte > 0;
     }
 
+    long bytesIn(long nanos) {
+        return (long) Math.ceil((double) nanos / nanosPerByte);
+    }
+
     void pass(long count, Runnable then) {
         if (isFinite()) {
             busyUntilNanos = Math.max(busyUntilNanos, world.nanos()) + (long) ((double) count * nanosPerByte);

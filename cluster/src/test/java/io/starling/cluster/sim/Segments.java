@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 
 /** Takes one connection's messages over two finite links. As with TCP, only so much of them queues there at a time. */
 final class Segments {
-    private static final int SEGMENT_BYTES = 16 << 10;
-    private static final int MOST_FLYING_BYTES = 128 << 10;
+    private static final long MOST_FLYING_NANOS = World.millis(4);
+    private static final int SEGMENTS_IN_FLIGHT = 4;
 
     private record Message(long bytes, Runnable then) {}
 
@@ -36,8 +36,9 @@ final class Segments {
     }
 
     private void pump() {
-        while (!waiting.isEmpty() && flyingBytes < MOST_FLYING_BYTES) {
-            long bytes = Math.min(SEGMENT_BYTES, waiting.element().bytes - offset);
+        long mostBytes = Math.min(out.bytesIn(MOST_FLYING_NANOS), in.bytesIn(MOST_FLYING_NANOS));
+        while (!waiting.isEmpty() && flyingBytes < mostBytes) {
+            long bytes = Math.min(1 + mostBytes / SEGMENTS_IN_FLIGHT, waiting.element().bytes - offset);
             boolean last = offset + bytes == waiting.element().bytes;
             Runnable then = last ? waiting.remove().then : () -> {};
             offset = last ? 0 : offset + bytes;

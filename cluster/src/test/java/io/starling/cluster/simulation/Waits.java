@@ -24,6 +24,7 @@ final class Waits {
             long longestWrite,
             long longestStale,
             double staleSeconds,
+            int applied,
             int unapplied) {}
 
     private record Pair(long dueNanos, long snapshot, StandingQuery query) {}
@@ -78,6 +79,7 @@ final class Waits {
                 percentile(ackNanos, 1),
                 longestStaleNanos / 1_000_000,
                 staleNanos / 1e9,
+                ackNanos.size(),
                 unapplied);
         freshNanos.clear();
         ackNanos.clear();
