@@ -24,6 +24,9 @@ final class Election {
     /** This many turns in the order of succession take as long as the timeout. */
     private static final int TURNS_PER_TIMEOUT = 7;
 
+    /** A full link can lose a heartbeat, and then its repeat. Still, no gateway's lease ends meanwhile. */
+    private static final long MOST_QUEUED_NANOS = TimeUnit.MILLISECONDS.toNanos(650);
+
     private final Env env;
     private final RaftFile file;
     private final RaftLink link;
@@ -64,7 +67,14 @@ final class Election {
 
     /** It gives up a little before the first successor does, which may have heard the leader a little earlier. */
     boolean hearsLeader() {
-        return self.equals(leader) || (leader != null && silenceNanos() < timeout.nanos() * 3 / 4);
+        return self.equals(leader) || (leader != null && silenceNanos() < timeout.nanos() * 3 / 4) || isLeaderQueued();
+    }
+
+    /** The leader's node is heard, though the leader is not. Another leader would find the links as full. */
+    private boolean isLeaderQueued() {
+        return leader != null
+                && silenceNanos() < MOST_QUEUED_NANOS
+                && env.isBehindFullLink(leader.getNode(), timeout.nanos() * 3 / 4);
     }
 
     long timeoutNanos() {
@@ -119,7 +129,9 @@ final class Election {
 
     void tick() {
         long now = env.nanos();
-        if (now - dueNanos >= 0) {
+        if (now - dueNanos >= 0 && isLeaderQueued()) {
+            waitFor(timeout.nanos() / 4);
+        } else if (now - dueNanos >= 0) {
             canvass();
         } else if (now - rehearsalNanos >= 0 && leader != null) {
             // Nobody counts the answers. They keep connections open, so that an election waits for no handshake.

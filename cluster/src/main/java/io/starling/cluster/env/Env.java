@@ -43,6 +43,9 @@ public interface Env {
     /** Whether the backlog is small enough for one more message of any size. If not, {@link Actor#onRoom} will follow. */
     boolean hasRoom(Address to, Traffic traffic);
 
+    /** Whether live messages queue on this node's links, and yet any of its actors has had bytes from that node so recently. */
+    boolean isBehindFullLink(String node, long withinNanos);
+
     /**
      * Says that the actor is done with the byte fields of a message, the very object that it received. They are views of
      * one array, which may now be overwritten. Its other fields stay valid. A message that is never recycled is left to

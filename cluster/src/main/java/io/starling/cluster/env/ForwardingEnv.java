@@ -27,6 +27,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public boolean isBehindFullLink(String node, long withinNanos) {
+        return env.isBehindFullLink(node, withinNanos);
+    }
+
+    @Override
     public boolean hasRoom(Address to, Traffic traffic) {
         return env.hasRoom(to, traffic);
     }

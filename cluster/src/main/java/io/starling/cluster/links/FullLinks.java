@@ -1,5 +1,7 @@
 package io.starling.cluster.links;
 
+import java.util.concurrent.ConcurrentHashMap;
+
 import io.starling.cluster.env.RecentShare;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ public final class FullLinks {
     private static final long PRESSED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private final Map<String, Peer> peers = new TreeMap<>();
+    private final Map<String, Long> heardNanos = new ConcurrentHashMap<>();
     private volatile long pressedUntilNanos;
 
     private static final class Peer {
@@ -35,7 +38,7 @@ public final class FullLinks {
     }
 
     public FullLinks(long nowNanos) {
-        pressedUntilNanos = nowNanos;
+        pressedUntilNanos = nowNanos - MEMORY_NANOS;
     }
 
     /** Live messages from this node or to it have queued on their way. */
@@ -48,7 +51,21 @@ public final class FullLinks {
         return nowNanos - pressedUntilNanos < 0;
     }
 
+    /** Some bytes have come from the node. */
+    public void onHeard(String node, long nowNanos) {
+        heardNanos.put(node, nowNanos);
+    }
+
+    /** As {@code Env.isBehindFullLink} says. */
+    public synchronized boolean isBehindFullLink(String node, long withinNanos, long nowNanos) {
+        Long heard = heardNanos.get(node);
+        return heard != null
+                && nowNanos - heard < withinNanos
+                && (nowNanos - pressedUntilNanos < MEMORY_NANOS || peers.values().stream().anyMatch(peer -> peer.fullQueues > 0));
+    }
+
     public synchronized List<String> nodes(long nowNanos) {
+        heardNanos.values().removeIf(nanos -> nowNanos - nanos > MEMORY_NANOS);
         peers.values().removeIf(peer -> peer.shareAt(nowNanos) < FULL_SHARE / 100 && peer.fullQueues == 0);
         return peers.entrySet().stream()
                 .filter(peer -> peer.getValue().share.get() > FULL_SHARE)

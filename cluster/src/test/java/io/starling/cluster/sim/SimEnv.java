@@ -117,6 +117,11 @@ final class SimEnv extends SimThread implements Env {
     }
 
     @Override
+    public boolean isBehindFullLink(String peer, long withinNanos) {
+        return process.fullLinks.isBehindFullLink(peer, withinNanos, nanos());
+    }
+
+    @Override
     public boolean hasRoom(Address to, Traffic traffic) {
         return flows.to(to, traffic).hasRoom();
     }

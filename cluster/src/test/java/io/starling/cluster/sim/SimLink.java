@@ -65,7 +65,11 @@ final class SimLink implements SendQueue.Wire<SimLink.Letter> {
         connection.send(bytes, () -> {
             if (!receiver.up()) {
                 doom();
-            } else if (offset + bytes == letter.bytes) {
+                return;
+            }
+            SimNode.Incarnation process = receiver.running();
+            process.fullLinks.onHeard(sender.self().node(), process.originNanos + sender.world.nanos());
+            if (offset + bytes == letter.bytes) {
                 letter.arrive.run();
             }
         });

@@ -119,6 +119,11 @@ final class ActorEnv implements Env {
     }
 
     @Override
+    public boolean isBehindFullLink(String node, long withinNanos) {
+        return platform.transport.fullLinks.isBehindFullLink(node, withinNanos, nanos());
+    }
+
+    @Override
     public boolean hasRoom(Address to, Traffic traffic) {
         return runner.flows.to(to, traffic).hasRoom();
     }

@@ -116,7 +116,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
 
     @Override
     public List<String> backlogged() {
-        return transport.backlogged();
+        return transport.fullLinks.nodes(System.nanoTime());
     }
 
     @Override

@@ -56,14 +56,17 @@ final class Inbound extends SimpleChannelInboundHandler<Frame> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (unansweredAsks > 0 && channel.isWritable()) {
-            giveReceipt();
+        if (from != null) {
+            transport.fullLinks.onHeard(from.node(), System.nanoTime());
         }
+        channelWritabilityChanged(context);
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        channelReadComplete(context);
+        if (unansweredAsks > 0 && channel.isWritable()) {
+            giveReceipt();
+        }
     }
 
     /** Lets the sender go on, if it was told that this slot is swamped. */

@@ -33,7 +33,7 @@ public final class Transport {
     final FramePool pool =
             new FramePool(Math.min(MOST_SPARE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_SPARE));
     final FailedLinks failedLinks = new FailedLinks();
-    final FullLinks fullLinks = new FullLinks(System.nanoTime());
+    public final FullLinks fullLinks = new FullLinks(System.nanoTime());
     final WireVersions versions = new WireVersions();
     final LongAdder messagesSent = new LongAdder();
 
@@ -83,10 +83,6 @@ public final class Transport {
     /** The nodes to which a connection has lately failed or could not be made. */
     public List<String> unreachable() {
         return failedLinks.nodes();
-    }
-
-    public List<String> backlogged() {
-        return fullLinks.nodes(System.nanoTime());
     }
 
     public long messagesSent() {
