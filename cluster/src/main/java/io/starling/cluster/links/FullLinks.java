@@ -1,11 +1,10 @@
 package io.starling.cluster.links;
 
-import java.util.concurrent.ConcurrentHashMap;
-
 import io.starling.cluster.env.RecentShare;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** What all of a node's links know of live messages that wait. Any thread may use it. */
@@ -61,7 +60,8 @@ public final class FullLinks {
         Long heard = heardNanos.get(node);
         return heard != null
                 && nowNanos - heard < withinNanos
-                && (nowNanos - pressedUntilNanos < MEMORY_NANOS || peers.values().stream().anyMatch(peer -> peer.fullQueues > 0));
+                && (nowNanos - pressedUntilNanos < MEMORY_NANOS
+                        || peers.values().stream().anyMatch(peer -> peer.fullQueues > 0));
     }
 
     public synchronized List<String> nodes(long nowNanos) {

@@ -3,8 +3,12 @@ package io.starling.cluster.consensus;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.RaftPacket;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +72,40 @@ class FailoverTest {
             assertThat(group.longestGapMillis()).isLessThan(30);
             assertThat(group.elections).isEqualTo(1 + round);
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void onFullLinksLostHeartbeatsChangeNoLeaderButOneThatIsCutOffIsLeftAsSoon(long seed) {
+        Group group = steady(seed);
+        World world = group.world;
+        String leader = group.leader().orElseThrow();
+        var load = Envelope.newBuilder();
+        load.getBundleBuilder().setParcels(ByteString.copyFrom(new byte[100_000]));
+        world.network().capacity(leader, 80);
+        world.node(leader).spawn(Address.LEDGER, env -> {
+            env.repeat(
+                    millis(5),
+                    () -> Group.ALL.stream()
+                            .map(node -> new Address(node, Address.FIRST_HOST))
+                            .filter(host -> env.hasRoom(host, Traffic.LIVE))
+                            .forEach(host -> env.send(host, load.build())));
+            return (from, message) -> {};
+        });
+        world.runFor(millis(300));
+
+        world.network()
+                .tap((from, to, message) ->
+                        message.hasConsensus() && from.node().equals(leader) ? null : message);
+        world.runFor(millis(250));
+        world.network().tap((from, to, message) -> message);
+        world.runFor(millis(300));
+        assertThat(group.elections).isOne();
+
+        group.longestGapMillis();
+        lose(group, leader, Loss.CUT_OFF);
+        world.runFor(millis(500));
+        assertThat(group.longestGapMillis()).isLessThan(200);
     }
 
     @ParameterizedTest

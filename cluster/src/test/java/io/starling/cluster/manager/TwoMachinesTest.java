@@ -66,6 +66,25 @@ class TwoMachinesTest {
             assertThat(cluster.world.nanos() - before).isGreaterThan(millis(200));
         }
 
+        @Test
+        void writesGoOnWhileTheLoneNodeIsRefilledOverASlowLink() {
+            assertThat(cluster.place(150_000, 10)).containsOnly(Outcome.APPLIED);
+            cluster.world.runFor(millis(3_000));
+            lone.wipe();
+            cluster.world.network().capacity(name(2), 5);
+            cluster.start(2);
+            cluster.world.runFor(millis(3_000));
+
+            for (int round = 0; round < 20; round++) {
+                long before = cluster.world.nanos();
+                assertThat(cluster.place(100, 10)).containsOnly(Outcome.APPLIED);
+                assertThat(cluster.world.nanos() - before).isLessThan(millis(500));
+                cluster.world.runFor(millis(100));
+            }
+
+            assertThat(cluster.status(0).orElseThrow().getShardsList()).anyMatch(shard -> shard.getCopies() < 3);
+        }
+
         @ParameterizedTest
         @EnumSource
         void oneMachineAcknowledgesNothing(Fault fault) {

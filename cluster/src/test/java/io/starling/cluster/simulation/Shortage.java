@@ -1,15 +1,15 @@
 package io.starling.cluster.simulation;
 
+import static io.starling.cluster.sim.World.millis;
+
 import io.starling.api.v1.ClusterStatus;
-import java.util.TreeMap;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import java.util.Map;
-import io.starling.cluster.env.Traffic;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import io.starling.cluster.sim.SimNode;
 import java.util.stream.LongStream;
-
-import static io.starling.cluster.sim.World.millis;
 
 /**
  * Five nodes under a part of the {@link City}'s load, whose links or disks are capped by what the busiest one needs. Bytes
@@ -55,7 +55,11 @@ final class Shortage {
         long[] before = used();
         run(NEED_SECONDS);
         long[] after = used();
-        neededBytesPerSecond = IntStream.range(0, after.length).mapToDouble(i -> (double) (after[i] - before[i])).max().orElseThrow() / NEED_SECONDS;
+        neededBytesPerSecond = IntStream.range(0, after.length)
+                        .mapToDouble(i -> (double) (after[i] - before[i]))
+                        .max()
+                        .orElseThrow()
+                / NEED_SECONDS;
     }
 
     void cap(double shareOfNeed) {
@@ -100,7 +104,9 @@ final class Shortage {
         return world.nodes().stream()
                 .flatMapToLong(node -> resource == Resource.DISKS
                         ? LongStream.of(node.bytesWritten())
-                        : LongStream.of(world.network().bytesFrom(node.name()), world.network().bytesTo(node.name())))
+                        : LongStream.of(
+                                world.network().bytesFrom(node.name()),
+                                world.network().bytesTo(node.name())))
                 .toArray();
     }
 }
