@@ -67,14 +67,16 @@ final class Election {
 
     /** It gives up a little before the first successor does, which may have heard the leader a little earlier. */
     boolean hearsLeader() {
-        return self.equals(leader) || (leader != null && silenceNanos() < timeout.nanos() * 3 / 4) || isLeaderQueued();
+        return self.equals(leader)
+                || (leader != null && silenceNanos() < timeout.nanos() * 3 / 4)
+                || nodeSilenceNanos() < timeout.nanos() * 3 / 4;
     }
 
-    /** The leader's node is heard, though the leader is not. Another leader would find the links as full. */
-    private boolean isLeaderQueued() {
-        return leader != null
-                && silenceNanos() < MOST_QUEUED_NANOS
-                && env.isBehindFullLink(leader.getNode(), timeout.nanos() * 3 / 4);
+    /** On full links, any bytes from the leader's node speak for it. Another leader would find the links as full. */
+    private long nodeSilenceNanos() {
+        return leader != null && silenceNanos() < MOST_QUEUED_NANOS
+                ? env.silenceOnFullLink(leader.getNode())
+                : Long.MAX_VALUE;
     }
 
     long timeoutNanos() {
@@ -129,8 +131,9 @@ final class Election {
 
     void tick() {
         long now = env.nanos();
-        if (now - dueNanos >= 0 && isLeaderQueued()) {
-            waitFor(timeout.nanos() / 4);
+        long leftNanos = now - dueNanos >= 0 ? timeout.nanos() - nodeSilenceNanos() : 0;
+        if (leftNanos > 0) {
+            waitFor(leftNanos);
         } else if (now - dueNanos >= 0) {
             canvass();
         } else if (now - rehearsalNanos >= 0 && leader != null) {

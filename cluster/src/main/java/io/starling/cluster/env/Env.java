@@ -43,8 +43,11 @@ public interface Env {
     /** Whether the backlog is small enough for one more message of any size. If not, {@link Actor#onRoom} will follow. */
     boolean hasRoom(Address to, Traffic traffic);
 
-    /** Whether live messages queue on this node's links, and yet any of its actors has had bytes from that node so recently. */
-    boolean isBehindFullLink(String node, long withinNanos);
+    /**
+     * The nanoseconds since any of this node's actors had bytes from that node, if live messages queue on this node's
+     * links. Else it is {@link Long#MAX_VALUE}.
+     */
+    long silenceOnFullLink(String node);
 
     /**
      * Says that the actor is done with the byte fields of a message, the very object that it received. They are views of

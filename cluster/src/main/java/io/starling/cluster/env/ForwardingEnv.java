@@ -27,8 +27,8 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
-    public boolean isBehindFullLink(String node, long withinNanos) {
-        return env.isBehindFullLink(node, withinNanos);
+    public long silenceOnFullLink(String node) {
+        return env.silenceOnFullLink(node);
     }
 
     @Override

@@ -55,13 +55,12 @@ public final class FullLinks {
         heardNanos.put(node, nowNanos);
     }
 
-    /** As {@code Env.isBehindFullLink} says. */
-    public synchronized boolean isBehindFullLink(String node, long withinNanos, long nowNanos) {
+    /** As {@code Env.silenceOnFullLink} says. */
+    public synchronized long silenceOnFullLink(String node, long nowNanos) {
         Long heard = heardNanos.get(node);
-        return heard != null
-                && nowNanos - heard < withinNanos
-                && (nowNanos - pressedUntilNanos < MEMORY_NANOS
-                        || peers.values().stream().anyMatch(peer -> peer.fullQueues > 0));
+        boolean full = nowNanos - pressedUntilNanos < MEMORY_NANOS
+                || peers.values().stream().anyMatch(peer -> peer.fullQueues > 0);
+        return heard != null && full ? Math.max(0, nowNanos - heard) : Long.MAX_VALUE;
     }
 
     public synchronized List<String> nodes(long nowNanos) {

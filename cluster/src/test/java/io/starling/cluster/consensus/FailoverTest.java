@@ -76,7 +76,7 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void onFullLinksLostHeartbeatsChangeNoLeaderButOneThatIsCutOffIsLeftAsSoon(long seed) {
+    void onFullLinksLostHeartbeatsChangeNoLeaderButOneThatIsCutOffIsSoonLeft(long seed) {
         Group group = steady(seed);
         World world = group.world;
         String leader = group.leader().orElseThrow();
@@ -105,7 +105,7 @@ class FailoverTest {
         group.longestGapMillis();
         lose(group, leader, Loss.CUT_OFF);
         world.runFor(millis(500));
-        assertThat(group.longestGapMillis()).isLessThan(200);
+        assertThat(group.longestGapMillis()).as("with what was still queued").isLessThan(200 + 25);
     }
 
     @ParameterizedTest

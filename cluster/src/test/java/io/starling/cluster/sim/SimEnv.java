@@ -117,8 +117,8 @@ final class SimEnv extends SimThread implements Env {
     }
 
     @Override
-    public boolean isBehindFullLink(String peer, long withinNanos) {
-        return process.fullLinks.isBehindFullLink(peer, withinNanos, nanos());
+    public long silenceOnFullLink(String peer) {
+        return process.fullLinks.silenceOnFullLink(peer, nanos());
     }
 
     @Override

@@ -119,8 +119,8 @@ final class ActorEnv implements Env {
     }
 
     @Override
-    public boolean isBehindFullLink(String node, long withinNanos) {
-        return platform.transport.fullLinks.isBehindFullLink(node, withinNanos, nanos());
+    public long silenceOnFullLink(String node) {
+        return platform.transport.fullLinks.silenceOnFullLink(node, nanos());
     }
 
     @Override
