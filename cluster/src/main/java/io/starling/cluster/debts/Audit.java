@@ -37,7 +37,7 @@ public final class Audit {
     private static final int MOST_PER_ROUND = 1024;
 
     /** While nothing gets paid, results are stale anyhow, and the ledger may be overloaded. */
-    private static final int LEAST_PER_ROUND = 32;
+    private static final int LEAST_PER_ROUND = 16;
 
     /** @param behind the debtor, if the sender has only passed its debts on, and else empty */
     private record Debtor(Address sender, String behind) {
@@ -79,11 +79,13 @@ public final class Audit {
     private final Map<String, Long> debtors = new TreeMap<>();
 
     private List<WriterRecord> sealed = List.of();
-    private int perRound = MOST_PER_ROUND;
+    private long staleUntilNanos;
+    private int perRound = LEAST_PER_ROUND;
 
     /** {@code onStale} runs when results turn stale. */
     public Audit(Env env, ClusterState state, IntSupplier growthLimit, Runnable onStale) {
         this.env = env;
+        staleUntilNanos = env.nanos();
         this.state = state;
         this.growthLimit = growthLimit;
         this.onStale = onStale;
@@ -140,14 +142,27 @@ public final class Audit {
                 // It may have waited behind debts that have just been paid, which says nothing of this one.
                 added.unpaid = debt.getBelated() && debtors.containsKey(debtor.node());
                 open.put(debt.getToken(), added);
-                unasked.add(added);
+                if (debt.getRow().isEmpty()) {
+                    onUnpaid(added);
+                    staleUntilNanos = added.lapseNanos - staleUntilNanos > 0 ? added.lapseNanos : staleUntilNanos;
+                } else {
+                    unasked.add(added);
+                }
             }
         }
         gathering.setBy(env.nanos() + GATHER_NANOS);
         keepGoing();
     }
 
+    /** No answer matters while results stay stale anyway, and the links may be too full for the cuts already. */
+    private boolean rests() {
+        return staleUntilNanos - env.nanos() > NEXT_DEBTS_NANOS;
+    }
+
     private void askAboutNewOnes() {
+        if (rests()) {
+            return;
+        }
         ask(unasked);
         unasked.clear();
     }
@@ -182,13 +197,15 @@ public final class Audit {
                 .forEach(node -> debtors.put(node, now));
         debtors.values().removeIf(nanos -> now - nanos >= NEXT_DEBTS_NANOS);
         open.values().removeIf(debt -> now - debt.lapseNanos >= 0);
-        List<Open> inTurn = open.values().stream().limit(perRound).toList();
+        unasked.removeIf(debt -> now - debt.lapseNanos >= 0);
+        askAboutNewOnes();
+        List<Open> inTurn = open.values().stream().limit(rests() ? 0 : perRound).toList();
         for (Open debt : inTurn) {
             open.remove(debt.debt.getToken());
             open.put(debt.debt.getToken(), debt);
         }
         ask(inTurn);
-        perRound = isAnyUnpaid() ? LEAST_PER_ROUND : MOST_PER_ROUND;
+        perRound = LEAST_PER_ROUND;
         keepGoing();
     }
 
@@ -197,9 +214,7 @@ public final class Audit {
         List<Shard> shards = state.configuration().shards();
         Map<Address, DebtMessage.Builder> questions = new LinkedHashMap<>();
         for (Open each : debts) {
-            if (each.debt.getRow().isEmpty()) {
-                onUnpaid(each);
-            } else if (each.debt.getShard() < shards.size()) {
+            if (!each.debt.getRow().isEmpty() && each.debt.getShard() < shards.size()) {
                 for (String node : shards.get(each.debt.getShard()).getReplicasList()) {
                     questions
                             .computeIfAbsent(

@@ -47,6 +47,10 @@ final class Bundle {
         return rows.hasRemaining();
     }
 
+    void skipRest() {
+        rows.position(rows.limit());
+    }
+
     Owed next() {
         return new Owed(rows.get(), ByteString.copyFrom(rows, rows.getInt()));
     }

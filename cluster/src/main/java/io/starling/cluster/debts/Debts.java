@@ -8,6 +8,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,8 +37,11 @@ public final class Debts {
 
     private static final long PACKET_NANOS = MILLISECONDS.toNanos(1);
 
-    /** A message may be lost, and a new leader knows of no debts. */
+    /** A message may be lost. */
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(250);
+
+    /** One unpaid debt makes results stale, and the links may be full. So only a few go again, and more as those are gone. */
+    private static final int RESENT_AT_FIRST = 8;
 
     private static final int MOST_WAITING_BYTES = 2 << 20;
     private static final int MOST_HANDED_BYTES = 64 << 10;
@@ -78,6 +82,10 @@ public final class Debts {
     // Only the actor's thread changes these.
     private final Map<Long, Entry> handed = new LinkedHashMap<>();
     private final Set<Entry> unsent = new LinkedHashSet<>();
+
+    /** Those that the leader may have missed, newest last. */
+    private final ArrayDeque<Entry> doubted = new ArrayDeque<>();
+
     private volatile int handedCount;
     private long resendNanos;
     private long receiptNanos;
@@ -121,6 +129,7 @@ public final class Debts {
     /** That node leads now, or has been elected again. */
     public void onLeader(String node) {
         way.onLeader(node);
+        unsent.addAll(handed.values());
         resendNanos = env.nanos();
         handOver();
     }
@@ -132,8 +141,16 @@ public final class Debts {
             resendNanos = way.onAnswer(from) ? env.nanos() : resendNanos;
             receiptNanos = message.getPaidCount() > 0 ? env.nanos() : receiptNanos;
             message.getPaidList().forEach(handed::remove);
+            resend(Sieve.ASKS_PER_PAYMENT * message.getPaidCount());
         } else {
             way.passOn(from, message);
+        }
+    }
+
+    private void resend(int count) {
+        for (int left = count; left > 0 && !doubted.isEmpty(); ) {
+            Entry entry = doubted.removeLast();
+            left -= handed.containsKey(entry.token) && unsent.add(entry) ? 1 : 0;
         }
     }
 
@@ -157,10 +174,14 @@ public final class Debts {
     private void handOver() {
         long now = env.nanos();
         var message = DebtMessage.newBuilder();
+        int before = handed.size();
         handed.values().removeIf(entry -> now - entry.lapseNanos >= 0);
+        resend(before - handed.size());
         if (now - resendNanos >= 0) {
             resendNanos = now + RESEND_NANOS;
-            unsent.addAll(handed.values());
+            doubted.clear();
+            doubted.addAll(handed.values());
+            resend(RESENT_AT_FIRST);
             if (takeDroppedAny()) { // Nobody will check those, so they must not pass for paid.
                 message.addDebts(
                         Debt.newBuilder().setToken(env.random().nextLong()).setLeftNanos(2 * RESEND_NANOS));

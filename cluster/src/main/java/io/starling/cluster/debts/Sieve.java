@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.debts.Debts.Owed;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
@@ -38,7 +39,7 @@ public final class Sieve {
     private static final int ROOM_PARTS = 16;
 
     /** While nothing gets paid the ledger may be overloaded, so it is asked about only so many. */
-    private static final int PROBES = 16;
+    private static final int PROBES = 8;
 
     /** So asking speeds up only while most answers are "paid", and costs about as much as the refused writes did. */
     static final int ASKS_PER_PAYMENT = 2;
@@ -89,6 +90,7 @@ public final class Sieve {
     private long lastToken;
     private int silentTicks;
     private long excusedUntilNanos;
+    private long excusedBehindNanos;
     private long turnNanos;
     private boolean wasBehind;
 
@@ -110,8 +112,8 @@ public final class Sieve {
         return staleUntilNanos - nanos >= 0;
     }
 
-    /** Takes what {@link Debts#add} does, but any number. Any thread may call it. */
-    public void add(List<Owed> writes, long dueNanos, long lapseNanos) {
+    /** Takes what {@link Debts#add} does, but any number. Returns what to run if they apply after all. Any thread may call it. */
+    public Runnable add(List<Owed> writes, long dueNanos, long lapseNanos) {
         long now = env.nanos();
         var bundle = new Bundle(writes, dueNanos, now + Math.max(dueNanos - now + TICK_NANOS, CHECK_NANOS), lapseNanos);
         if (debts.count() + writes.size() <= FEW_DEBTS && bundle.bytes() <= MOST_ASKED_BYTES) {
@@ -119,6 +121,11 @@ public final class Sieve {
         } else if (bundle.hasNext()) {
             keep(bundle);
         }
+        return () -> spare(bundle);
+    }
+
+    private synchronized void spare(Bundle bundle) {
+        bundle.skipRest();
     }
 
     /** The age of the oldest write in doubt, or 0. Only the actor's thread may ask. */
@@ -174,8 +181,16 @@ public final class Sieve {
 
     /** The leader has answered. A node that was out of touch gets time to catch up. */
     public void onHeard() {
-        excusedUntilNanos = isInTouch() ? excusedUntilNanos : env.nanos() + Debts.GRACE_NANOS;
+        if (!isInTouch()) {
+            excuse(env.nanos());
+        }
         silentTicks = 0;
+    }
+
+    /** It goes on for as long as the backlog shrinks fast. */
+    private void excuse(long nowNanos) {
+        excusedUntilNanos = nowNanos + Debts.GRACE_NANOS;
+        excusedBehindNanos = behindNanos(nowNanos) - CHECK_NANOS;
     }
 
     /**
@@ -203,7 +218,13 @@ public final class Sieve {
                 asked.values().stream().mapToInt(each -> each.owed.row().size()).sum();
         askOtherCopies();
         askAboutMore();
-        wasBehind = isBehind(now);
+        long behindNanos = behindNanos(now);
+        wasBehind = behindNanos >= 0;
+        if (wasBehind && now - excusedUntilNanos >= 0 && behindNanos < excusedBehindNanos) {
+            excuse(now);
+        } else if (!wasBehind || now - excusedUntilNanos >= 0) {
+            excusedBehindNanos = 0;
+        }
         if (wasBehind && isInTouch() && now - excusedUntilNanos >= 0) {
             debts.add(List.of(Owed.UNNAMED), now, now + CHECK_NANOS);
         }
@@ -214,8 +235,10 @@ public final class Sieve {
 
     private boolean handsOn(Asked unpaid) {
         Bundle bundle = unpaid.bundle;
-        boolean goes =
-                !bundle.isHandedOn() && bundle.dueNanos - env.nanos() <= 2 * TICK_NANOS && debts.count() < FEW_DEBTS;
+        // Those that went straight there, and are not due yet, may take up half of the room.
+        boolean goes = !bundle.isHandedOn()
+                && bundle.dueNanos - env.nanos() <= 2 * TICK_NANOS
+                && debts.count() < 2 * FEW_DEBTS;
         if (goes) {
             handOn(List.of(unpaid.owed), bundle.dueNanos, bundle.lapseNanos);
         }
@@ -257,7 +280,7 @@ public final class Sieve {
         about.copy = copies.apply(shard).stream()
                 .min(Comparator.comparing(node -> failures.getOrDefault(node, 0L)))
                 .orElse("");
-        if (!about.copy.isEmpty()) {
+        if (!about.copy.isEmpty() && env.hasRoom(new Address(about.copy, Address.LEDGER), Traffic.LIVE)) {
             questions
                     .computeIfAbsent(about.copy, node -> DebtMessage.newBuilder())
                     .addDebts(Debt.newBuilder().setToken(token).setShard(shard).setRow(about.owed.row()));
@@ -273,9 +296,12 @@ public final class Sieve {
         return isTime && askedBytes < MOST_ASKED_BYTES ? new Asked(kept.element()) : null;
     }
 
-    private synchronized boolean isBehind(long nowNanos) {
-        return asked.values().stream().anyMatch(each -> each.bundle.isLate(nowNanos))
-                || (!kept.isEmpty() && kept.element().isLate(nowNanos));
+    /** Negative unless it is behind. */
+    private synchronized long behindNanos(long nowNanos) {
+        return Stream.concat(asked.values().stream().map(each -> each.bundle), Stream.ofNullable(kept.peek()))
+                .filter(bundle -> bundle.isLate(nowNanos))
+                .mapToLong(bundle -> nowNanos - bundle.lateNanos)
+                .reduce(-1, Math::max);
     }
 
     private synchronized boolean goesOnTicking() {

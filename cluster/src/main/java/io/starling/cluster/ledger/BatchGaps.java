@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.BatchesWanted;
+import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Step;
@@ -25,20 +27,33 @@ import java.util.function.DoubleConsumer;
 /**
  * Gets from peers the committed batches that did not come from their gateway, and serves the peers in turn. Two nodes
  * have each of them, so this covers a lost message, a restart and a link that stays broken alike.
+ *
+ * <p>Each sender sends in order, so a batch is lost once a later one has come. Until then it is only late, and is asked for
+ * as a {@linkplain Hedges hedge} if its sender falls silent.
  */
 final class BatchGaps {
     /** The third copy of a batch is often just a little later than the cut. */
     private static final long WAIT_NANOS = MILLISECONDS.toNanos(8);
 
+    private static final long SILENCE_NANOS = MILLISECONDS.toNanos(24);
     private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(60);
+    private static final long LONGEST_ANSWER_NANOS = 3 * Hedges.SURE_NANOS;
     private static final int STEPS_AT_ONCE = 16;
-    private static final int MOST_PATIENCE_DOUBLINGS = 4;
+
+    /** An answer comes in small messages, so that a peer behind a full link does not seem silent. */
+    private static final int ENOUGH_BYTES = 32 << 10;
 
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
     private final LoggedBatches logged;
+    private final Hedges hedges;
     private final DoubleConsumer pulled;
+
+    /** By log, the last batch that its gateway has sent here. */
+    private final Map<Long, Heard> direct = new HashMap<>();
+
+    private final Map<String, Long> peerNanos = new HashMap<>();
 
     private Map<BatchName, Ask> asks = new HashMap<>();
     /** For each peer that has left an ask unanswered, the number of that failure. The oldest is asked first. */
@@ -48,13 +63,15 @@ final class BatchGaps {
 
     private boolean scheduled;
 
-    private record Ask(long nanos, int times, Map<String, Long> shardsByPeer) {
-        boolean isDue(long nowNanos) {
-            return nowNanos - nanos >= ASK_AGAIN_NANOS << Math.min(MOST_PATIENCE_DOUBLINGS, (times - 1) / 2);
-        }
-    }
+    private long lastAsk;
 
-    BatchGaps(Env env, ShardCopies copies, StepBacklog backlog, LoggedBatches logged) {
+    private record Heard(long number, long nanos) {}
+
+    /** @param shardsByPeer what those that have not answered yet were asked for */
+    private record Ask(long number, long nanos, Map<String, Long> shardsByPeer) {}
+
+    BatchGaps(Env env, ShardCopies copies, StepBacklog backlog, LoggedBatches logged, Hedges hedges) {
+        this.hedges = hedges;
         this.logged = logged;
         this.env = env;
         this.copies = copies;
@@ -73,6 +90,26 @@ final class BatchGaps {
         }
     }
 
+    /** Follows the intake of the batches. */
+    void onBatches(Address from, WriteBatches message) {
+        long now = env.nanos();
+        if (from.slot() == Address.WRITES) {
+            for (WriteBatch part : message.getBatchesList()) {
+                if (direct.put(part.getWriter(), new Heard(part.getNumber(), now)) == null) {
+                    direct.values().removeIf(heard -> now - heard.nanos > Hedges.SURE_NANOS);
+                }
+            }
+            return;
+        }
+        peerNanos.put(from.node(), now);
+        asks.forEach((name, ask) -> {
+            Long asked = ask.number == message.getAnswers() ? ask.shardsByPeer.remove(from.node()) : null;
+            if (asked != null && lacking(name.writer(), name.number(), asked) != 0) {
+                failures.put(from.node(), ++failed);
+            }
+        });
+    }
+
     void onWanted(Address from, BatchesWanted wanted) {
         List<WriteBatch> parts = new ArrayList<>();
         Map<BatchName, Long> elsewhere = new HashMap<>();
@@ -86,27 +123,34 @@ final class BatchGaps {
                 elsewhere.put(new BatchName(name.getWriter(), name.getNumber()), name.getShards() & ~here);
             }
         }
-        send(from, parts);
-        if (!elsewhere.isEmpty()) {
-            logged.read(elsewhere, found -> send(from, found));
+        if (elsewhere.isEmpty()) {
+            answer(from, wanted.getNumber(), parts, Traffic.REPEAT);
+        } else if (env.hasRoom(from, Traffic.REPAIR)) { // Or else it may have asked again for what waits there.
+            answer(from, 0, parts, Traffic.REPAIR);
+            logged.read(elsewhere, found -> answer(from, wanted.getNumber(), found, Traffic.REPAIR));
+        } else {
+            answer(from, wanted.getNumber(), List.of(), Traffic.REPAIR);
         }
     }
 
-    private void send(Address to, List<WriteBatch> parts) {
+    private void answer(Address to, long endedAsk, List<WriteBatch> parts, Traffic traffic) {
         var reply = WriteBatches.newBuilder();
         int bytes = 0;
         for (WriteBatch part : parts) {
             reply.addBatches(part);
             bytes += part.getSerializedSize();
-            if (bytes >= Mail.ENOUGH_BYTES) {
-                Mail.send(env, to, LedgerMessage.newBuilder().setBatches(reply));
+            if (bytes >= ENOUGH_BYTES) {
+                send(to, reply, traffic);
                 reply.clear();
                 bytes = 0;
             }
         }
-        if (bytes > 0) {
-            Mail.send(env, to, LedgerMessage.newBuilder().setBatches(reply));
-        }
+        send(to, reply.setAnswers(endedAsk), traffic);
+    }
+
+    private void send(Address to, WriteBatches.Builder batches, Traffic traffic) {
+        var message = LedgerMessage.newBuilder().setBatches(batches);
+        env.send(to, Envelope.newBuilder().setLedger(message).build(), traffic);
     }
 
     private void ask() {
@@ -114,15 +158,22 @@ final class BatchGaps {
         Map<BatchName, Long> missing = missing();
         Map<BatchName, Ask> before = asks;
         asks = new HashMap<>();
-        noteFailures(missing, before, now);
-        Map<String, BatchesWanted.Builder> byPeer = new TreeMap<>();
         missing.forEach((name, shards) -> {
             Ask last = before.get(name);
-            if (last != null && !last.isDue(now)) {
-                asks.put(name, last);
-                return;
+            if (last != null) {
+                last.shardsByPeer.values().removeIf(own -> (own & shards) == 0);
+                if (mayBeAnswered(last, now)) {
+                    asks.put(name, last);
+                } else {
+                    last.shardsByPeer.keySet().forEach(peer -> failures.put(peer, ++failed));
+                }
             }
-            var ask = new Ask(now, last == null ? 1 : last.times + 1, shardsByPeer(shards));
+        });
+        missing.keySet().removeIf(name -> asks.containsKey(name) || mayComeDirectly(name, now));
+        lastAsk++;
+        Map<String, BatchesWanted.Builder> byPeer = new TreeMap<>();
+        missing.forEach((name, shards) -> {
+            var ask = new Ask(lastAsk, now, shardsByPeer(shards));
             asks.put(name, ask);
             pulled.accept(1);
             ask.shardsByPeer.forEach((peer, own) -> byPeer.computeIfAbsent(peer, key -> BatchesWanted.newBuilder())
@@ -131,21 +182,29 @@ final class BatchGaps {
                             .setNumber(name.number())
                             .setShards(own)));
         });
-        byPeer.forEach((peer, wanted) ->
-                Mail.toLedger(env, peer, LedgerMessage.newBuilder().setWanted(wanted)));
+        byPeer.forEach((peer, wanted) -> {
+            var message = LedgerMessage.newBuilder().setWanted(wanted.setNumber(lastAsk));
+            env.send(
+                    new Address(peer, Address.LEDGER),
+                    Envelope.newBuilder().setLedger(message).build(),
+                    Traffic.URGENT);
+        });
     }
 
-    private void noteFailures(Map<BatchName, Long> missing, Map<BatchName, Ask> asked, long nowNanos) {
-        missing.forEach((name, shards) -> {
-            Ask ask = asked.get(name);
-            if (ask != null && ask.isDue(nowNanos)) {
-                ask.shardsByPeer.forEach((peer, own) -> {
-                    if ((own & shards) != 0) {
-                        failures.put(peer, ++failed);
-                    }
-                });
-            }
-        });
+    /** A gateway that has sent nothing here for long is not waited for, or a broken link would delay every batch. */
+    private boolean mayComeDirectly(BatchName name, long nowNanos) {
+        Heard heard = direct.get(name.writer());
+        return heard != null
+                && heard.number < name.number()
+                && nowNanos - heard.nanos < hedges.patienceNanos(SILENCE_NANOS);
+    }
+
+    private boolean mayBeAnswered(Ask ask, long nowNanos) {
+        long patienceNanos = hedges.patienceNanos(ASK_AGAIN_NANOS);
+        return nowNanos - ask.nanos < (ask.shardsByPeer.isEmpty() ? ASK_AGAIN_NANOS : patienceNanos)
+                || (nowNanos - ask.nanos < LONGEST_ANSWER_NANOS
+                        && ask.shardsByPeer.keySet().stream()
+                                .anyMatch(peer -> nowNanos - peerNanos.getOrDefault(peer, ask.nanos) < patienceNanos));
     }
 
     private Map<String, Long> shardsByPeer(long shards) {
@@ -174,7 +233,7 @@ final class BatchGaps {
             Step step = backlog.step(number);
             for (WriterRun run : (step == null ? Step.getDefaultInstance() : step).getWritersList()) {
                 for (long each = run.getAfter() + 1; each <= run.getThrough(); each++) {
-                    long lacking = shards & ~backlog.heldShards(run.getWriter(), each);
+                    long lacking = lacking(run.getWriter(), each, shards);
                     if (lacking != 0) {
                         missing.put(new BatchName(run.getWriter(), each), lacking);
                     }
@@ -182,5 +241,9 @@ final class BatchGaps {
             }
         });
         return missing;
+    }
+
+    private long lacking(long writer, long number, long shards) {
+        return shards & ~backlog.heldShards(writer, number);
     }
 }

@@ -5,8 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.wire.BatchProbe;
+import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriteBatches;
@@ -21,6 +25,7 @@ final class BatchIntake {
     private static final long GATHER_NANOS = MILLISECONDS.toNanos(2);
 
     private static final long MOST_WAITING_BYTES = 32 << 20;
+    private static final int MOST_PROBED = 1024;
 
     /** While the node is short, the backlog is full at this part of its size. */
     private static final int PARTS_WHILE_SHORT = 4;
@@ -28,6 +33,7 @@ final class BatchIntake {
     private final Env env;
     private final StepBacklog backlog;
     private final SharedLog log;
+    private final Hedges hedges;
     private final long mostBytes;
 
     /** When each gateway that is sending has said that its next batch will come. */
@@ -37,7 +43,8 @@ final class BatchIntake {
     private long chargedBytes;
     private boolean hasTurnedAway;
 
-    BatchIntake(Env env, StepBacklog backlog, SharedLog log, long mostBytes) {
+    BatchIntake(Env env, StepBacklog backlog, SharedLog log, Hedges hedges, long mostBytes) {
+        this.hedges = hedges;
         this.env = env;
         this.backlog = backlog;
         this.log = log;
@@ -81,10 +88,11 @@ final class BatchIntake {
             }
             boolean decided =
                     StepBacklog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
-            boolean hasRoom = decided
-                    ? !isStalled()
-                    : !isFull() && log.waitingBytes() <= Math.min(MOST_WAITING_BYTES, mostBytes / 2);
-            StoredBatch batch = hasRoom ? backlog.add(part) : null;
+            if (decided ? isStalled() : !hasRoom()) {
+                continue;
+            }
+            StoredBatch batch = backlog.add(part);
+            hedges.onBatch(part.getSerializedSize(), batch != null);
             if (batch == null) {
                 continue;
             }
@@ -99,6 +107,40 @@ final class BatchIntake {
                 log.want();
             }
         }
+        if (direct && !wantsMore()) {
+            answer(from, BatchReceipt.newBuilder());
+        }
+    }
+
+    void onProbe(Address from, BatchProbe probe) {
+        var receipt = BatchReceipt.newBuilder().setProbe(probe.getNumber()).setWriter(probe.getWriter());
+        for (int i = 0; i < Math.min(MOST_PROBED, probe.getCount()); i++) {
+            long number = probe.getFirst() + i;
+            StoredBatch batch = backlog.batch(probe.getWriter(), number);
+            if (!probe.getUnsentList().contains(number)
+                    && (batch == null || (probe.getShards() & ~batch.shards) != 0)) {
+                receipt.addLacks(number);
+            }
+        }
+        answer(from, receipt);
+    }
+
+    private void answer(Address gateway, BatchReceipt.Builder receipt) {
+        var message = LedgerMessage.newBuilder().setReceipt(receipt.setFull(!wantsMore()));
+        env.send(gateway, Envelope.newBuilder().setLedger(message).build(), Traffic.URGENT);
+    }
+
+    private boolean hasRoom() {
+        return !isFull() && log.waitingBytes() <= mostWaitingBytes();
+    }
+
+    /** The other half of the disk's queue is for what is on its way. */
+    private boolean wantsMore() {
+        return !isFull() && log.waitingBytes() <= mostWaitingBytes() / 2;
+    }
+
+    private long mostWaitingBytes() {
+        return Math.min(MOST_WAITING_BYTES, mostBytes / 2);
     }
 
     /** The node neither stores it nor vouches for it. If others commit it, this node's copies stop before its step. */

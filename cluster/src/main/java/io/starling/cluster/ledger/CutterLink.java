@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopiesAt;
 import io.starling.cluster.wire.CutMessage;
@@ -79,6 +80,6 @@ final class CutterLink {
                 .setCluster(cluster)
                 .setIncarnation(env.incarnation())
                 .setHoldings(holdings);
-        env.send(cutter, Envelope.newBuilder().setCuts(message).build());
+        env.send(cutter, Envelope.newBuilder().setCuts(message).build(), Traffic.URGENT);
     }
 }

@@ -3,6 +3,7 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriterRun;
 import java.util.List;
 
@@ -22,6 +23,8 @@ final class Laggards {
 
     private final ShardCopies copies;
     private final StepBacklog backlog;
+    private long unweighedBytes;
+    private long unweighedEntries;
 
     Laggards(ShardCopies copies, StepBacklog backlog) {
         this.copies = copies;
@@ -33,7 +36,7 @@ final class Laggards {
     }
 
     void tick() {
-        long[] lacking = lackingBatches();
+        weigh();
         for (ShardCopy copy : copies) {
             boolean moves = copy.step != copy.seenStep
                     || copy.step >= backlog.head().getNumber()
@@ -42,9 +45,31 @@ final class Laggards {
             copy.idleTicks = moves ? 0 : copy.idleTicks + 1;
             boolean forgotten = copy.step < backlog.head().getKept()
                     && (isStuck(copy) || (copy.step == 0 && backlog.step(1) == null));
-            boolean dearer = (double) lacking[copy.shard] * backlog.usualEntryBytes()
+            if (copy.step < backlog.stored() && (forgotten || copy.idleTicks > HOPELESS_TICKS)) {
+                copy.strand();
+            }
+        }
+    }
+
+    /** What a peer sends shows how large the missed batches are, and on a wide link much of it comes within one tick. */
+    void onPulled(WriteBatch part) {
+        unweighedBytes += part.getSerializedSize();
+        unweighedEntries += part.getEntriesCount();
+        if (unweighedBytes > Mail.ENOUGH_BYTES) {
+            weigh();
+        }
+    }
+
+    private void weigh() {
+        double entryBytes =
+                Math.max(backlog.usualEntryBytes(), (double) unweighedBytes / Math.max(1, unweighedEntries));
+        unweighedBytes = 0;
+        unweighedEntries = 0;
+        long[] lacking = lackingBatches();
+        for (ShardCopy copy : copies) {
+            boolean dearer = (double) lacking[copy.shard] * entryBytes
                     > copy.table.bytes() / TABLE_PER_IMAGE + IMAGE_OVERHEAD_BYTES;
-            if (copy.step < backlog.stored() && (forgotten || dearer || copy.idleTicks > HOPELESS_TICKS)) {
+            if (copy.step < backlog.stored() && dearer) {
                 copy.strand();
             }
         }

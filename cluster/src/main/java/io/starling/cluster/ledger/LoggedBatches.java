@@ -20,8 +20,8 @@ import java.util.function.Consumer;
  * make every other node's heap grow at once.
  */
 final class LoggedBatches {
-    /** A peer that gets no answer asks again. */
-    private static final int MOST_READS = 2;
+    /** A peer that gets nothing asks again. */
+    private static final int MOST_READS = 16;
 
     private static final int MOST_READ_BYTES = 8 << 20;
 
@@ -78,6 +78,7 @@ final class LoggedBatches {
             }
         }
         if (places.isEmpty() || reads >= MOST_READS) {
+            then.accept(List.of());
             return;
         }
         reads++;

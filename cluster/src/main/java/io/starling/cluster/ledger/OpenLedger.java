@@ -81,14 +81,15 @@ final class OpenLedger {
         backlog = recovery.backlog;
         logged = new LoggedBatches(env, lane, recovery.logged);
         log = new SharedLog(env, copies, recovery.segments, logged, this::onSync);
-        intake = new BatchIntake(env, backlog, log, mostBacklogBytes);
+        var hedges = new Hedges();
+        intake = new BatchIntake(env, backlog, log, hedges, mostBacklogBytes);
         detours = new Detours(env);
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
         checks = new CopyChecks(env, copies, this::replace);
         fences = new FenceService(env, lane, fenceStore, copies, backlog);
         stepper = new Stepper(env, copies, backlog, watcher, reads, checks, fences);
-        gaps = new BatchGaps(env, copies, backlog, logged);
+        gaps = new BatchGaps(env, copies, backlog, logged, hedges);
         parking = new Parking(copies, backlog, log, logged, mostBacklogBytes / PARTS_BEFORE_PARKING, stepper::onNews);
         laggards = new Laggards(copies, backlog);
         checkpoints = new Checkpoints(env, lane, copies, backlog, log, fenceStore);
@@ -108,9 +109,14 @@ final class OpenLedger {
             case BATCHES -> {
                 detours.onBatches(from, message.getBatches());
                 intake.onBatches(from, envelope);
+                gaps.onBatches(from, message.getBatches());
+                if (from.slot() == Address.LEDGER) {
+                    message.getBatches().getBatchesList().forEach(laggards::onPulled);
+                }
                 stepper.onNews();
                 keepLeftovers();
             }
+            case PROBE -> intake.onProbe(from, message.getProbe());
             case WANTED -> gaps.onWanted(from, message.getWanted());
             case IMAGE_ASK -> imageServer.onAsk(from, message.getImageAsk());
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());

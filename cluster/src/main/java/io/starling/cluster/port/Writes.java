@@ -12,6 +12,7 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ public final class Writes {
     private Copies copies = Copies.NONE;
     private Stamp stamp = Stamp.NONE;
     private boolean wantsTime;
+    private long heldNanos;
 
     /** Only a packed request has one. Its run lies in the range that follows. */
     private @Nullable Legend legend;
@@ -75,6 +77,9 @@ public final class Writes {
                 legend = Legend.read(in, WriteRows.COLUMNS);
                 runStart = in.position();
                 runEnd = field.end();
+            } else if (field.number() == WriteRequest.HELD_MS_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                heldNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong((int) field.value()));
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
@@ -149,6 +154,11 @@ public final class Writes {
     /** Whether its reply should give the clock for stamps. */
     public boolean wantsTime() {
         return wantsTime;
+    }
+
+    /** How long its sender has held it back for want of credit, or the oldest write that it still holds if this has none. */
+    public long heldNanos() {
+        return heldNanos;
     }
 
     public int count() {

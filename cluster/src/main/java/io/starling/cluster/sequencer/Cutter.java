@@ -1,7 +1,6 @@
 package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.cuts.Lease;
@@ -9,6 +8,7 @@ import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.sources.Watermarks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -80,7 +80,7 @@ final class Cutter {
         this.meters = meters;
         clock = new SnapshotClock(state);
         disks = new LedgerDisks(state);
-        logs = new GatewayLogs(state, disks, env.random());
+        logs = new GatewayLogs(state, disks, env.random(), env.nanos());
         downtime = new DowntimeJudge(state, logs);
         watermarks = new Watermarks(state);
         timetable = new Timetable(env.nanos());
@@ -134,7 +134,7 @@ final class Cutter {
     void onApplied(StateEntry entry) {
         if (entry.hasReconfiguration()) {
             disks.onReconfigured();
-            logs.onReconfigured();
+            logs.onReconfigured(env.nanos());
         }
         disks.onCommitted();
         logs.onCommitted();
@@ -195,7 +195,7 @@ final class Cutter {
         }
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
         long snapshot = clock.plan(commit, nowNanos);
-        logs.plan(commit, snapshot, NANOSECONDS.toMicros(advice.getRoundNanos()), nowNanos);
+        logs.plan(commit, snapshot, audit.debtors(), advice.getRoundNanos(), nowNanos);
         downtime.plan(commit, snapshot);
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
@@ -237,7 +237,7 @@ final class Cutter {
                 .setRefusing(audit.isAnyUnpaid())
                 .setDoubtNanos(logs.doubtNanos())
                 .setNewCutter(now - firstPublishedNanos < NEW_NANOS)
-                .setAbsorbed(Math.min(disks.appliedSnapshot(), state.snapshot() - advice.getHostLagMicros()))
+                .setAbsorbed(state.snapshot() - Math.max(disks.lagMicros(), advice.getHostLagMicros()))
                 .setRoundNanos(timetable.roundNanos())
                 .setCutterNanos(now)
                 .setClockGapMicros(state.commit().getClockGapMicros())
@@ -258,9 +258,9 @@ final class Cutter {
             }
             var message =
                     CutMessage.newBuilder().setIncarnation(gateway.getPeer().getIncarnation());
-            env.send(new Address(node, Address.WRITES), wrap(message.setNotice(notice)));
+            env.send(new Address(node, Address.WRITES), wrap(message.setNotice(notice)), Traffic.URGENT);
         }
-        logs.onPublished(now);
+        logs.onPublished();
         manager.onPublished(now - publishedNanos);
         publishedNanos = now;
         committedAny = true;
@@ -268,7 +268,9 @@ final class Cutter {
 
     private void sendStep() {
         Envelope step = stepsFrom(state.number());
-        state.configuration().keepers().forEach(node -> env.send(new Address(node, Address.LEDGER), step));
+        state.configuration()
+                .keepers()
+                .forEach(node -> env.send(new Address(node, Address.LEDGER), step, Traffic.URGENT));
     }
 
     private Envelope stepsFrom(long first) {

@@ -1,6 +1,6 @@
 package io.starling.cluster.sequencer;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.WriterRecord;
@@ -10,8 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What the cutter has heard from one gateway's process. */
 final class Gateway {
+    /** One whose log has grown this lately shows what the ledger can do. */
+    private static final long WRITING_NANOS = MILLISECONDS.toNanos(100);
+
     final long incarnation;
-    final AnswerTimes answers = new AnswerTimes();
+
+    /** The newest snapshot that it has heard of, and the newest by which it had sent no live write that is not durable. */
+    final Progress hearing;
+
+    final Progress storing;
 
     /** The beats whose batches are not all committed yet: the newest one for each length of the log. */
     private final ArrayDeque<Heard> uncommitted = new ArrayDeque<>();
@@ -21,20 +28,19 @@ final class Gateway {
     private long settled;
 
     private boolean awaitsBarrier;
-    /** The cuts that it has been sent since it last showed that it had heard a new one, and when the first was. */
+    /** The cuts that it has been sent since it last showed that it had heard a new one. */
     private int unanswered;
 
-    private long unansweredNanos;
+    private long grewNanos;
 
-    /** The cuts in a row that have committed other gateways' batches, and none of those that it had sent. */
-    private int passedOver;
+    /** @param firstHeard what the first beat for that length had heard of */
+    private record Heard(Beat beat, long nanos, long firstHeard) {}
 
-    /** How long it may take to answer a cut. */
-    private long toleratedNanos = Long.MAX_VALUE;
-
-    private record Heard(Beat beat, long nanos) {}
-
-    Gateway(long incarnation) {
+    /** A new leader has heard no beat, but no gateway with a log was behind what is settled. */
+    Gateway(long incarnation, long settled, long nowNanos) {
+        hearing = new Progress(settled, nowNanos);
+        storing = new Progress(settled, nowNanos);
+        grewNanos = nowNanos - WRITING_NANOS;
         this.incarnation = incarnation;
     }
 
@@ -45,16 +51,15 @@ final class Gateway {
     }
 
     void onBeat(Beat beat, long nowNanos) {
-        answers.onHeard(beat.getHeard(), nowNanos);
+        hearing.reach(beat.getHeard(), nowNanos);
         if (newest == null || beat.getHeard() > newest.beat.getHeard()) {
             unanswered = 0;
         }
         awaitsBarrier |= beat.getBarrier();
-        newest = new Heard(beat, nowNanos);
         Heard last = uncommitted.peekLast();
-        if (last != null && last.beat.getWriter() == beat.getWriter() && last.beat.getSent() == beat.getSent()) {
-            uncommitted.removeLast();
-        }
+        boolean sameLength =
+                last != null && last.beat.getWriter() == beat.getWriter() && last.beat.getSent() == beat.getSent();
+        newest = new Heard(beat, nowNanos, sameLength ? uncommitted.removeLast().firstHeard : beat.getHeard());
         uncommitted.addLast(newest);
     }
 
@@ -65,7 +70,6 @@ final class Gateway {
     void onCommitted(@Nullable WriterRecord log) {
         if (log == null || log.getSealed()) {
             uncommitted.clear();
-            passedOver = 0;
         } else {
             settled = settledAt(log.getId(), log.getLength());
             uncommitted.removeIf(
@@ -73,48 +77,39 @@ final class Gateway {
         }
     }
 
-    void onPublished(long snapshot, long nowNanos) {
-        unansweredNanos = unanswered++ == 0 ? nowNanos : unansweredNanos;
-        answers.onPublished(snapshot, nowNanos);
+    void onPublished() {
+        unanswered++;
     }
 
-    void tolerate(long answerNanos) {
-        toleratedNanos = answerNanos;
-    }
-
-    /** Whether it is too far behind the cuts now, even if it moves. */
-    boolean trails(long nowNanos) {
-        return answers.presentNanos(nowNanos) > toleratedNanos;
-    }
-
-    boolean keepsTrailing() {
-        return answers.lastingNanos() > toleratedNanos;
-    }
-
-    /** Whether it has left this many cuts unanswered, for this long. */
-    boolean hasIgnored(int cuts, long forNanos, long nowNanos) {
-        return unanswered >= cuts && nowNanos - unansweredNanos >= forNanos;
-    }
-
-    /** Follows each proposal, and returns for how many cuts its log has kept a live write waiting while others grew. */
-    int countPassedOver(WriterRecord log, long durable, boolean anyGrows) {
-        boolean stands = durable == log.getLength()
-                && newest != null
-                && newest.beat.getWriter() == log.getId()
-                && lastLive(newest.beat) > durable;
-        passedOver = !stands ? 0 : anyGrows ? passedOver + 1 : passedOver;
-        return passedOver;
-    }
-
-    long allowanceMicros() {
-        return newest == null ? 0 : NANOSECONDS.toMicros(newest.beat.getAllowanceNanos());
+    /**
+     * Comes before each cut. Returns whether the gateway is writing, and so can be compared with others that are.
+     *
+     * @param durable the log's durable length
+     */
+    boolean onDurable(@Nullable WriterRecord log, long durable, long nowNanos) {
+        boolean waits = false;
+        if (log != null && !log.getSealed()) {
+            grewNanos = durable > log.getLength() ? nowNanos : grewNanos;
+            for (Heard heard : uncommitted) {
+                storing.reach(heard.firstHeard, nowNanos);
+                waits = heard.beat.getWriter() == log.getId() && lastLive(heard.beat) > durable;
+                if (waits) {
+                    break;
+                }
+            }
+        }
+        if (!waits && newest != null) {
+            storing.reach(newest.beat.getHeard(), nowNanos);
+            storing.excuse(nowNanos);
+        }
+        return waits || nowNanos - grewNanos < WRITING_NANOS;
     }
 
     /** Only a gateway that follows the cuts gets one, or it would be sealed again at once. */
-    boolean wantsNewLog(@Nullable WriterRecord log, long nowNanos) {
+    boolean wantsNewLog(@Nullable WriterRecord log) {
         return newest != null
                 && unanswered <= 1
-                && !trails(nowNanos)
+                && !hearing.trails()
                 && (log == null || log.getId() == newest.beat.getEnded());
     }
 
@@ -144,15 +139,13 @@ final class Gateway {
         if (newest == null) {
             return grown ? OptionalLong.of(nowNanos) : OptionalLong.empty();
         } else if (firstBeyond(log, durable) == null) {
-            return grown || awaitsBarrier || wantsNewLog(log, nowNanos)
-                    ? OptionalLong.of(newest.nanos)
-                    : OptionalLong.empty();
+            return grown || awaitsBarrier || wantsNewLog(log) ? OptionalLong.of(newest.nanos) : OptionalLong.empty();
         }
         long arrivedNanos = uncommitted.getFirst().nanos;
         for (Heard heard : uncommitted) {
             arrivedNanos = heard.beat.getSent() <= durable ? heard.nanos : arrivedNanos;
         }
-        return grown || wantsNewLog(log, nowNanos) ? OptionalLong.of(arrivedNanos) : OptionalLong.empty();
+        return grown || wantsNewLog(log) ? OptionalLong.of(arrivedNanos) : OptionalLong.empty();
     }
 
     /**

@@ -1,7 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -10,6 +8,7 @@ import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,36 +22,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Opens, advances and seals the gateways' logs, and proves from their beats up to when all writes are settled.
  *
- * <p>The proof waits for every open log. A gateway that stops following the cuts or trails the others, or whose batches
- * alone do not reach the disks, has its log sealed. The next one that it opens takes no live write from before that
+ * <p>The proof waits for every open log. A gateway that {@linkplain Progress trails} the others, in hearing the cuts
+ * or in getting its batches stored, has its log sealed. The next one that it opens takes no live write from before that
  * moment. So nobody waits long for it, and a false alarm costs only its own writes of that moment.
  */
 final class GatewayLogs {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayLogs.class);
-
-    /** With the usual time between cuts and the way to a subscriber, this must leave room within 500 ms. */
-    private static final long PATIENCE_MICROS = 200_000;
-    /** A gateway's silence counts only if it has had this many cuts to answer, for this long. */
-    private static final int LEAST_CUTS = 2;
-
-    private static final long LEAST_NANOS = MILLISECONDS.toNanos(50);
-
-    /** A gateway that answers so much later than most would alone bring all results close to being stale. */
-    private static final long TRAILING_NANOS = MILLISECONDS.toNanos(300);
 
     private final ClusterState state;
     private final LedgerDisks disks;
     private final RandomGenerator random;
     private final Map<String, Gateway> gateways = new HashMap<>();
 
-    GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random) {
+    GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random, long nowNanos) {
         this.state = state;
         this.disks = disks;
         this.random = random;
-        onReconfigured();
+        onReconfigured(nowNanos);
     }
 
-    void onReconfigured() {
+    void onReconfigured(long nowNanos) {
         Map<String, Gateway> before = new HashMap<>(gateways);
         gateways.clear();
         for (NodeRecord node : state.configuration().gateways()) {
@@ -60,7 +49,9 @@ final class GatewayLogs {
             long incarnation = node.getPeer().getIncarnation();
             gateways.put(
                     Configuration.name(node),
-                    known != null && known.incarnation == incarnation ? known : new Gateway(incarnation));
+                    known != null && known.incarnation == incarnation
+                            ? known
+                            : new Gateway(incarnation, state.commit().getSettled(), nowNanos));
         }
     }
 
@@ -73,14 +64,14 @@ final class GatewayLogs {
     }
 
     /** A cut has been sent to every gateway. */
-    void onPublished(long nowNanos) {
-        gateways.values().forEach(gateway -> gateway.onPublished(state.snapshot(), nowNanos));
+    void onPublished() {
+        gateways.values().forEach(Gateway::onPublished);
     }
 
     /** Whether it gets no log for as long as it stays so late. */
     boolean keepsTrailing(String node) {
         Gateway gateway = gateways.get(node);
-        return gateway != null && gateway.keepsTrailing();
+        return gateway != null && gateway.hearing.keepsTrailing();
     }
 
     /** If a cut now would commit a batch, open a log or pass a barrier: when the newest beat that it serves arrived. */
@@ -88,8 +79,7 @@ final class GatewayLogs {
         OptionalLong newest = OptionalLong.empty();
         for (Map.Entry<String, Gateway> gateway : gateways.entrySet()) {
             WriterRecord log = logOf(gateway.getKey());
-            long durable = log == null || log.getSealed() ? 0 : disks.durableLength(log.getId(), log.getLength());
-            OptionalLong own = gateway.getValue().readyNanos(log, durable, nowNanos);
+            OptionalLong own = gateway.getValue().readyNanos(log, durableLength(log), nowNanos);
             if (own.isPresent() && (newest.isEmpty() || own.getAsLong() - newest.getAsLong() > 0)) {
                 newest = own;
             }
@@ -111,11 +101,11 @@ final class GatewayLogs {
         return true;
     }
 
-    /** Whether an open log and the newest beat of its gateway pass the test. */
+    /** Whether an open log and the newest beat of its gateway, which must follow the cuts, pass the test. */
     boolean anyOpen(BiPredicate<WriterRecord, Beat> test) {
         for (WriterRecord log : state.commit().getWritersList()) {
             Gateway gateway = gateways.get(log.getNode());
-            Beat beat = gateway == null || log.getSealed() ? null : gateway.beat();
+            Beat beat = gateway == null || log.getSealed() || gateway.hearing.isLate() ? null : gateway.beat();
             if (beat != null && test.test(log, beat)) {
                 return true;
             }
@@ -179,14 +169,14 @@ final class GatewayLogs {
         return null;
     }
 
-    /** Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission. */
-    void plan(Commit.Builder commit, long snapshot, long roundMicros, long nowNanos) {
-        compareAnswers(nowNanos);
+    /**
+     * Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission.
+     *
+     * @param debtors the nodes that make results stale. A seal would keep nothing fresh beside another one.
+     */
+    void plan(Commit.Builder commit, long snapshot, List<String> debtors, long roundNanos, long nowNanos) {
+        compare(snapshot, roundNanos, nowNanos);
         long settled = state.snapshot();
-        boolean anyGrows = false;
-        for (WriterRecord log : state.commit().getWritersList()) {
-            anyGrows |= !log.getSealed() && disks.durableLength(log.getId(), log.getLength()) > log.getLength();
-        }
         for (NodeRecord member : state.configuration().gateways()) {
             String node = Configuration.name(member);
             Gateway gateway = gateways.get(node);
@@ -194,7 +184,7 @@ final class GatewayLogs {
             if (gateway == null) {
                 continue;
             }
-            if (gateway.wantsNewLog(log, nowNanos)) {
+            if (gateway.wantsNewLog(log)) {
                 commit.addWritersBuilder()
                         .setId(random.nextLong() | 1)
                         .setNode(node)
@@ -204,14 +194,12 @@ final class GatewayLogs {
                 long length = mayGrow(log, gateway, snapshot)
                         ? disks.durableLength(log.getId(), log.getLength())
                         : log.getLength();
-                boolean silent = gateway.trails(nowNanos) || isSilent(gateway, snapshot - 2 * roundMicros, nowNanos);
-                if (silent
-                        || gateway.countPassedOver(log, length, anyGrows) * roundMicros
-                                > PATIENCE_MICROS + gateway.allowanceMicros()) {
+                if ((gateway.hearing.trails() || gateway.storing.trails())
+                        && debtors.stream().allMatch(node::equals)) {
                     LOG.info(
                             "Sealing the log of {}, which does not {}",
                             node,
-                            silent ? "follow the cuts" : "reach the ledger");
+                            gateway.hearing.trails() ? "follow the cuts" : "reach the ledger");
                     commit.addWriters(log.toBuilder().setSealed(true));
                 } else {
                     commit.addWriters(log.toBuilder().setLength(length));
@@ -238,14 +226,26 @@ final class GatewayLogs {
         gateways.forEach((node, gateway) -> gateway.onCommitted(logOf(node)));
     }
 
-    /** Where half are late, the fault is the leader's or everybody's, and sealing would only refuse more writes. */
-    private void compareAnswers(long nowNanos) {
-        long[] answerNanos = gateways.values().stream()
-                .mapToLong(gateway -> gateway.answers.presentNanos(nowNanos))
-                .sorted()
-                .toArray();
-        gateways.values()
-                .forEach(gateway -> gateway.tolerate(TRAILING_NANOS + 2 * answerNanos[answerNanos.length / 2]));
+    private void compare(long snapshot, long roundNanos, long nowNanos) {
+        List<Progress> hearing = new ArrayList<>();
+        List<Progress> storing = new ArrayList<>();
+        gateways.forEach((node, gateway) -> {
+            hearing.add(gateway.hearing);
+            WriterRecord log = logOf(node);
+            if (gateway.onDurable(log, durableLength(log), nowNanos)) {
+                storing.add(gateway.storing);
+            }
+        });
+        if (hearing.size() == 1) {
+            hearing.add(new Progress(state.snapshot(), nowNanos)); // The cutter itself.
+        }
+        Progress.compare(hearing, snapshot, roundNanos, nowNanos);
+        Progress.compare(storing, snapshot, roundNanos, nowNanos);
+    }
+
+    /** It is 0 unless the log is open. */
+    private long durableLength(@Nullable WriterRecord log) {
+        return log == null || log.getSealed() ? 0 : disks.durableLength(log.getId(), log.getLength());
     }
 
     /**
@@ -256,12 +256,5 @@ final class GatewayLogs {
         return snapshot
                 <= Snapshots.lastForBatch(
                         Math.max(gateway.heardWith(log), state.commit().getSettled()));
-    }
-
-    /** A new leader has heard no beat, but the gateway was no further than the others were told. */
-    private boolean isSilent(Gateway gateway, long snapshot, long nowNanos) {
-        Beat beat = gateway.beat();
-        long heard = Math.max(beat == null ? 0 : beat.getHeard(), state.commit().getSettled());
-        return snapshot - heard > PATIENCE_MICROS && gateway.hasIgnored(LEAST_CUTS, LEAST_NANOS, nowNanos);
     }
 }

@@ -8,7 +8,6 @@ import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.Holdings;
 import io.starling.cluster.wire.Step;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +31,9 @@ final class LedgerDisks {
         boolean reported;
         long incarnation;
         Holdings holdings = Holdings.getDefaultInstance();
+
+        /** How far its copies were behind the cuts when it last reported. */
+        long lagMicros;
 
         /** The shards that the node has of whatever was last asked about. */
         long shards;
@@ -81,6 +83,8 @@ final class LedgerDisks {
         disk.reported = true;
         disk.incarnation = incarnation;
         disk.holdings = holdings;
+        var later = state.stepsFrom(holdings.getApplied() + 1).iterator();
+        disk.lagMicros = later.hasNext() ? state.snapshot() - later.next().getSnapshot() : 0;
     }
 
     /** How far a gateway's log is durable in every shard, given that it is up to {@code length}. */
@@ -131,19 +135,21 @@ final class LedgerDisks {
         return Math.max(step, before);
     }
 
-    /** A snapshot that most ledger nodes have applied. */
-    long appliedSnapshot() {
-        long[] applied = new long[byNode.size()];
-        int count = 0;
-        for (Disk disk : byNode.values()) {
-            if (disk.reported) {
-                applied[count++] = disk.holdings.getApplied();
+    /** How far the quicker two copies of any shard are behind with applying. */
+    long lagMicros() {
+        for (long lag : byNode.values().stream()
+                .mapToLong(disk -> disk.lagMicros)
+                .distinct()
+                .sorted()
+                .toArray()) {
+            for (Disk disk : byNode.values()) {
+                disk.shards = disk.lagMicros <= lag ? Masks.ALL : 0;
+            }
+            if (isDurable()) {
+                return lag;
             }
         }
-        Arrays.sort(applied, 0, count);
-        var later = state.stepsFrom((count == 0 ? state.number() : applied[count / 2]) + 1)
-                .iterator();
-        return later.hasNext() ? later.next().getSnapshot() - 1 : state.snapshot();
+        return 0;
     }
 
     /** Whether, by each disk's {@code shards}, every shard has a pair. */

@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.wire.Beat;
@@ -125,7 +126,7 @@ final class Beats {
                     .setCluster(cluster)
                     .setIncarnation(env.incarnation())
                     .setBeat(beat);
-            env.send(cutter, Envelope.newBuilder().setCuts(message).build());
+            env.send(cutter, Envelope.newBuilder().setCuts(message).build(), Traffic.URGENT);
         }
         rhythm.onBeat(beat.getContinues());
         intake.expectBeat(rhythm.nextRoundNanos());

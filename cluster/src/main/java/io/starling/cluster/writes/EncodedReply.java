@@ -26,8 +26,8 @@ public final class EncodedReply {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int MOST_HEADER_BYTES = 6;
 
-    /** Room for the request's number and the time, which is all that a usual reply has besides. */
-    private static final int USUAL_REST_BYTES = 20;
+    /** Room for the request's number, the time and the credit, which is all that a usual reply has besides. */
+    private static final int USUAL_REST_BYTES = 24;
 
     private final int count;
     private final boolean brief;
@@ -41,6 +41,7 @@ public final class EncodedReply {
     // What every write has, until the lists are laid out.
     private int commonOutcome;
     private long commonSnapshot;
+    private boolean anySet;
 
     private byte @Nullable [] lists;
     private int outcomesAt;
@@ -86,6 +87,21 @@ public final class EncodedReply {
         lists = null;
     }
 
+    /** For one piece after another. Returns false, and changes nothing, if any write has had another outcome. */
+    boolean trySetAll(int outcome, long snapshot) {
+        boolean alike = lists == null && (!anySet || (outcome == commonOutcome && snapshot == commonSnapshot));
+        if (alike) {
+            anySet = true;
+            setAll(outcome, snapshot);
+        }
+        return alike;
+    }
+
+    EncodedReply granting(long creditNanos) {
+        rest.setCreditMs((int) (creditNanos / 1_000_000));
+        return this;
+    }
+
     /** Every outcome's number takes one byte. */
     void set(int index, int outcome, long snapshot) {
         byte[] bytes = lists();
@@ -103,7 +119,7 @@ public final class EncodedReply {
 
     /** This node's copy of the writes applies at no later snapshot. */
     void setUntil(long snapshot) {
-        rest.setUntil(snapshot);
+        rest.setUntil(Math.max(rest.getUntil(), snapshot));
     }
 
     ByteString finish() {

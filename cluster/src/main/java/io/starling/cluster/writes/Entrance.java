@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.wire.CutNotice;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -13,9 +16,9 @@ import java.util.function.DoubleConsumer;
 import java.util.function.LongSupplier;
 
 /** Where a request begins and ends. On its caller's thread, it is either refused, or packed and queued for the actor. */
-final class Entrance implements PackedRequest.Listener {
+final class Entrance implements Piece.Listener {
     private static final int UNAVAILABLE_RETRY_MS = 250;
-    private static final String OVERLOADED = "The cluster is overloaded. Send the writes again after the delay.";
+    static final String OVERLOADED = "The cluster is overloaded. Send the writes again after the delay.";
     private static final String PAST_DEADLINE =
             "The writes came after the deadline that their sender gave. Send them again, with a later one.";
 
@@ -24,6 +27,7 @@ final class Entrance implements PackedRequest.Listener {
     private final Packers packers;
     private final RequestQueue queue;
     private final MissingWrites missing;
+    private final Credit credit;
     private final Admission admission;
     private final StampClock clock = new StampClock();
     private final LongSupplier stampTime = this::stampTime;
@@ -35,84 +39,97 @@ final class Entrance implements PackedRequest.Listener {
     private final DoubleConsumer ackSeconds;
     private final DoubleConsumer openRows;
 
-    Entrance(Env env, Lease lease, Packers packers, RequestQueue queue, MissingWrites missing) {
+    Entrance(Env env, Lease lease, Packers packers, RequestQueue queue, MissingWrites missing, Credit credit) {
+        this.credit = credit;
         this.env = env;
         this.lease = lease;
         this.packers = packers;
         this.queue = queue;
         this.missing = missing;
-        admission = new Admission(env.room(), env.nanos());
+        admission = new Admission(env.room());
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");
         refused = env.meters().counter("writes_refused_total", "Writes refused at the door.");
         failed = env.meters().counter("writes_failed_total", "Writes that were let in, but ended refused or unknown.");
         ackSeconds = env.meters().histogram("write_ack_seconds", "Time from a request's arrival to its reply.");
-        openRows = env.meters().gauge("writes_open", "Writes that wait for their outcome, or for late regions.");
+        openRows = env.meters().gauge("writes_open", "Writes that wait for their outcome.");
     }
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
         int count = request.count();
-        if (count == 0) {
-            reply.accept(new EncodedReply(request, stampTime).finish());
-            return;
-        }
         long now = env.nanos();
-        offered.add(count);
         long ageNanos = clock.ageNanos(request.stamp(), now);
         long sentNanos = now - ageNanos;
+        boolean heldByCluster = credit.wasSlowSince(sentNanos - Math.min(request.heldNanos(), Stamp.LATE_NANOS));
+        long readyNanos = heldByCluster ? sentNanos - request.heldNanos() : sentNanos;
+        if (readyNanos != sentNanos && arrival.isAwaited()) {
+            missing.onHeldBack(readyNanos, now);
+        }
+        if (count == 0) {
+            reply.accept(newReply(request).finish());
+            return;
+        }
+        offered.add(count);
         Optional<String> outage = lease.refusal(now);
         Optional<String> refusal = outage.or(arrival::refusal);
         boolean givenUp = request.stamp().isGivenUp(ageNanos);
-        if (refusal.isEmpty() && !givenUp && admission.admit(count, arrival.kind() == Arrival.Kind.LIVE)) {
-            letIn(request, arrival, sentNanos, now, reply);
+        if (refusal.isEmpty() && !givenUp && admission.hasRoom(arrival.kind() == Arrival.Kind.LIVE)) {
+            letIn(request, new Request(arrival, readyNanos, sentNanos, now, newReply(request), reply));
             return;
         }
         refused.accept(count);
         if (arrival.isAwaited()) {
             // Other refusals may follow a pause of this node, after which even a new request seems as old as the pause.
             boolean byArrival = ageNanos == 0 && (refusal.isEmpty() || arrival.kind() == Arrival.Kind.DELAYED);
-            missing.onRefused(request, byArrival ? arrival.earliestNanos() : sentNanos, now);
+            missing.onRefused(request, byArrival ? arrival.earliestNanos() : readyNanos, now);
         }
         reply.accept(EncodedReply.refusal(
                 request,
                 stampTime,
                 refusal.orElse(givenUp ? PAST_DEADLINE : OVERLOADED),
-                outage.isPresent() ? UNAVAILABLE_RETRY_MS : PackedRequest.RETRY_AFTER_MS));
+                outage.isPresent() ? UNAVAILABLE_RETRY_MS : Piece.RETRY_AFTER_MS));
     }
 
-    private void letIn(Writes request, Arrival arrival, long sentNanos, long nowNanos, Consumer<ByteString> reply) {
-        var outcomes = new EncodedReply(request, stampTime);
-        SortedRows rows = packers.pack(request, arrival.kind() == Arrival.Kind.LIVE, outcomes);
-        var packed = new PackedRequest(arrival, sentNanos, nowNanos, rows, outcomes, this, reply);
-        admission.onPacked(rows.bytes(), packed.surcharge());
-        if (!packed.isLive()) {
-            admission.addLoad(packed.writes() + packed.surcharge());
+    private EncodedReply newReply(Writes request) {
+        return new EncodedReply(request, stampTime).granting(credit.ofSendersNanos());
+    }
+
+    private void letIn(Writes writes, Request request) {
+        List<Piece> pieces = new ArrayList<>(1);
+        for (SortedRows rows : packers.pack(writes, request.isLive(), Piece.BOUNDS, request.outcomes)) {
+            if (rows.count() == 0) { // None of its writes is valid.
+                answered.accept(rows.writes());
+                packers.recycle(rows, rows.writes());
+            } else {
+                pieces.add(new Piece(request, rows, this));
+            }
         }
-        if (rows.count() == 0) {
-            packed.reply(0); // None of its writes is valid.
-        } else {
-            queue.add(packed);
+        request.expect(pieces.size());
+        pieces.forEach(piece -> admission.charge(piece.rows.writes(), piece.memoryBytes));
+        if (!pieces.isEmpty()) {
+            queue.add(pieces);
         }
     }
 
     @Override
-    public void onAnswered(PackedRequest request, long snapshot) {
+    public void onAnswered(Piece piece, long snapshot) {
         long now = env.nanos();
-        admission.onReplied(
-                request.writes() + request.surcharge(), request.rows.bytes(), request.admittedNanos, snapshot);
-        if (!request.isLive()) {
-            admission.removeLoad(request.writes() + request.surcharge());
+        int writes = piece.rows.writes();
+        long tookNanos = now - piece.request.admittedNanos;
+        admission.charge(-writes, -piece.memoryBytes);
+        answered.accept(writes);
+        ackSeconds.accept(tookNanos / 1e9);
+        if (piece.request.isLive()) {
+            credit.onWaited(now - piece.request.arrival.earliestNanos(), now);
         }
-        answered.accept(request.writes());
-        ackSeconds.accept((now - request.admittedNanos) / 1e9);
         if (snapshot != 0) {
-            failed.accept(request.refusedRows());
-            missing.onSettled(request, now);
-        } else if (request.rows.count() > 0) {
-            failed.accept(request.writes());
-            missing.onFailed(request, now);
+            failed.accept(piece.refusedRows());
+            missing.onSettled(piece, now);
+        } else {
+            failed.accept(writes);
+            missing.onFailed(piece, now);
         }
-        packers.recycle(request.rows, request.writes());
+        packers.recycle(piece.rows, writes);
     }
 
     /** The time for senders' stamps, or 0. A node that refuses may be far behind the cuts, and gives none. */
@@ -128,7 +145,6 @@ final class Entrance implements PackedRequest.Listener {
 
     void onNotice(long cluster, CutNotice notice) {
         clock.onCut(cluster, notice.getSnapshot(), env.nanos());
-        admission.onAbsorbed(notice.getAbsorbed(), env.nanos());
-        openRows.accept((double) admission.rows());
+        openRows.accept((double) admission.writes());
     }
 }

@@ -6,55 +6,44 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.Mail;
-import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.BatchOutcome;
+import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Beat;
-import io.starling.cluster.wire.LedgerMessage;
-import io.starling.cluster.wire.WriteBatches;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * This gateway's own log. It numbers its batches and sends each to every copy, and the cuts say how many are committed.
- * A batch never changes, so it may be sent any number of times.
- */
+/** This gateway's own log. It makes numbered batches of what waits, and the cuts say how many are committed. */
 final class GatewayLog {
     private static final int MOST_UNCOMMITTED = 64;
-    private static final long RESEND_NANOS = MILLISECONDS.toNanos(120);
-    private static final long MOST_RESENT_BYTES = 8 << 20;
-    static final long PATIENCE_NANOS = SECONDS.toNanos(3);
+    private static final long PATIENCE_NANOS = SECONDS.toNanos(3);
 
-    /** A request that is not live is held back for no longer, so that it still has time for its answer once it is sent. */
-    private static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(2);
+    /** Without a commit for so long, it asks the ledger nodes what they lack. */
+    private static final long PROBE_NANOS = MILLISECONDS.toNanos(50);
 
     private final Env env;
-    private final ShardMap shardMap;
+    private final CopyLinks links;
     private final SnapshotTimes times;
-    private final LongSupplier followingRoundNanos;
     private final DoubleConsumer gatherSeconds;
     private final BatchEncoder encoder;
-    private final LoadWindow window = new LoadWindow();
-    private final Congestion congestion = new Congestion();
-    private final ArrayDeque<PackedRequest> live = new ArrayDeque<>();
-    private final ArrayDeque<PackedRequest> loads = new ArrayDeque<>();
-    private final ArrayDeque<OpenBatch> open = new ArrayDeque<>();
+    private final Lane live;
+    private final Lane loads;
+    private final List<Lane> lanes;
+    private final ArrayDeque<OpenBatch> unanswered = new ArrayDeque<>();
+    private final ArrayDeque<OpenBatch> uncommitted = new ArrayDeque<>();
 
     /** Null while it waits for the cutter to open a log. */
     private @Nullable WriterRecord log;
 
     private int limit = GrowthLimit.ANY;
 
-    private long committedNanos;
+    private long probedNanos;
     private long ended;
     private long sent;
     /** The last batch of this log with a live write. */
@@ -62,27 +51,40 @@ final class GatewayLog {
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    GatewayLog(
-            Env env, ShardMap shardMap, SnapshotTimes times, BatchEncoder encoder, LongSupplier followingRoundNanos) {
-        this.followingRoundNanos = followingRoundNanos;
+    GatewayLog(Env env, CopyLinks links, SnapshotTimes times, BatchEncoder encoder, Credit credit) {
+        this.encoder = encoder;
+        this.env = env;
+        this.links = links;
+        this.times = times;
         gatherSeconds = env.meters()
                 .histogram("stage_gather_seconds", "Time from a request's arrival until its batch was sent.");
-        this.env = env;
-        this.shardMap = shardMap;
-        this.times = times;
-        this.encoder = encoder;
+        live = new Lane(true, credit);
+        loads = new Lane(false, credit);
+        lanes = List.of(live, loads);
+        probedNanos = env.nanos();
     }
 
     boolean isIdle() {
-        return live.isEmpty() && loads.isEmpty() && open.isEmpty();
+        return !holdsAny() && unanswered.isEmpty() && links.areIdle();
     }
 
-    boolean holdsLoad() {
-        return !loads.isEmpty();
+    /** Whether anything waits for a batch. */
+    boolean holdsAny() {
+        return !live.waiting.isEmpty() || !loads.waiting.isEmpty();
     }
 
-    void add(PackedRequest request) {
-        queueOf(request).addLast(request);
+    /** Whether only a further cut can let that go. */
+    boolean awaitsCut() {
+        return live.awaitsCut() || loads.awaitsCut();
+    }
+
+    void add(Piece piece) {
+        (piece.request.isLive() ? live : loads).waiting.addLast(piece);
+    }
+
+    /** The ledger and the region hosts have got to this snapshot. */
+    void onAbsorbed(long snapshot) {
+        lanes.forEach(lane -> lane.onAbsorbed(snapshot, env.nanos()));
     }
 
     /** Takes the cutter's newest word on this gateway's log. */
@@ -91,22 +93,21 @@ final class GatewayLog {
             return;
         }
         if (log == null || log.getId() != record.getId()) {
+            dropUncommitted();
             sent = 0;
             lastLive = 0;
             floorNanos = times.madeBy(record.getFloor());
-        }
-        if (log == null || log.getId() != record.getId() || log.getLength() < record.getLength()) {
-            committedNanos = env.nanos();
         }
         Invariant.check(
                 record.getLength() <= sent,
                 "The cutter has committed %d batches of this gateway's log, but only %d were sent",
                 record.getLength(),
                 sent);
-        for (OpenBatch batch : open) {
-            if (isUncommitted(batch) && batch.writer.getId() == record.getId() && batch.number <= record.getLength()) {
-                congestion.onCommitted(env.nanos() - batch.madeNanos, env.nanos());
-            }
+        while (!uncommitted.isEmpty() && uncommitted.getFirst().number <= record.getLength()) {
+            OpenBatch batch = uncommitted.removeFirst();
+            batch.committed = true;
+            batch.lane.onCommitted(batch.ticket, times.newest());
+            probedNanos = env.nanos();
         }
         log = record;
         if (record.getSealed()) {
@@ -131,14 +132,11 @@ final class GatewayLog {
     }
 
     void onOutcome(BatchOutcome outcome) {
-        for (Iterator<OpenBatch> all = open.iterator(); all.hasNext(); ) {
+        for (Iterator<OpenBatch> all = unanswered.iterator(); all.hasNext(); ) {
             OpenBatch batch = all.next();
             if (batch.number == outcome.getNumber() && batch.writer.getId() == outcome.getWriter()) {
                 if (batch.onOutcome(outcome)) {
                     all.remove();
-                    if (batch.loadBytes > 0) {
-                        window.onAnswered(batch.loadBytesAhead, env.nanos() - batch.madeNanos);
-                    }
                 }
                 return;
             }
@@ -147,90 +145,73 @@ final class GatewayLog {
 
     /** Sends what waits, as far as it may. Live writes go first. */
     void send() {
-        WriterRecord own = log;
-        long loadBytes = loads.isEmpty()
-                ? 0
-                : open.stream().mapToLong(batch -> batch.loadBytes).sum();
-        while (own != null && mayTake(loadBytes) && sent - own.getLength() < MOST_UNCOMMITTED) {
-            List<PackedRequest> requests = new ArrayList<>();
-            int bytes = 0;
-            while (mayTake(loadBytes) && bytes < Mail.ENOUGH_BYTES) {
-                PackedRequest request = (live.isEmpty() ? loads : live).removeFirst();
-                if (request.isLive() && request.arrival.earliestNanos() - floorNanos < 0) {
-                    request.refuse("The writes waited while this node was out of touch. Send them again.");
-                } else {
-                    requests.add(request);
-                    gatherSeconds.accept((env.nanos() - request.admittedNanos) / 1e9);
-                    bytes += request.rows.bytes();
-                    loadBytes += request.isLive() ? 0 : request.rows.bytes();
+        for (Lane lane : lanes) {
+            while (log != null && lane.maySend() && uncommitted.size() < MOST_UNCOMMITTED && links.haveRoom()) {
+                List<Piece> pieces = lane.take(floorNanos);
+                if (!pieces.isEmpty()) {
+                    post(new OpenBatch(log, ++sent, limit, lane, pieces, encoder, env.nanos()));
                 }
-            }
-            if (!requests.isEmpty()) {
-                var batch = new OpenBatch(own, ++sent, limit, requests, bytes, encoder);
-                batch.madeNanos = env.nanos();
-                batch.loadBytesAhead = loadBytes;
-                open.addLast(batch);
-                lastLive = requests.stream().anyMatch(PackedRequest::isLive) ? sent : lastLive;
-                post(batch);
             }
         }
     }
 
-    /** For a beat without a batch, which the ledger nodes would else wait for before they sync. */
+    private void post(OpenBatch batch) {
+        batch.pieces.forEach(piece -> gatherSeconds.accept((batch.madeNanos() - piece.request.admittedNanos) / 1e9));
+        lastLive = batch.lane.live ? batch.number : lastLive;
+        unanswered.addLast(batch);
+        uncommitted.addLast(batch);
+        links.send(batch);
+    }
+
+    /** For a beat without a batch. */
     void sendNothing(boolean continues) {
-        var message =
-                WriteBatches.newBuilder().setNextInNanos(continues ? followingRoundNanos.getAsLong() - env.nanos() : 0);
-        shardMap.shardsByNode()
-                .keySet()
-                .forEach(node ->
-                        Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message)));
+        links.sendNothing(continues);
     }
 
-    /**
-     * A connection may have broken, or the copies may have moved. But a ledger that is merely slow must not get more work
-     * for it. So but for a move, this waits until commits have stopped, twice as long each time, and sends only the oldest.
-     */
-    void resend(boolean moved) {
+    /** A connection has broken, or the copies have moved. */
+    void probe() {
+        probedNanos = env.nanos();
+        links.probe(List.copyOf(uncommitted));
+    }
+
+    /** A node that was starting or full has dropped batches without a sign. */
+    void probeIfStuck() {
         long now = env.nanos();
-        long bytes = 0;
-        long waitNanos = RESEND_NANOS + allowanceNanos();
-        for (OpenBatch batch : open) {
-            if (isUncommitted(batch) && (moved || bytes < MOST_RESENT_BYTES)) {
-                bytes += batch.bytes;
-                if (moved || Math.min(now - batch.sentNanos, now - committedNanos) > waitNanos << (batch.sends - 1)) {
-                    batch.sends -= moved ? 1 : 0;
-                    post(batch);
-                }
-            }
+        if (now - probedNanos >= PROBE_NANOS
+                && (uncommitted.isEmpty() || now - uncommitted.getFirst().madeNanos() >= PROBE_NANOS)) {
+            probe();
         }
+    }
+
+    void onReceipt(String node, BatchReceipt receipt) {
+        links.onReceipt(node, receipt, List.copyOf(uncommitted));
     }
 
     /** Takes a time before which every live write that reached the machine has been added, or refused. */
     void describe(Beat.Builder beat, long handedNanos) {
         long packedNanos = handedNanos;
-        for (PackedRequest request : live) {
-            if (request.arrival.earliestNanos() - packedNanos < 0) {
-                packedNanos = request.arrival.earliestNanos();
+        for (Piece piece : live.waiting) {
+            if (piece.request.arrival.earliestNanos() - packedNanos < 0) {
+                packedNanos = piece.request.arrival.earliestNanos();
             }
         }
         beat.setWriter(log == null ? 0 : log.getId())
                 .setEnded(ended)
                 .setSent(sent)
-                .setNotLive(live.isEmpty() ? sent - lastLive : 0)
-                .setAllowanceNanos(allowanceNanos())
+                .setNotLive(live.waiting.isEmpty() ? sent - lastLive : 0)
                 .setPacked(times.madeBefore(packedNanos));
     }
 
-    /** Gives at least the live ones among the requests that have had no reply. */
-    void forEachUnanswered(Consumer<PackedRequest> action) {
-        live.forEach(action);
-        open.forEach(batch -> batch.requests.forEach(action));
+    /** Gives the live pieces that have had no answer. */
+    void forEachUnanswered(Consumer<Piece> action) {
+        live.waiting.forEach(action);
+        unanswered.stream().filter(batch -> batch.lane.live).forEach(batch -> batch.pieces.forEach(action));
     }
 
     void expire() {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
         if (log != null) {
-            refuse(loads, LONGEST_HOLD_NANOS, "The load is more than the cluster takes. Send the writes again.");
+            lanes.forEach(lane -> lane.shed(env.nanos()));
         } else {
             turnAwayLive();
         }
@@ -238,8 +219,10 @@ final class GatewayLog {
 
     /** Without a log, a live write waits only while its sender still has the time to retry it elsewhere unnoticed. */
     private void turnAwayLive() {
-        while (!live.isEmpty() && env.nanos() - live.getFirst().admittedNanos >= Debts.GRACE_NANOS / 3) {
-            live.removeFirst().turnAway("The node is out of touch with its cluster's leader. Try another node.");
+        while (live.waitNanos(env.nanos()) >= Debts.GRACE_NANOS / 3) {
+            live.waiting
+                    .removeFirst()
+                    .turnAway("The node is out of touch with its cluster's leader. Try another node.");
         }
     }
 
@@ -247,81 +230,50 @@ final class GatewayLog {
     void fail(long ageNanos, String why) {
         long now = env.nanos();
         boolean givenUp = false;
-        for (Iterator<OpenBatch> all = open.iterator(); all.hasNext(); ) {
+        for (Iterator<OpenBatch> all = unanswered.iterator(); all.hasNext(); ) {
             OpenBatch batch = all.next();
-            if (givenUp || now - batch.admittedNanos >= ageNanos) {
+            if (givenUp || now - batch.admittedNanos() >= ageNanos) {
                 all.remove();
-                if (isUncommitted(batch)) {
+                if (uncommitted.contains(batch)) {
                     givenUp = true;
                     end(); // Nobody would send it again, and no later batch can be committed without it.
                 }
-                if (givenUp) {
-                    congestion.onVoid(batch.bytes, now);
-                }
                 // Its log has committed it or has ended, so no beat will get it more time.
                 long until = Snapshots.lastForBatch(times.newest());
-                batch.requests.forEach(request -> request.giveUp(why, until));
+                batch.pieces.forEach(piece -> piece.giveUp(why, until));
             }
         }
-        refuse(live, ageNanos, why);
-        refuse(loads, ageNanos, why);
-    }
-
-    private void refuse(ArrayDeque<PackedRequest> queue, long ageNanos, String why) {
-        while (!queue.isEmpty() && env.nanos() - queue.getFirst().admittedNanos >= ageNanos) {
-            queue.removeFirst().refuse(why);
-        }
-    }
-
-    private boolean mayTake(long unansweredLoadBytes) {
-        return !live.isEmpty() || (!loads.isEmpty() && !window.isFull(unansweredLoadBytes));
-    }
-
-    private ArrayDeque<PackedRequest> queueOf(PackedRequest request) {
-        return request.isLive() ? live : loads;
-    }
-
-    private long allowanceNanos() {
-        long nanos = 0;
-        long bytes = 0;
-        for (OpenBatch batch : open) {
-            if (isUncommitted(batch)) {
-                nanos += batch.allowanceNanos;
-                bytes += batch.bytes;
+        for (Lane lane : lanes) {
+            while (!lane.waiting.isEmpty() && lane.waitNanos(now) >= ageNanos) {
+                lane.waiting.removeFirst().refuse(why);
             }
         }
-        return Math.max(nanos, congestion.allowanceNanos(bytes, env.nanos()));
-    }
-
-    private boolean isUncommitted(OpenBatch batch) {
-        return log != null && batch.writer.getId() == log.getId() && batch.number > log.getLength();
     }
 
     /** What a sealed log did not commit never applies, so it can go into the next one. */
     private void takeBackVoid() {
-        while (!open.isEmpty() && isUncommitted(open.getLast())) {
-            congestion.onVoid(open.getLast().bytes, env.nanos());
-            List<PackedRequest> requests = open.removeLast().requests;
-            for (int i = requests.size() - 1; i >= 0; i--) {
-                queueOf(requests.get(i)).addFirst(requests.get(i));
+        for (Iterator<OpenBatch> newestFirst = uncommitted.descendingIterator(); newestFirst.hasNext(); ) {
+            OpenBatch batch = newestFirst.next();
+            unanswered.removeLastOccurrence(batch);
+            for (int i = batch.pieces.size() - 1; i >= 0; i--) {
+                batch.lane.waiting.addFirst(batch.pieces.get(i));
             }
         }
     }
 
     private void end() {
+        dropUncommitted();
         ended = log == null ? ended : log.getId();
         log = null;
     }
 
-    private void post(OpenBatch batch) {
-        batch.sentNanos = env.nanos();
-        batch.sends++;
-
-        long nextInNanos = followingRoundNanos.getAsLong() - batch.sentNanos;
-        shardMap.shardsByNode().forEach((node, shards) -> {
-            var message =
-                    WriteBatches.newBuilder().addBatches(batch.part(shards)).setNextInNanos(nextInNanos);
-            Mail.toLedger(env, node, LedgerMessage.newBuilder().setBatches(message));
-        });
+    /** Those that have not left yet never will, so their room is free. */
+    private void dropUncommitted() {
+        for (OpenBatch batch : uncommitted) {
+            batch.isVoid = true;
+            batch.lane.onVoid(batch.ticket, env.nanos());
+        }
+        uncommitted.clear();
+        links.pump();
     }
 }

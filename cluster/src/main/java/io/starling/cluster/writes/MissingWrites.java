@@ -13,6 +13,9 @@ final class MissingWrites {
     /** So many stand for a request that results wait for anyway, during the time that it spent on its way here. */
     private static final int FEW_WRITES = 2;
 
+    /** A sender's word that it is held back travels behind its writes, so the next may take this long. */
+    private static final long HELD_NANOS = Debts.GRACE_NANOS;
+
     private final Debts debts;
     private final Sieve sieve;
     private final Packers packers;
@@ -20,7 +23,10 @@ final class MissingWrites {
     /** So that other writes are picked each time. */
     private final AtomicInteger turn = new AtomicInteger();
 
-    MissingWrites(Debts debts, Sieve sieve, Packers packers) {
+    private long heldNanos;
+
+    MissingWrites(Debts debts, Sieve sieve, Packers packers, long nowNanos) {
+        heldNanos = nowNanos;
         this.debts = debts;
         this.sieve = sieve;
         this.packers = packers;
@@ -35,30 +41,37 @@ final class MissingWrites {
         }
     }
 
-    /** The request was let in, and has ended as {@code refused} or {@code unknown}. */
-    void onFailed(PackedRequest request, long nowNanos) {
-        if (request.isLive()) {
-            owe(request.rows, request.sentNanos, nowNanos);
+    /** Writes that were ready at this time still wait, here or with their sender. That is said several times a second. */
+    synchronized void onHeldBack(long readyNanos, long nowNanos) {
+        if (nowNanos - readyNanos >= Debts.GRACE_NANOS && nowNanos - heldNanos >= HELD_NANOS / 4) {
+            heldNanos = nowNanos;
+            debts.add(List.of(Owed.UNNAMED), nowNanos, nowNanos + HELD_NANOS);
+        }
+    }
+
+    /** The piece was let in, and has ended as {@code refused} or {@code unknown}. */
+    void onFailed(Piece piece, long nowNanos) {
+        if (piece.request.isLive()) {
+            owe(piece.rows, piece.request.readyNanos, nowNanos);
         }
     }
 
     /**
-     * The request has no outcome yet. Once the gateway's log is sealed, nothing else makes results wait for it.
+     * The piece has no outcome yet. Once the gateway's log is sealed, nothing else makes results wait for it.
      *
      * @param periodNanos how soon this is called again, if it still has none
      * @param sealed whether the log may be sealed
      */
-    void onUnanswered(PackedRequest request, long nowNanos, long periodNanos, boolean sealed) {
-        long dueNanos = request.sentNanos + Debts.GRACE_NANOS;
-        if (!request.isLive() || request.owed || dueNanos - nowNanos >= 2 * periodNanos) {
+    void onUnanswered(Piece piece, long nowNanos, long periodNanos, boolean sealed) {
+        long dueNanos = piece.request.readyNanos + Debts.GRACE_NANOS;
+        if (!piece.request.isLive() || piece.payDebts != null || dueNanos - nowNanos >= 2 * periodNanos) {
             return;
         }
         if (sealed) {
-            request.owed = true;
-            owe(request.rows, request.sentNanos, nowNanos);
+            piece.payDebts = owe(piece.rows, piece.request.readyNanos, nowNanos);
         } else if (dueNanos - nowNanos < periodNanos) {
-            Sample few = Sample.of(FEW_WRITES, request.rows.count(), turn.getAndIncrement());
-            debts.add(request.rows.pick(few), dueNanos, nowNanos + 3 * periodNanos);
+            Sample few = Sample.of(FEW_WRITES, piece.rows.count(), turn.getAndIncrement());
+            debts.add(piece.rows.pick(few), dueNanos, nowNanos + 3 * periodNanos);
         }
     }
 
@@ -66,22 +79,25 @@ final class MissingWrites {
      * The ledger has answered. If the request was too long on its way here, its sender's next one is presumably on that way
      * now. But if the ledger had it all already, the sender has found a quicker way.
      */
-    void onSettled(PackedRequest request, long nowNanos) {
-        if (request.isLive() && request.staleShards != 0) {
+    void onSettled(Piece piece, long nowNanos) {
+        if (piece.request.isLive() && piece.staleShards != 0) {
             sieve.add(
-                    request.rows.pick(Sample.ALL, request.staleShards),
-                    request.sentNanos + Debts.GRACE_NANOS,
+                    piece.rows.pick(Sample.ALL, piece.staleShards),
+                    piece.request.readyNanos + Debts.GRACE_NANOS,
                     lapseNanos(nowNanos));
         }
-        long wayNanos = request.arrival.earliestNanos() - request.sentNanos;
-        if (request.isLive() && wayNanos > Stamp.LATE_NANOS && request.broughtNews()) {
+        if (piece.payDebts != null) {
+            piece.payDebts.run();
+        }
+        long wayNanos = piece.request.arrival.earliestNanos() - piece.request.sentNanos;
+        if (piece.request.isLive() && wayNanos > Stamp.LATE_NANOS && piece.broughtNews()) {
             long forNanos = Math.min(wayNanos, Debts.GIVEN_UP_NANOS) + Debts.GRACE_NANOS;
             debts.add(List.of(Owed.UNNAMED), nowNanos, nowNanos + forNanos);
         }
     }
 
-    private void owe(SortedRows rows, long sentNanos, long nowNanos) {
-        sieve.add(rows.pick(Sample.ALL), sentNanos + Debts.GRACE_NANOS, lapseNanos(nowNanos));
+    private Runnable owe(SortedRows rows, long sentNanos, long nowNanos) {
+        return sieve.add(rows.pick(Sample.ALL), sentNanos + Debts.GRACE_NANOS, lapseNanos(nowNanos));
     }
 
     private static long lapseNanos(long failedNanos) {

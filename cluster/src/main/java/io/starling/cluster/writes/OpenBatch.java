@@ -1,7 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.Cursor;
-import io.starling.cluster.ledger.Mail;
+import io.starling.api.flow.Window;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -14,31 +14,19 @@ import java.util.List;
 
 /** A batch that has been sent, and waits for each shard's outcomes from any one of its copies. */
 final class OpenBatch {
-    /** A request is never divided, so a large one gets time for its copies on a link of about 100 Mbit/s. */
-    static final long NANOS_PER_BYTE = 250;
-
     final WriterRecord writer;
     final long number;
-    final List<PackedRequest> requests;
+    final Lane lane;
+    final Window.Ticket ticket;
+    final List<Piece> pieces;
 
-    long sentNanos;
-    int sends;
-
+    /** Of its rows, for all shards. */
     final int bytes;
 
-    /** How much longer than others it may take to reach the ledger. */
-    final long allowanceNanos;
+    boolean committed;
 
-    /** Of its oldest request. */
-    final long admittedNanos;
-
-    /** Those of its bytes that are not live. */
-    final int loadBytes;
-
-    /** When it was made, and how many such bytes were then unanswered with it. */
-    long madeNanos;
-
-    long loadBytesAhead;
+    /** Its log has ended without it. */
+    boolean isVoid;
 
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
@@ -49,25 +37,27 @@ final class OpenBatch {
             WriterRecord writer,
             long number,
             int limit,
-            List<PackedRequest> requests,
-            int bytes,
-            BatchEncoder encoder) {
+            Lane lane,
+            List<Piece> pieces,
+            BatchEncoder encoder,
+            long nowNanos) {
         this.writer = writer;
         this.number = number;
         this.limit = limit;
-        this.requests = requests;
-        this.bytes = bytes;
-        allowanceNanos = requests.stream()
-                .mapToLong(request -> NANOS_PER_BYTE * Math.max(0, request.rows.bytes() - Mail.ENOUGH_BYTES))
-                .sum();
-        admittedNanos = requests.stream()
-                .map(request -> request.admittedNanos)
-                .reduce((one, other) -> one - other < 0 ? one : other)
-                .orElseThrow();
-        loadBytes = requests.stream()
-                .mapToInt(request -> request.isLive() ? 0 : request.rows.bytes())
-                .sum();
-        encoded = encoder.encode(requests.stream().map(request -> request.rows).toList());
+        this.lane = lane;
+        this.pieces = pieces;
+        ticket = lane.onSent(pieces, nowNanos);
+        encoded = encoder.encode(pieces.stream().map(piece -> piece.rows).toList());
+        bytes = encoded.bytes(Masks.ALL);
+    }
+
+    long madeNanos() {
+        return ticket.nanos();
+    }
+
+    /** Of its oldest piece. */
+    long admittedNanos() {
+        return pieces.get(0).request.admittedNanos;
     }
 
     /** What the node that keeps these shards gets. */
@@ -81,7 +71,7 @@ final class OpenBatch {
         return encoded.addTo(part, shards).build();
     }
 
-    /** Returns whether that was the last word needed, and the requests have had their replies. */
+    /** Returns whether that was the last word needed, and the pieces have had their answers. */
     boolean onOutcome(BatchOutcome outcome) {
         encoded.onOutcome(outcome);
         for (ShardExceptions ofShard : outcome.getExceptionsList()) {
@@ -93,13 +83,13 @@ final class OpenBatch {
         if ((encoded.shardsWithRows() & ~answered) != 0) {
             return false;
         }
-        requests.forEach(request -> request.applied(outcome.getSnapshot()));
+        pieces.forEach(piece -> piece.applied(outcome.getSnapshot()));
         exceptions.forEach(this::except);
-        requests.forEach(request -> request.reply(outcome.getSnapshot()));
+        pieces.forEach(piece -> piece.reply(outcome.getSnapshot()));
         return true;
     }
 
-    /** The results count rows through all requests, in rising order. */
+    /** The results count rows through all pieces, in rising order. */
     private void except(ShardExceptions ofShard) {
         int shard = ofShard.getShard();
         byte[] bytes = ofShard.getRows().toByteArray();
@@ -107,11 +97,11 @@ final class OpenBatch {
         var result = new RowResult();
         boolean more = result.read(in);
         int first = 0;
-        for (PackedRequest request : requests) {
-            int end = first + request.rows.count(shard);
+        for (Piece piece : pieces) {
+            int end = first + piece.rows.count(shard);
             for (; more && result.row < end; more = result.read(in)) {
                 if (result.row >= first) {
-                    request.except(shard, result.row - first, result);
+                    piece.except(shard, result.row - first, result);
                 }
             }
             first = end;

@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class RequestQueue {
     private final Env env;
     private final Runnable onArrivals;
-    private final Queue<PackedRequest> arrived = new ConcurrentLinkedQueue<>();
+    private final Queue<List<Piece>> arrived = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
     private final AtomicBoolean announced = new AtomicBoolean();
 
@@ -21,9 +22,9 @@ final class RequestQueue {
         this.onArrivals = onArrivals;
     }
 
-    /** Any thread may call it. */
-    void add(PackedRequest request) {
-        int size = request.rows.bytes();
+    /** Takes the pieces of one request, which so catch the same round. Any thread may call it. */
+    void add(List<Piece> request) {
+        int size = bytesOf(request);
         arrived.add(request);
         long waiting = bytes.addAndGet(size);
         if (waiting >= Mail.ENOUGH_BYTES && waiting - size < Mail.ENOUGH_BYTES) {
@@ -41,9 +42,13 @@ final class RequestQueue {
 
     void drainTo(GatewayLog writer) {
         announced.set(false);
-        for (PackedRequest request = arrived.poll(); request != null; request = arrived.poll()) {
-            bytes.addAndGet(-request.rows.bytes());
-            writer.add(request);
+        for (List<Piece> request = arrived.poll(); request != null; request = arrived.poll()) {
+            bytes.addAndGet(-bytesOf(request));
+            request.forEach(writer::add);
         }
+    }
+
+    private static int bytesOf(List<Piece> request) {
+        return request.stream().mapToInt(piece -> piece.rows.bytes()).sum();
     }
 }

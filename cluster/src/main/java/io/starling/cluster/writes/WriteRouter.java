@@ -47,6 +47,8 @@ public final class WriteRouter implements Actor, WritePort {
     private final MissingWrites missing;
     private final OfferedRate rate;
     private final RequestQueue requests;
+    private final Credit credit;
+    private final CopyLinks links;
     private final GatewayLog log;
     private final SourceDesk sources;
     private final Beats beats;
@@ -57,21 +59,26 @@ public final class WriteRouter implements Actor, WritePort {
     /** The log is known to have been open at this time. */
     private long openNanos;
 
+    /** Until then it takes the leader's word that results are stale anyway. */
+    private long staleUntilNanos;
+
     private boolean ticking;
     private long tickDueNanos;
 
     public WriteRouter(Env env) {
         this.env = env;
+        staleUntilNanos = env.nanos();
         lease = new Lease(env::nanos);
         rate = new OfferedRate(env, TICK_NANOS);
         debts = new Debts(env, () -> shardMap.shardsByNode().keySet());
         packers = new Packers(env);
         sieve = new Sieve(env, debts, shardMap::copies, () -> growthLimit);
-        missing = new MissingWrites(debts, sieve, packers);
+        missing = new MissingWrites(debts, sieve, packers, env.nanos());
+        credit = new Credit(env.nanos());
         requests = new RequestQueue(env, this::onArrivals);
-        entrance = new Entrance(env, lease, packers, requests, missing);
-        log = new GatewayLog(
-                env, shardMap, times, new BatchEncoder(env, packers.seed, times::newest), this::followingRoundNanos);
+        entrance = new Entrance(env, lease, packers, requests, missing, credit);
+        links = new CopyLinks(env, this::followingRoundNanos);
+        log = new GatewayLog(env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
         sources = new SourceDesk(env, lease, this::wantCut);
         beats = new Beats(env, requests, log, times, sources, sieve);
         reads = new LedgerReads(env, shardMap, lease);
@@ -138,6 +145,27 @@ public final class WriteRouter implements Actor, WritePort {
         }
     }
 
+    @Override
+    public void onRoom(Address to) {
+        links.pump();
+        sendHeld();
+    }
+
+    @Override
+    public void onLoss(Address to) {
+        if (to.slot() == Address.LEDGER) {
+            log.probe();
+        }
+    }
+
+    /** What has missed its round does not wait for the next. */
+    private void sendHeld() {
+        if (log.holdsAny()) {
+            log.send();
+            beats.want();
+        }
+    }
+
     private void onDebts(Address from, DebtMessage message) {
         if (message.getSealed().getNode().equals(env.self().node())) {
             log.onSealed(message.getSealed());
@@ -160,8 +188,10 @@ public final class WriteRouter implements Actor, WritePort {
     private void onView(View view) {
         beats.onView(view);
         lease.onView(view);
-        if (shardMap.onShards(view.getShardsList())) {
-            log.resend(true);
+        boolean moved = shardMap.onShards(view.getShardsList());
+        links.onView(view, shardMap);
+        if (moved) {
+            log.probe();
         }
     }
 
@@ -174,17 +204,25 @@ public final class WriteRouter implements Actor, WritePort {
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
                 Envelope.newBuilder().setCut(cut).build());
+        staleUntilNanos = env.nanos() + (notice.getRefusing() ? Debts.GRACE_NANOS : 0);
         growthLimit = notice.getGrowthLimit();
         openNanos = notice.getWriter().getSealed() ? openNanos : cut.getAskedNanos();
         log.onLimit(notice.getGrowthLimit());
         log.onRecord(notice.getWriter());
-        log.resend(false);
+        if (notice.hasAskedNanos()) {
+            credit.onRoundTrip(env.nanos() - notice.getAskedNanos(), env.nanos());
+        }
+        log.onAbsorbed(notice.getAbsorbed());
+        log.probeIfStuck();
         packers.onNotice(notice);
         entrance.onNotice(message.getCluster(), notice);
         lease.onCut(cut);
         sieve.onTurn();
         reads.onCut(cut);
         beats.onNotice(from, notice);
+        if (log.awaitsCut()) {
+            beats.wantBarrier();
+        }
     }
 
     private void wantCut() {
@@ -198,9 +236,9 @@ public final class WriteRouter implements Actor, WritePort {
     private void onLedgerMessage(Address from, LedgerMessage message) {
         if (message.hasOutcomes()) {
             message.getOutcomes().getOutcomesList().forEach(log::onOutcome);
-            if (log.holdsLoad()) {
-                beats.want();
-            }
+        } else if (message.hasReceipt()) {
+            log.onReceipt(from.node(), message.getReceipt());
+            sendHeld();
         } else {
             reads.onMessage(from, message);
         }
@@ -233,9 +271,19 @@ public final class WriteRouter implements Actor, WritePort {
             lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
         }
         log.expire();
+        links.pump();
+        log.probeIfStuck();
         long now = env.nanos();
         boolean mayBeSealed = now - openNanos > 2 * TICK_NANOS;
-        log.forEachUnanswered(request -> missing.onUnanswered(request, now, TICK_NANOS, mayBeSealed));
+        log.forEachUnanswered(piece -> {
+            credit.onWaited(now - piece.request.admittedNanos, now);
+            if (staleUntilNanos - now > 0) {
+                missing.onHeldBack(
+                        piece.request.readyNanos, now); // To name the writes would only fill the links further.
+            } else {
+                missing.onUnanswered(piece, now, TICK_NANOS, mayBeSealed);
+            }
+        });
         long perSecond = rate.report(entrance.takeOffered());
         if (!log.isIdle() || requests.bytes() > 0) {
             beats.want();

@@ -3,10 +3,11 @@
  * no table and no disk.
  *
  * <ol>
- *   <li>On the caller's thread, {@code Entrance} refuses a request, or lets it in and has {@code Packer} turn it into rows.
- *       {@code Admission} bounds all that is under way.
- *   <li>{@code RequestQueue} carries it to the actor, {@code WriteRouter}.
+ *   <li>On the caller's thread, {@code Entrance} refuses a request, or lets it in and has {@code Packer} turn it into pieces
+ *       of rows. {@code Admission} bounds their memory.
+ *   <li>{@code RequestQueue} carries them to the actor, {@code WriteRouter}, where they wait in a {@code Lane}.
  *   <li>Once in each round, {@code Beats} has {@code GatewayLog} send what has gathered as a batch, and tells the cutter.
+ *       {@code CopyLinks} takes the batch to each ledger node.
  *   <li>{@code OpenBatch} collects the ledger's outcomes, and {@code EncodedReply} lays them out for the caller.
  * </ol>
  *

@@ -394,12 +394,14 @@ class LedgerTest {
         for (int i = 0; i < 2; i++) {
             cluster.router.write(marks.build(), new Arrival(cluster.router.nanos(), Arrival.Kind.BULK), replies::add);
         }
-        assertThat(replies)
-                .singleElement()
-                .satisfies(reply -> assertThat(reply.getOutcomesList()).containsOnly(Outcome.REFUSED));
 
+        cluster.run(1000);
         cluster.finish();
-        assertThat(replies.get(1).getOutcomesList()).containsOnly(Outcome.CONFLICT);
+        assertThat(replies)
+                .hasSize(2)
+                .flatExtracting(WriteReply::getOutcomesList)
+                .containsOnly(Outcome.CONFLICT);
+        assertThat(cluster.longestAckNanos).isLessThan(World.millis(100));
         assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
     }
 

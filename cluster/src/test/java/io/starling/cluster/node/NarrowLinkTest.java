@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Arrival.Kind;
@@ -17,7 +18,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway is given more bytes than its links carry, while live cars report there. */
 class NarrowLinkTest {
@@ -65,7 +65,6 @@ class NarrowLinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "loads-3: a request is never divided", withExceptions = AssertionError.class)
     void norBehindOneLargeRequestOfIt() {
         narrow(10);
         send(Kind.BULK, 12_000, others);
@@ -89,7 +88,7 @@ class NarrowLinkTest {
 
     @Test
     void resultsStayStaleForTheRetryOfALargeLiveRequestThoughOthersApply() {
-        largestBytes = 2 << 20;
+        largestBytes = 100_000;
         send(Kind.LIVE, 40_000, others);
         drive(2000);
         staleCuts.clear();
@@ -145,7 +144,7 @@ class NarrowLinkTest {
             world.network().lengthen(gateway, other, millis(100));
             world.network().lengthen(other, gateway, millis(100));
         });
-        largestBytes = 2 << 20;
+        largestBytes = 100_000;
         send(Kind.LIVE, 40_000, others);
         drive(7000 + GIVEN_UP_MS);
         assertThat(staleCuts).contains(true);
@@ -176,7 +175,7 @@ class NarrowLinkTest {
     }
 
     @Test
-    void aLiveBacklogIsNotSealedOutAgainBehindItsOwnVoidBatches() {
+    void aLiveBacklogIsNotSealedOut() {
         narrow(20);
         anotherGatewayIsBusy = true;
         int sent = 0;
@@ -187,10 +186,17 @@ class NarrowLinkTest {
             drive(STEP_MS);
         }
 
-        assertThat(others).first().extracting(Reply::outcome).isEqualTo(Outcome.REFUSED);
+        assertThat(others).extracting(Reply::outcome).containsOnly(Outcome.APPLIED);
         assertThat(applied()).isEqualTo(3);
         drive(GIVEN_UP_MS);
         assertThat(staleCuts).endsWith(false);
+    }
+
+    private static Outcome firstFailure(WriteReply reply) {
+        return reply.getOutcomesList().stream()
+                .filter(outcome -> outcome != Outcome.APPLIED)
+                .findFirst()
+                .orElse(Outcome.APPLIED);
     }
 
     private long applied() {
@@ -231,6 +237,6 @@ class NarrowLinkTest {
         writes.write(
                 request.build(),
                 new Arrival(writes.nanos(), kind),
-                reply -> replies.add(new Reply(reply.getOutcomes(0), world.nanos() - sentNanos)));
+                reply -> replies.add(new Reply(firstFailure(reply), world.nanos() - sentNanos)));
     }
 }

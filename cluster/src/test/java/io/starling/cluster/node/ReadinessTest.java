@@ -15,6 +15,7 @@ import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -149,9 +150,6 @@ class ReadinessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "other-11: a pause beside a broken link makes all results stale for a moment",
-            withExceptions = AssertionError.class)
     void aPauseBesideABrokenLinkNeverMakesTheOtherGatewaysStale() {
         List<Boolean> stale = new ArrayList<>();
         for (int pauses = 0; pauses < 3; pauses++) {
@@ -189,9 +187,13 @@ class ReadinessTest {
                     world.network().dropLarge(other, victim, bothWays ? largestBytes : Long.MAX_VALUE);
                 });
         var request = WriteRequest.newBuilder();
+        var random = new Random(1); // Equal places would take no bytes.
         for (int car = 0; car < 500; car++) {
-            request.addWrites(
-                    Write.newBuilder().setId("car" + car).setSeq(1).setLon(13).setLat(52));
+            request.addWrites(Write.newBuilder()
+                    .setId("car" + car)
+                    .setSeq(1)
+                    .setLon(13 + random.nextDouble())
+                    .setLat(52 + random.nextDouble()));
         }
         for (int ms = 0; ms < 8000; ms += 100) {
             nodes.ports(victim).writes().write(request.build(), reply -> {});

@@ -184,7 +184,7 @@ class CutterTest {
                     .setLat(52));
         }
         List<Outcome> outcomes = new ArrayList<>();
-        LEDGERS.forEach(ledger -> world.network().lengthen("g", ledger, millis(500)));
+        LEDGERS.forEach(ledger -> world.network().narrow("g", ledger, 4));
         longestUnprovedNanos = 0;
 
         var writes = nodes.get("g").ports().orElseThrow().writes();

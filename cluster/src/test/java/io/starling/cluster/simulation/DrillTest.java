@@ -6,7 +6,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes at the full load, coarsely modelled. All times are simulated. */
 class DrillTest {
@@ -29,11 +28,7 @@ class DrillTest {
         });
     }
 
-    /** The model makes it worse than it is, since its few writes never reach a gateway's limit. */
     @Test
-    @ExpectedToFail(
-            value = "hang-11: after a restart of all at the full load, results stay stale for long",
-            withExceptions = AssertionError.class)
     void resultsAreSoonFreshAfterARestartOfAll() {
         assertThat(fiveNodes().isStaleAfterARestartOfAll(10)).isFalse();
     }

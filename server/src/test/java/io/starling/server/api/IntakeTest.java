@@ -106,7 +106,7 @@ class IntakeTest {
             passTo(SECOND);
             ByteBuffer request = UTF_8.encode(Served.rawPost("/v1/write?live=" + live, line(1).repeat(lines)));
             // Until lines wait, the sender alone is slow.
-            while (takesMore(served, () -> socket.write(request) > 0) || cluster.writes.get() < 20_000) {}
+            while (takesMore(served, () -> socket.write(request) > 0) || cluster.writes.get() < 2_000) {}
             if (live) {
                 cluster.nowNanos.set(3 * SECOND);
                 assertThat(timeAfterPolls(served)).isEqualTo(SECOND);

@@ -30,7 +30,11 @@ public final class Batch {
     /** Whether a gateway answered the last attempt. */
     boolean failedByReply;
 
+    /** From when it may be sent. */
     long notBeforeNanos;
+
+    /** How long it has waited for credit. */
+    int heldMillis;
 
     /** Its writes' time counts from no earlier than this. */
     long startNanos;
@@ -124,6 +128,7 @@ public final class Batch {
                 .setNumber(requestNumber)
                 .setBriefReply(true)
                 .setSent(sentMillis)
-                .setDeadline(deadlineMillis);
+                .setDeadline(deadlineMillis)
+                .setHeldMs(heldMillis);
     }
 }

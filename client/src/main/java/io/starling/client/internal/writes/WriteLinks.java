@@ -3,6 +3,7 @@ package io.starling.client.internal.writes;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.starling.api.WriteHeaders;
+import io.starling.api.flow.Window;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WriteReply;
@@ -30,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write stream to each gateway, and the choice among them. A request is taken to another gateway once the others have
  * long answered later ones. An empty request serves as a heartbeat: it tells a gateway that waits for the cluster from
- * one that is gone, and no write goes to a gateway that has never replied. Its reply also tells the cluster's time.
+ * one that is gone, and no write goes to a gateway that has never replied. Its reply also tells the cluster's time,
+ * and grants the stream its credit.
  */
 final class WriteLinks {
     private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
@@ -50,9 +52,10 @@ final class WriteLinks {
     /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
     private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
 
-    private static final byte[] HEARTBEAT =
-            WriteRequest.newBuilder().setSent(0).build().toByteArray();
+    /** Heartbeats tell of writes that have been held back for so long, since results must soon be stale. */
+    private static final long HELD_LONG_NANOS = 400 * Loop.MILLI;
 
+    private static final int LEAST_WINDOW = 256;
     private static final int MAX_UNANSWERED = 256;
 
     /** A request this large may take long on a narrow uplink, and the heartbeat waits behind it. */
@@ -89,6 +92,7 @@ final class WriteLinks {
         final long sentNanos;
         final int bytes;
         final int failures;
+        final Window.Ticket ticket;
 
         /** The bytes of all the requests that had been answered when it was sent. */
         final long answeredBefore;
@@ -97,12 +101,13 @@ final class WriteLinks {
         @Nullable
         Batch batch;
 
-        Request(long number, long sentNanos, Batch batch, long answeredBefore) {
+        Request(long number, Window.Ticket ticket, Batch batch, long answeredBefore) {
+            this.ticket = ticket;
             this.bytes = batch.bytes();
             this.failures = batch.failures;
             this.answeredBefore = answeredBefore;
             this.number = number;
-            this.sentNanos = sentNanos;
+            this.sentNanos = ticket.nanos();
             this.batch = batch;
         }
     }
@@ -126,6 +131,10 @@ final class WriteLinks {
 
     private final @Nullable BehindLinks behindLinks;
     private long answeredBytes;
+
+    /** How long the newest request that was carried out took. */
+    private long usualNanos;
+
     private long lastNumber;
     private int turn;
     private @Nullable Failure trouble;
@@ -149,19 +158,38 @@ final class WriteLinks {
                 directory.conflict(), failure == null ? "No gateway took it in time" : failure.message());
     }
 
+    /** Whether some gateway answers, and has as much as it has given credit for. */
+    boolean lacksCredit() {
+        long now = loop.now();
+        return links.stream().anyMatch(link -> link.isLive(now) && !link.hasCredit());
+    }
+
+    /** Takes how long the oldest write has been held back, at each tick. */
+    void onHeld(long heldNanos) {
+        long now = loop.now();
+        for (WriteLink link : links) {
+            if (heldNanos >= HELD_LONG_NANOS && !link.beating && now - link.toldHeldNanos >= HEARTBEAT_NANOS) {
+                link.toldHeldNanos = now;
+                link.beat(heldNanos, now);
+            }
+        }
+    }
+
     /** Returns false if no gateway can take the batch now. */
-    boolean send(Batch batch) {
+    boolean send(Batch batch, long heldNanos) {
         long now = loop.now();
         List<String> wanted = directory.addresses();
         List<WriteLink> able = new ArrayList<>(links);
-        able.removeIf(link -> !link.isLive(now) || !link.hasRoom() || link.unanswered.size() >= MAX_UNANSWERED);
+        able.removeIf(link -> !link.isLive(now));
         if (able.stream().anyMatch(link -> wanted.contains(link.gateway))) {
             able.removeIf(link -> !wanted.contains(link.gateway));
         }
         if (able.size() > 1) {
             able.removeIf(link -> link.gateway.equals(batch.failedAt));
         }
-        List<WriteLink> choice = probation.trusted(able, link -> link.gateway);
+        List<WriteLink> choice = probation.trusted(able, link -> link.gateway).stream()
+                .filter(WriteLink::hasCredit)
+                .toList();
         if (choice.isEmpty()) {
             return false;
         }
@@ -172,6 +200,7 @@ final class WriteLinks {
             WriteLink link = choice.get((turn + i) % choice.size());
             best = link.unanswered.size() < best.unanswered.size() ? link : best;
         }
+        batch.heldMillis = best.toMillis(heldNanos);
         best.sendBatch(batch, now);
         return true;
     }
@@ -189,7 +218,7 @@ final class WriteLinks {
                 var link = new WriteLink(gateway);
                 links.add(link);
                 link.start();
-                link.beat(now);
+                link.beat(0, now);
             }
         }
         boolean anyLive = links.stream().anyMatch(link -> link.isLive(now) && wanted.contains(link.gateway));
@@ -206,8 +235,22 @@ final class WriteLinks {
         }
     }
 
+    private static boolean hasFailed(WriteReply reply) {
+        return reply.getAllAppliedAt() == 0
+                && reply.getOutcomesList().stream()
+                        .allMatch(outcome -> outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);
+    }
+
     private final class WriteLink extends Link {
         final Map<Long, Request> unanswered = new LinkedHashMap<>();
+        private final Window window = new Window(LEAST_WINDOW);
+
+        /** It stays 0 for a node that is too old to grant any, and that refuses what it cannot take. */
+        private long creditNanos;
+
+        private long leastRoundTripNanos = Long.MAX_VALUE;
+        private long toldHeldNanos;
+        private long settledNanos;
         private long newestNumber;
         private long unansweredBytes;
         private boolean beating;
@@ -226,10 +269,19 @@ final class WriteLinks {
             return wasHeard() && (!owes() || now - quietSinceNanos() < QUIET_NANOS);
         }
 
+        boolean hasCredit() {
+            return hasRoom() && unanswered.size() < MAX_UNANSWERED && (creditNanos == 0 || window.hasRoom());
+        }
+
+        int toMillis(long heldNanos) {
+            return creditNanos == 0 ? 0 : (int) (heldNanos / Loop.MILLI);
+        }
+
         void sendBatch(Batch batch, long now) {
             expectReply(now);
             newestNumber = ++lastNumber;
-            unanswered.put(newestNumber, new Request(newestNumber, now, batch, answeredBytes));
+            unanswered.put(
+                    newestNumber, new Request(newestNumber, window.take(batch.size(), now), batch, answeredBytes));
             unansweredBytes += batch.bytes();
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(now);
@@ -243,17 +295,21 @@ final class WriteLinks {
             return Math.min(REPLY_NANOS, first << Math.min(batch.failures, 5));
         }
 
-        void beat(long now) {
+        void beat(long heldNanos, long now) {
             expectReply(now);
             beating = true;
             beatNanos = now;
-            send(Slices.of(HEARTBEAT));
+            var heartbeat = WriteRequest.newBuilder().setSent(0).setHeldMs(toMillis(heldNanos));
+            send(Slices.of(heartbeat.build().toByteArray()));
         }
 
         /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
         void giveUpOverdue(long now) {
             for (Request request : unanswered.values()) {
                 long lagNanos = done.lagNanos(request.number);
+                if (lagNanos <= 2 * usualNanos && now - settledNanos < usualNanos) {
+                    return; // Where all are slow, they differ by more.
+                }
                 boolean overdue = lagNanos >= Front.LOST_NANOS || hasWaitedAlone(request);
                 if (!overdue && lagNanos < Front.LATE_NANOS) {
                     return;
@@ -283,7 +339,7 @@ final class WriteLinks {
                     || (oldest != null && loop.awakeNanosSince(oldest.sentNanos) >= REPLY_NANOS)) {
                 end(Status.DEADLINE_EXCEEDED);
             } else if (isHeartbeatDue(now)) {
-                beat(now);
+                beat(0, now);
             }
         }
 
@@ -312,6 +368,12 @@ final class WriteLinks {
             answeredBytes += request == null ? 0 : request.bytes;
             unansweredBytes -= request == null ? 0 : request.bytes;
             clock.onReply(reply.getTime(), request == null ? beatNanos : request.sentNanos, loop.now());
+            creditNanos = reply.getCreditMs() == 0 ? creditNanos : reply.getCreditMs() * Loop.MILLI;
+            if (request == null) {
+                leastRoundTripNanos = Math.min(leastRoundTripNanos, loop.now() - beatNanos);
+            } else {
+                settle(request, reply);
+            }
             beating &= request != null;
             if (batch != null) {
                 onReply(batch, reply);
@@ -342,6 +404,24 @@ final class WriteLinks {
             }
         }
 
+        /** What is on its way to a far gateway or back keeps nobody waiting there. */
+        private void settle(Request request, WriteReply reply) {
+            long now = loop.now();
+            leastRoundTripNanos = Math.min(leastRoundTripNanos, now - request.sentNanos);
+            if (hasFailed(reply)) {
+                window.onFailed(request.ticket, creditNanos + leastRoundTripNanos, now);
+                if (reply.getCreditMs() == 0) {
+                    // It was refused at the door, which is so quick that all later writes would cross the link in vain.
+                    Window.Ticket kept = window.take(request.ticket.weight(), now);
+                    loop.schedule(reply.getRetryAfterMs() * Loop.MILLI, () -> window.onTurnedAway(kept));
+                }
+            } else {
+                window.onAnswered(request.ticket, creditNanos + leastRoundTripNanos, now);
+                usualNanos = done.lagNanos(request.number) == 0 ? now - request.sentNanos : usualNanos;
+                settledNanos = now;
+            }
+        }
+
         /** A gateway that fails a whole request may be cut off, or have woken from a pause. Another is tried at once. */
         private void onReply(Batch batch, WriteReply reply) {
             if (reply.getAllAppliedAt() != 0) {
@@ -350,8 +430,7 @@ final class WriteLinks {
                 return;
             }
             long now = loop.now();
-            boolean failed = reply.getOutcomesList().stream()
-                    .allMatch(outcome -> outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN);
+            boolean failed = hasFailed(reply);
             if (failed) {
                 probation.impose(gateway);
                 batch.failedAt = gateway;

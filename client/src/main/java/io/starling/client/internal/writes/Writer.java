@@ -1,5 +1,6 @@
 package io.starling.client.internal.writes;
 
+import io.starling.api.flow.Overload;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
@@ -34,6 +35,11 @@ public final class Writer implements WriteLinks.Listener {
     /** A gateway asks for a wait this long when the cause will not pass by itself. */
     private static final int LASTING_REFUSAL_MS = 1_000;
 
+    /** In overload, a write that is not to be retried waits so long for credit. */
+    private static final long USUAL_WAIT_NANOS = 150 * Loop.MILLI;
+
+    private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
+
     private final Loop loop;
     private final WriteLinks links;
     private final long lingerNanos;
@@ -54,6 +60,11 @@ public final class Writer implements WriteLinks.Listener {
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
     private Batch filling = new Batch(0);
+
+    private final Overload overload = new Overload(USUAL_WAIT_NANOS);
+
+    /** Since when writes have waited for credit without a break, or never. */
+    private long heldSinceNanos = Long.MAX_VALUE;
 
     /** When a reply last settled a write. */
     private long progressNanos;
@@ -208,6 +219,7 @@ public final class Writer implements WriteLinks.Listener {
     private void seal() {
         if (filling.size() > 0) {
             filling.startNanos = stopsAtFailure ? loop.now() : 0;
+            filling.notBeforeNanos = loop.now();
             ready.add(filling);
             filling = new Batch(0);
         }
@@ -225,6 +237,14 @@ public final class Writer implements WriteLinks.Listener {
         ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
         overdue.forEach(batch -> giveUp(batch, now));
         seal();
+        long heldNanos = ready.isEmpty() || !live ? 0 : heldNanos(ready.element(), now);
+        overload.onWait(heldNanos, now);
+        // Writes that are given up would be as old as the overload by now.
+        links.onHeld(overload.lasts(now) ? now - heldSinceNanos : heldNanos);
+    }
+
+    private long heldNanos(Batch batch, long now) {
+        return Math.max(0, now - Math.max(heldSinceNanos, batch.notBeforeNanos));
     }
 
     /** A job's writes share the link, so while others get through, one that had no reply has only awaited its turn. */
@@ -235,11 +255,13 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private boolean isOverdue(Batch batch, long now) {
-        return now - batch.oldestNanos() >= patienceNanos(batch);
+        return isOverdue(batch, batch.oldestNanos(), now);
     }
 
-    private long patienceNanos(Batch batch) {
-        return batch.failures == 0 ? firstAttemptNanos : retryNanos;
+    /** A wait in overload is an attempt, which the gateway would have refused. */
+    private boolean isOverdue(Batch batch, long sinceNanos, long now) {
+        boolean tried = batch.failures > 0 || overload.givesUp(heldNanos(batch, now), now);
+        return now - sinceNanos >= (tried ? retryNanos : firstAttemptNanos);
     }
 
     @Override
@@ -256,12 +278,14 @@ public final class Writer implements WriteLinks.Listener {
                 // Writes that waited behind an earlier one to their object can be overdue before any tick has seen
                 // them.
                 giveUp(ready.remove(), now);
-            } else if (links.send(ready.element())) {
+            } else if (links.send(ready.element(), heldNanos(ready.element(), now))) {
                 ready.remove();
             } else {
+                heldSinceNanos = heldSinceNanos > now && links.lacksCredit() ? now : heldSinceNanos;
                 return;
             }
         }
+        heldSinceNanos = Long.MAX_VALUE;
     }
 
     @Override
@@ -356,7 +380,7 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private void giveUp(Batch batch, long now) {
-        giveUp(batch, batch.failures > 0 ? batch.reason : links.trouble(), now);
+        giveUp(batch, batch.failures > 0 ? batch.reason : links.lacksCredit() ? OVERLOADED : links.trouble(), now);
     }
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
@@ -365,7 +389,7 @@ public final class Writer implements WriteLinks.Listener {
         rest.failedByReply = batch.failedByReply;
         WriteDetail cause = error(reason);
         batch.forEach((submission, index) -> {
-            if (now - batch.sinceNanos(submission) >= patienceNanos(batch)) {
+            if (isOverdue(batch, batch.sinceNanos(submission), now)) {
                 settle(submission, index, Outcome.REFUSED, 0, cause);
             } else {
                 rest.add(submission, index);

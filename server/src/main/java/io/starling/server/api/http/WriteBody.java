@@ -3,6 +3,7 @@ package io.starling.server.api.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.starling.api.flow.Window;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
@@ -45,7 +46,7 @@ final class WriteBody implements Body, Lines.Taker {
 
     private static final int BATCH_LINES = 2_000;
 
-    /** A request is never divided, and other senders' writes wait behind it on the way to the ledger. */
+    /** The writes of a long body are answered, and give their memory back, bit by bit. */
     private static final int BATCH_BYTES = 256 << 10;
 
     /** Half a million lines a second at 40 ms to an acknowledgement. */
@@ -85,6 +86,9 @@ final class WriteBody implements Body, Lines.Taker {
 
     /** Those whose lines have not been written. */
     private final ArrayDeque<Batch> kept = new ArrayDeque<>(2);
+
+    /** In lines. While it is full the body is not read, so a caller who sends too much is slowed down and not refused. */
+    private final Window window = new Window(BATCH_LINES);
 
     private @Nullable Batch filling;
     private @Nullable Spool spool;
@@ -130,7 +134,7 @@ final class WriteBody implements Body, Lines.Taker {
 
     @Override
     public boolean hungry() {
-        return keptLines < (withinBudget ? MOST_KEPT_LINES : 1);
+        return window.hasRoom() && keptLines < (withinBudget ? MOST_KEPT_LINES : 1);
     }
 
     /** Writing out many replies counts too, and a file is no work for an event loop. */
@@ -203,13 +207,17 @@ final class WriteBody implements Body, Lines.Taker {
         kept.add(batch);
         keptLines += batch.lines.size();
         withinBudget = exchange.memory.add(batch.lines.heldBytes());
+        Window.Ticket ticket = window.take(batch.lines.size(), writes.nanos());
         ByteBuilder request = REQUEST.get();
         writes.write(
                 new Writes(request.array(), request.size()).withCopies(copies).stamped(stamp),
                 batch.oldest,
                 encoded -> {
                     WriteReply reply = Encodings.parse(WriteReply.parser(), encoded);
-                    exchange.run(() -> batch.reply = reply);
+                    exchange.run(() -> {
+                        batch.reply = reply;
+                        window.onAnswered(ticket, TimeUnit.MILLISECONDS.toNanos(reply.getCreditMs()), writes.nanos());
+                    });
                 });
     }
 

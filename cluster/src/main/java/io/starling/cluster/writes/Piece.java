@@ -1,76 +1,62 @@
 package io.starling.cluster.writes;
 
-import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
-import io.starling.cluster.port.Arrival;
 import io.starling.cluster.shards.Masks;
-import io.starling.model.Invariant;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** An admitted request. Its rows all go into one batch, and share its fate. */
-final class PackedRequest {
+/** Some writes that follow each other in a request. They all go into one batch, and share its fate. */
+final class Piece {
     static final int RETRY_AFTER_MS = 100;
 
-    final Arrival arrival;
-    final long admittedNanos;
+    /** Other senders' writes may have to wait behind one piece, on however narrow a link. */
+    static final Packers.Bounds BOUNDS = new Packers.Bounds(2048, 64 << 10);
 
-    /** When it left its sender, if its stamp tells, and else when it was let in. */
-    final long sentNanos;
+    /** What a write and a piece take in memory, besides the rows. */
+    private static final int BYTES_PER_WRITE = 16;
 
-    /** Valid until the reply. */
+    private static final int BYTES_PER_PIECE = 1000;
+
+    /** However short it is, a report takes the cluster about as long as so many bytes. */
+    private static final int WEIGHT_PER_REPORT = 16;
+
+    final Request request;
+
+    /** Valid until it is answered. */
     final SortedRows rows;
 
-    /** Whether all its writes are debts already. */
-    boolean owed;
+    /** The work that it makes, in bytes. */
+    final int weight;
+
+    final int memoryBytes;
+
+    /** Null unless all its writes are debts already. */
+    @Nullable
+    Runnable payDebts;
 
     /** Those whose rows the ledger has refused for a wrong handle. */
     long staleShards;
 
     private final EncodedReply outcomes;
     private final Listener listener;
-    private final Consumer<ByteString> reply;
-    private boolean answered;
     private int refusedRows;
     private long committedAt;
     private int newRows;
 
     interface Listener {
-        /** Comes just before the reply. The snapshot is 0 unless the ledger gave the outcomes. */
-        void onAnswered(PackedRequest request, long snapshot);
+        /** Comes before the reply. The snapshot is 0 unless the ledger gave the outcomes. */
+        void onAnswered(Piece piece, long snapshot);
     }
 
-    PackedRequest(
-            Arrival arrival,
-            long sentNanos,
-            long nowNanos,
-            SortedRows rows,
-            EncodedReply outcomes,
-            Listener listener,
-            Consumer<ByteString> reply) {
-        this.arrival = arrival;
-        this.admittedNanos = nowNanos;
-        this.sentNanos = sentNanos;
+    Piece(Request request, SortedRows rows, Listener listener) {
+        this.request = request;
         this.rows = rows;
-        this.outcomes = outcomes;
         this.listener = listener;
-        this.reply = reply;
-    }
-
-    boolean isLive() {
-        return arrival.kind() == Arrival.Kind.LIVE;
-    }
-
-    /** The invalid ones too. */
-    int writes() {
-        return outcomes.count();
-    }
-
-    /** How many reports more than its writes it is worth. */
-    int surcharge() {
-        return rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1);
+        outcomes = request.outcomes;
+        weight = rows.bytes() + WEIGHT_PER_REPORT * (rows.count() + rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1));
+        memoryBytes = rows.bytes() + BYTES_PER_WRITE * rows.writes() + BYTES_PER_PIECE;
     }
 
     /** How many the ledger has refused for memory. */
@@ -109,10 +95,8 @@ final class PackedRequest {
     }
 
     void reply(long snapshot) {
-        Invariant.check(!answered, "A request of %d writes is answered twice", writes());
-        answered = true;
         listener.onAnswered(this, snapshot);
-        reply.accept(outcomes.finish());
+        request.onPieceAnswered(snapshot != 0);
     }
 
     /** For one that is in no batch which may still be committed. */
@@ -123,6 +107,12 @@ final class PackedRequest {
     /** Refuses one that another node can take at once. */
     void turnAway(String why) {
         fail(Outcome.REFUSED, why, 1);
+    }
+
+    /** Refuses one whose request has failed already, for the same reason. */
+    void followFailure() {
+        fill(Outcome.REFUSED, 0);
+        reply(0);
     }
 
     /** For one that may apply, but not after this snapshot. */
@@ -138,8 +128,7 @@ final class PackedRequest {
     }
 
     private void fill(Outcome outcome, long snapshot) {
-        if (rows.count() == writes()) {
-            outcomes.setAll(outcome.getNumber(), snapshot);
+        if (outcomes.trySetAll(outcome.getNumber(), snapshot)) {
             return;
         }
         for (int row = 0; row < rows.count(); row++) {

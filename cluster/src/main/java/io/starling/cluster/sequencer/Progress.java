@@ -1,0 +1,93 @@
+package io.starling.cluster.sequencer;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The snapshot that one gateway has brought some work up to, and whether it trails the other gateways in that.
+ *
+ * <p>It trails if it alone would bring results close to being stale. A shortage that hits all makes none trail, since
+ * sealing would then only refuse more writes.
+ */
+final class Progress {
+    /** With the time between cuts and the way to a subscriber, this must leave room within 500 ms. */
+    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(280);
+
+    /** After all were late, they do not catch up at quite the same moment. */
+    private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(50);
+
+    private long snapshot;
+    private long movedNanos;
+    private long judgedSnapshot;
+    private long lateNanos;
+    private long likeOthersNanos;
+    private boolean late;
+    private boolean trails;
+    private boolean movedWhileTrailing;
+    private long firstTrailingMoveNanos;
+
+    Progress(long snapshot, long nowNanos) {
+        this.snapshot = snapshot;
+        movedNanos = nowNanos;
+        likeOthersNanos = nowNanos;
+    }
+
+    /** Judges each by the middle one of the others, before a cut at this snapshot. */
+    static void compare(List<Progress> all, long snapshot, long roundNanos, long nowNanos) {
+        // One that stands still is more likely lost than one that moves, so that time weighs more.
+        all.forEach(each ->
+                each.lateNanos = MICROSECONDS.toNanos(snapshot - each.snapshot) + (nowNanos - each.movedNanos) / 2);
+        long[] sorted = all.stream().mapToLong(each -> each.lateNanos).toArray();
+        Arrays.sort(sorted);
+        int middle = (sorted.length - 2) / 2;
+        for (Progress each : all) {
+            boolean beforeMiddle = sorted.length > 1 && each.lateNanos <= sorted[middle];
+            each.judgedSnapshot = snapshot;
+            each.judge(sorted[beforeMiddle ? middle + 1 : middle], roundNanos, nowNanos);
+        }
+    }
+
+    void reach(long next, long nowNanos) {
+        if (next > snapshot) {
+            snapshot = next;
+            movedNanos = nowNanos;
+            firstTrailingMoveNanos = movedWhileTrailing ? firstTrailingMoveNanos : nowNanos;
+            trails &= MICROSECONDS.toNanos(judgedSnapshot - next) > PATIENCE_NANOS;
+            movedWhileTrailing = trails;
+        }
+    }
+
+    /** It has nothing to be late with. */
+    void excuse(long nowNanos) {
+        likeOthersNanos = nowNanos;
+        trails = false;
+        movedWhileTrailing = false;
+    }
+
+    /** Whether it was late at the last cut, even if the others were too. */
+    boolean isLate() {
+        return late;
+    }
+
+    boolean trails() {
+        return trails;
+    }
+
+    /** Whether it moves and yet stays behind, which one that wakes from a pause does not. */
+    boolean keepsTrailing() {
+        return movedWhileTrailing && movedNanos - firstTrailingMoveNanos >= PATIENCE_NANOS;
+    }
+
+    private void judge(long usualNanos, long roundNanos, long nowNanos) {
+        late = lateNanos > PATIENCE_NANOS + 2 * roundNanos;
+        if (lateNanos <= 3 * usualNanos) {
+            excuse(nowNanos);
+        }
+        trails = lateNanos - usualNanos > PATIENCE_NANOS + 2 * roundNanos
+                && nowNanos - likeOthersNanos >= Math.max(CATCH_UP_NANOS, 2 * roundNanos);
+        movedWhileTrailing &= trails;
+    }
+}

@@ -1,0 +1,111 @@
+package io.starling.cluster.writes;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.api.flow.Overload;
+import io.starling.api.flow.Window;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A gateway's live writes, or its loads: those that wait for a batch, and the window of those that have gone. A batch keeps
+ * its place in the window until the ledger and the region hosts have got past it, so one limit guards them all.
+ */
+final class Lane {
+    /** In the units of {@link Piece#weight}. */
+    private static final int LEAST_WINDOW = 128 << 10;
+
+    /** A piece more may bring a batch to 256 KiB. */
+    static final int ENOUGH_WEIGHT = (256 << 10) - Piece.BOUNDS.bytes();
+
+    private static final int ENOUGH_ROWS = 8192 - Piece.BOUNDS.rows();
+
+    /** Senders who keep to their credit wait for far less. */
+    private static final long LIVE_WAIT_NANOS = MILLISECONDS.toNanos(500);
+
+    /** It still has time for its answer once it is sent. */
+    private static final long LOAD_WAIT_NANOS = MILLISECONDS.toNanos(2_000);
+
+    final boolean live;
+    final ArrayDeque<Piece> waiting = new ArrayDeque<>();
+
+    private final Credit credit;
+    private final Window window = new Window(LEAST_WINDOW);
+    private final Overload overload;
+    private final ArrayDeque<Committed> unabsorbed = new ArrayDeque<>();
+
+    private record Committed(Window.Ticket ticket, long snapshot) {}
+
+    Lane(boolean live, Credit credit) {
+        this.live = live;
+        this.credit = credit;
+        overload = new Overload(live ? LIVE_WAIT_NANOS : LOAD_WAIT_NANOS);
+    }
+
+    boolean maySend() {
+        return !waiting.isEmpty() && window.hasRoom();
+    }
+
+    /**
+     * Takes the pieces for the next batch, which may be none.
+     *
+     * @param floorNanos results have been called fresh without waiting for what reached this machine before this time
+     */
+    List<Piece> take(long floorNanos) {
+        List<Piece> pieces = new ArrayList<>();
+        for (int weight = 0, rows = 0; !waiting.isEmpty() && weight < ENOUGH_WEIGHT && rows < ENOUGH_ROWS; ) {
+            Piece piece = waiting.removeFirst();
+            if (piece.request.hasFailed()) {
+                piece.followFailure();
+            } else if (live && piece.request.arrival.earliestNanos() - floorNanos < 0) {
+                piece.refuse("The writes waited while this node was out of touch. Send them again.");
+            } else {
+                pieces.add(piece);
+                weight += piece.weight;
+                rows += piece.rows.count();
+            }
+            if (weight >= window.room()) {
+                break;
+            }
+        }
+        return pieces;
+    }
+
+    Window.Ticket onSent(List<Piece> pieces, long nowNanos) {
+        return window.take(pieces.stream().mapToLong(piece -> piece.weight).sum(), nowNanos);
+    }
+
+    /** It applies at this snapshot or an earlier one. */
+    void onCommitted(Window.Ticket ticket, long snapshot) {
+        unabsorbed.addLast(new Committed(ticket, snapshot));
+    }
+
+    void onVoid(Window.Ticket ticket, long nowNanos) {
+        window.onFailed(ticket, credit.ofBatchesNanos(live), nowNanos);
+    }
+
+    void onAbsorbed(long snapshot, long nowNanos) {
+        while (!unabsorbed.isEmpty() && unabsorbed.getFirst().snapshot <= snapshot) {
+            window.onAnswered(unabsorbed.removeFirst().ticket, credit.ofBatchesNanos(live), nowNanos);
+        }
+    }
+
+    /** Whether only a further cut can let those go that wait. */
+    boolean awaitsCut() {
+        return !waiting.isEmpty() && !window.hasRoom() && !unabsorbed.isEmpty();
+    }
+
+    /** Refuses what has waited for too long. Call it several times a second. */
+    void shed(long nowNanos) {
+        overload.onWait(waitNanos(nowNanos), nowNanos);
+        while (overload.givesUp(waitNanos(nowNanos), nowNanos)) {
+            waiting.removeFirst().refuse(Entrance.OVERLOADED);
+        }
+    }
+
+    /** Of the oldest that waits, or 0. */
+    long waitNanos(long nowNanos) {
+        return waiting.isEmpty() ? 0 : nowNanos - waiting.getFirst().request.admittedNanos;
+    }
+}

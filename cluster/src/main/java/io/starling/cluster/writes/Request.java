@@ -1,0 +1,66 @@
+package io.starling.cluster.writes;
+
+import com.google.protobuf.ByteString;
+import io.starling.cluster.port.Arrival;
+import io.starling.model.Invariant;
+import java.util.function.Consumer;
+
+/** An admitted request. It has one reply, once each of its {@linkplain Piece pieces} has its outcomes. */
+final class Request {
+    final Arrival arrival;
+    final long admittedNanos;
+
+    /** When it left its sender, if its stamp tells, and else when it was let in. */
+    final long sentNanos;
+
+    /** When it would have left, had the cluster given its sender the credit. */
+    final long readyNanos;
+
+    final EncodedReply outcomes;
+
+    private final Consumer<ByteString> reply;
+    private int unanswered;
+    private boolean failed;
+
+    Request(
+            Arrival arrival,
+            long readyNanos,
+            long sentNanos,
+            long nowNanos,
+            EncodedReply outcomes,
+            Consumer<ByteString> reply) {
+        this.arrival = arrival;
+        this.readyNanos = readyNanos;
+        this.sentNanos = sentNanos;
+        this.admittedNanos = nowNanos;
+        this.outcomes = outcomes;
+        this.reply = reply;
+    }
+
+    boolean isLive() {
+        return arrival.kind() == Arrival.Kind.LIVE;
+    }
+
+    /** Whether a piece has ended as refused or unknown. Writes apply in order, so no later one may be sent. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Comes before any piece leaves the caller's thread. */
+    void expect(int pieces) {
+        unanswered = pieces;
+        replyIfAnswered();
+    }
+
+    void onPieceAnswered(boolean byLedger) {
+        Invariant.check(unanswered-- > 0, "A request of %d writes is answered twice", outcomes.count());
+        failed |= !byLedger;
+        replyIfAnswered();
+    }
+
+    private void replyIfAnswered() {
+        if (unanswered == 0) {
+            reply.accept(outcomes.finish());
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package io.starling.cluster.simulation;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
+import io.starling.client.WriteBuffer;
+import io.starling.client.Writes;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.sim.Network;
+import io.starling.cluster.sim.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A Java client writes more to three nodes than some link carries. Its writes are removals, which make no feeds. */
+class FlowControlTest {
+    private static final int WRITES_PER_SECOND = 20_000;
+    private static final int ID_BYTES = 64;
+
+    /** Each link between nodes takes a third of the writes, so it needs over 3.4 Mbit/s. */
+    private static final int NARROW_MBIT = 2;
+
+    private static final int CARRIED_PER_SECOND = 3 * NARROW_MBIT * 125_000 / ID_BYTES;
+
+    private final World world = new World(1);
+    private final Network network = world.network();
+    private final Cluster cluster = new Cluster(world, 3, 1);
+    private final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
+    private final List<Boolean> staleCuts = new ArrayList<>();
+    private boolean anySealed;
+    private long longestNanos;
+
+    FlowControlTest() {
+        world.runFor(millis(15_000));
+        network.tap((from, to, message) -> {
+            if (message.hasCut()) {
+                staleCuts.add(message.getCut().getShedding());
+            }
+            anySealed |= message.getCuts().getNotice().getWriter().getSealed();
+            return message;
+        });
+    }
+
+    @Test
+    void narrowLinksCarryWhatTheyCanOnceAndLeaveNoStallBehind() {
+        StarlingClient client = connect(Duration.ZERO);
+        narrowAll(NARROW_MBIT);
+        write(client, 3);
+
+        long sentBefore = network.bytesFrom(Cluster.CLIENTS);
+        write(client, 2);
+        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
+        assertThat(applied()).isBetween(2 * CARRIED_PER_SECOND * 8 / 10, 2 * CARRIED_PER_SECOND * 11 / 10);
+        assertThat(network.bytesFrom(Cluster.CLIENTS) - sentBefore).isLessThan(applied() * ID_BYTES * 13L / 10);
+        assertThat(staleCuts).containsOnly(true);
+
+        narrowAll(5);
+        write(client, 2);
+        write(client, 1);
+        assertCalm();
+        assertThat(network.bytes(Traffic.REPEAT).getOrDefault("batches", 0L))
+                .isLessThan(network.bytes(Traffic.LIVE).getOrDefault("batches", 0L) / 10);
+    }
+
+    @Test
+    void aClientThatRetriesLosesNothingAndResultsAreStaleUntilItHasCaughtUp() {
+        StarlingClient client = connect(Duration.ofSeconds(10));
+        narrowAll(NARROW_MBIT);
+        write(client, 4);
+        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED);
+
+        narrowAll(5);
+        write(client, 1);
+        assertThat(staleCuts).containsOnly(true);
+        narrowAll(100);
+        write(client, 2);
+        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED);
+        write(client, 1);
+        assertCalm();
+    }
+
+    @Test
+    void oneSlowCopyHoldsNoWriteBack() {
+        StarlingClient client = connect(Duration.ZERO);
+        network.narrow("n0", "n2", 1);
+        network.narrow("n1", "n2", 1);
+        write(client, 3);
+        assertCalm();
+    }
+
+    @Test
+    void aClientWhoseOwnLinkIsTooNarrowMakesNobodyStale() {
+        StarlingClient client = connect(Duration.ZERO);
+        network.capacity(Cluster.CLIENTS, 5);
+        write(client, 3);
+        write(client, 2);
+        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
+        assertThat(staleCuts).containsOnly(false);
+    }
+
+    private void assertCalm() {
+        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED);
+        assertThat(staleCuts).containsOnly(false);
+        assertThat(longestNanos).isLessThan(millis(50));
+        assertThat(anySealed).isFalse();
+    }
+
+    private int applied() {
+        return outcomes.getOrDefault(Outcome.APPLIED, 0);
+    }
+
+    private StarlingClient connect(Duration retryFor) {
+        StarlingClient client =
+                cluster.connect(servers -> ClientOptions.servers(servers).retryFor(retryFor));
+        write(client, 1);
+        return client;
+    }
+
+    private void narrowAll(int mbit) {
+        cluster.names().forEach(from -> cluster.names().forEach(to -> network.narrow(from, to, mbit)));
+    }
+
+    /** Forgets what was seen before. */
+    private void write(StarlingClient client, int seconds) {
+        outcomes.clear();
+        staleCuts.clear();
+        longestNanos = 0;
+        byte[] id = new byte[ID_BYTES / 2];
+        for (int tick = 0; tick < 100 * seconds; tick++) {
+            var buffer = new WriteBuffer();
+            for (int i = 0; i < WRITES_PER_SECOND / 100; i++) {
+                world.random().nextBytes(id);
+                buffer.add(Writes.remove(HexFormat.of().formatHex(id), 1).build());
+            }
+            long dueNanos = world.nanos();
+            client.write(buffer, results -> {
+                longestNanos = Math.max(longestNanos, world.nanos() - dueNanos);
+                for (int i = 0; i < results.size(); i++) {
+                    outcomes.merge(results.get(i).isApplied() ? Outcome.APPLIED : results.outcome(i), 1, Integer::sum);
+                }
+            });
+            world.runFor(millis(10));
+        }
+    }
+}
