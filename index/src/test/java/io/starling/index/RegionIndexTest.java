@@ -395,6 +395,26 @@ class RegionIndexTest {
     }
 
     @Test
+    void queriesForMissingTagsHaveNoGridsUntilTheirTagsCome() {
+        drive(0, "other");
+        long[] riders = new long[20];
+        for (int i = 0; i < riders.length; i++) {
+            riders[i] = region.watch(lookAhead("plate-" + i % 10), ANYWHERE, false);
+        }
+        region.settle(0);
+        assertThat(region.index.grids()).isZero();
+
+        riders[3] = region.move(riders[3], LON + 500, LAT, ANYWHERE);
+        region.settle(1);
+        riders[3] = region.move(riders[3], LON + 900, LAT, ANYWHERE);
+        drive(1, "plate-3");
+        region.settle(2);
+        assertThat(members(riders[3])).hasSize(1);
+        assertThat(members(riders[13])).hasSize(1);
+        assertThat(region.index.grids()).isEqualTo(Grid.SPEED_CLASSES);
+    }
+
+    @Test
     void aQueryThatNothingHitsDoesNotKeepAWideGridAlive() {
         for (int key = 0; key < 400; key++) {
             put(key, LON + 100 * key, LAT, key % 4 == 0 ? "free" : "busy");

@@ -1,11 +1,11 @@
 package io.starling.index.labels;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Filter;
 import io.starling.index.store.Numbers;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +15,7 @@ public final class Filters {
     private static final int[] NONE = {};
 
     private final LabelTable sets;
-    private final Map<List<List<String>>, LabelFilter> bySource = new HashMap<>();
+    private final Map<ByteString, LabelFilter> bySource = new HashMap<>();
     private final Numbers numbers = new Numbers();
     private @Nullable LabelFilter[] byNumber = {};
 
@@ -26,7 +26,7 @@ public final class Filters {
     public LabelFilter acquire(Filter source) {
         // A message's own hash code loads protobuf's descriptors, which stalls a new host's first query for about 80
         // ms.
-        List<List<String>> key = List.of(source.getAllList(), source.getAnyList(), source.getNoneList());
+        ByteString key = source.toByteString();
         LabelFilter filter = bySource.get(key);
         if (filter == null) {
             filter = compile(key, source);
@@ -67,7 +67,7 @@ public final class Filters {
         }
     }
 
-    private LabelFilter compile(List<List<String>> key, Filter source) {
+    private LabelFilter compile(ByteString key, Filter source) {
         IntArrayList required = new IntArrayList(source.getAllCount() + source.getNoneCount());
         for (int i = 0; i < source.getAllCount(); i++) {
             addOnce(required, Condition.having(sets.acquireTag(source.getAllBytes(i))));

@@ -1,6 +1,6 @@
 package io.starling.index.labels;
 
-import java.util.List;
+import com.google.protobuf.ByteString;
 
 /** A filter in terms of one region's tags, shared by the queries that have it. */
 public final class LabelFilter {
@@ -13,10 +13,10 @@ public final class LabelFilter {
     public final int hash;
     public final int number;
 
-    final List<List<String>> source;
+    final ByteString source;
     int users;
 
-    LabelFilter(int number, List<List<String>> source, int[] required, int[] alternatives) {
+    LabelFilter(int number, ByteString source, int[] required, int[] alternatives) {
         this.number = number;
         this.source = source;
         hash = source.hashCode();

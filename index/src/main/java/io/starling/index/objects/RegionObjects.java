@@ -274,6 +274,7 @@ public final class RegionObjects {
     }
 
     private void freeRetired() {
+        tagLists.arrivals.clear();
         while (!retired.isEmpty() && retired.firstLong() <= history.first()) {
             long position = retired.dequeueLong();
             int setOrSlot = (int) retired.dequeueLong();

@@ -16,6 +16,9 @@ public final class TagLists {
     private static final int COMMON_ONE_IN = 8;
     private static final int LEAST_COMMON = 256;
 
+    /** The tags that have got their first object since the last settle. Some may have lost it again. */
+    public final IntArrayList arrivals = new IntArrayList(0);
+
     private final ObjectTable table;
     private final LabelTable sets;
 
@@ -97,6 +100,7 @@ public final class TagLists {
         int[] list = lists[tag];
         if (counts[tag] == 0) {
             onlySlots[tag] = slot;
+            arrivals.add(tag);
         } else if (list == null) {
             lists[tag] = new int[] {2, onlySlots[tag], slot, 0};
         } else if (list != COMMON) {

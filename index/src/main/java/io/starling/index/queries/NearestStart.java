@@ -34,6 +34,14 @@ final class NearestStart {
         return true;
     }
 
+    /** No object of the region matches. */
+    void startEmpty(NearestQuery query) {
+        plans.release(query);
+        ranking.aim(query);
+        settlement.countHits(1);
+        send(query, query);
+    }
+
     /** Sends the result of a live query to the subscribers of an equal one, or to its own. */
     void send(NearestQuery to, NearestQuery of) {
         settlement.writer.reset();

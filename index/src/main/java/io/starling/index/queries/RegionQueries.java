@@ -11,6 +11,7 @@ import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.Objects;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a region's standing queries, and orders their work in a settle. */
@@ -33,6 +34,8 @@ public final class RegionQueries {
     private final NearestStart nearest;
     private final AreaSearch areaSearch;
     private final CatchUp catchUp;
+    private final Sleepers sleepers;
+    private final IntConsumer waker = this::wake;
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
@@ -57,6 +60,7 @@ public final class RegionQueries {
         turns = new Turns(settlement, plans, new NearestUpkeep(settlement, plans, search), areas, this::putOff);
         nearest = new NearestStart(settlement, plans, search);
         areaSearch = new AreaSearch(settlement, plans, areas);
+        sleepers = new Sleepers(fleet.tagLists);
         catchUp = new CatchUp(settlement, areaSearch, areas);
     }
 
@@ -150,6 +154,7 @@ public final class RegionQueries {
         settlement.budget.renew(upkeepNanos);
         turns.takeAll(sink);
         plans.improveSome();
+        sleepers.wake(waker);
         settlement.budget.renew(startingNanos);
         while (!waiting.isEmpty() && !settlement.isSpent()) {
             startNext(waiting, true, sink);
@@ -174,6 +179,16 @@ public final class RegionQueries {
         boolean byCrowd = plans.areaHits.isFlooded(query.ticket);
         stop(query);
         (byCrowd ? wide : waiting).add(query.number);
+    }
+
+    /** One that has moved is about to start anyway. */
+    private void wake(int number) {
+        RegionQuery query = table.get(number);
+        if (!table.rows.is(query.row, QueryRows.LEAVING)) {
+            settlement.sendPutOff(query.row, 0);
+        }
+        stop(query);
+        waiting.add(number);
     }
 
     private void refuse(RegionQuery query) {
@@ -230,7 +245,9 @@ public final class RegionQueries {
             remove(query);
             return true;
         }
-        if (!nearest.start(query)) {
+        if (sleepers.add(query)) {
+            nearest.startEmpty(query);
+        } else if (!nearest.start(query)) {
             stop(query);
             return false;
         }
@@ -294,6 +311,7 @@ public final class RegionQueries {
             gathering.remove(query.number);
         }
         plans.unlist(query);
+        sleepers.remove(query.number);
         table.rows.set(query.row, QueryRows.LEAVING, false);
         query.live = false;
     }

@@ -212,14 +212,23 @@ public final class Grids {
                     routes.filling().stream().filter(each -> each != grid).toList(), routes.filledSlots());
         }
         // Changes are not routed while there is no grid, so no route could be kept right.
-        if (count == 0 || !grid.filled || grid.looksAhead() || grid.objects > MANY_OBJECTS) {
-            routesAreWrong = true;
-        } else {
-            IntArrayList slots = new IntArrayList(grid.objects);
-            cells.collect(grid.root, slots);
-            forgetRoutes(slots);
-        }
+        routesAreWrong = routesAreWrong || count == 0 || !grid.filled || !forgetRoutesTo(grid);
         cells.removeGrid(grid);
+    }
+
+    /** Returns false if the objects are too many to find. Those of all speed classes have a route to a grid of one. */
+    private boolean forgetRoutesTo(Grid grid) {
+        IntArrayList slots = new IntArrayList(0);
+        int tag = rarestListedTag(tree.of(grid));
+        if (!grid.looksAhead() && grid.objects <= MANY_OBJECTS) {
+            cells.collect(grid.root, slots);
+        } else if (tag != NO_TAG && fleet.tagLists.count(tag) <= MANY_OBJECTS) {
+            fleet.tagLists.collect(tag, slots);
+        } else {
+            return false;
+        }
+        forgetRoutes(slots);
+        return true;
     }
 
     private void forgetRoutes(IntArrayList slots) {
