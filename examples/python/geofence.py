@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Drives a courier through a zone and prints who is inside. Usage: geofence.py [SERVER...]"""
+"""Drives a courier through a stored fence, and only then reads its events. Usage: geofence.py [SERVER...]"""
 import asyncio
 import os
 import sys
@@ -12,16 +12,27 @@ CORNERS = [[-0.13, 51.50], [-0.12, 51.50], [-0.12, 51.51], [-0.13, 51.51], [-0.1
 
 async def main() -> None:
     async with Starling(*sys.argv[1:] or ["127.0.0.1:7000"], token=os.environ.get("STARLING_TOKEN")) as starling:
-        zone = starling.watch({"within": {"type": "Polygon", "coordinates": [CORNERS]}})
-        for lon in (-0.135, -0.125, -0.115):
-            seq = time.time_ns() // 1000
-            [report] = await starling.write(
-                [{"op": "update", "id": "courier-1", "seq": seq, "lon": lon, "lat": 51.505, "ttlSeconds": 60}])
-            if report["outcome"] not in ("applied", "duplicate"):
-                sys.exit(f"The report was not applied: {report}")
-            while not (result := zone.result) or result.snapshot < report["snapshot"]:
-                await asyncio.sleep(0.05)
-            print(f"courier at {lon}, in the zone: {[member['id'] for member in result.objects]}")
+        fences = await starling.change_fences([{"op": "put", "fence": "zone-1", "version": 1, "channel": "zones",
+                                                "within": {"type": "Polygon", "coordinates": [CORNERS]}}])
+
+        # The phone sends three fixes at once, which it took ten seconds apart.
+        seq, now = time.time_ns() // 1000, time.time_ns() // 1_000_000
+        reports = await starling.write(
+            {"op": "update", "id": "courier-1", "seq": seq + i, "lon": lon, "lat": 51.505,
+             "fixTime": now - 10_000 * (2 - i), "ttlSeconds": 60}
+            for i, lon in enumerate((-0.135, -0.125, -0.115)))
+        for result in (*fences, *reports):
+            if result["outcome"] not in ("applied", "duplicate"):
+                sys.exit(f"Not applied: {result}")
+
+        # A service would store each event's cursor with its own work, and give that as `after` when it starts.
+        async for event in starling.events("zones"):
+            if event["id"] == "courier-1" and event["seq"] >= seq:
+                if event["event"] == "enter":
+                    print(f"{event['id']} entered {event['fence']}")
+                else:
+                    print(f"{event['id']} left {event['fence']} after {(event['time'] - event['entered']) // 1000} s")
+                    break
 
 
 asyncio.run(main())

@@ -1,6 +1,7 @@
 // The client's calls.
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { Events, change, parseLines, type Fence, type FenceOp, type FenceResult } from './fences.js';
 import { faultOf, parse, parseBytes, stringify } from './json.js';
 import { StarlingError, Unanswered, Unsent, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
@@ -81,9 +82,7 @@ export class Starling {
   }
 
   async query(query: Query): Promise<Result> {
-    const { snapshot, stale, objects = [], count } = (await this.#read<SentResult>('/v1/query', query))!;
-    const members = objects.map((sent) => toMember(sent, snapshot));
-    return { snapshot, stale, objects: members, count: count ?? members.length };
+    return toResult((await this.#read<SentResult>('/v1/query', query))!);
   }
 
   /** Undefined if the object is absent. */
@@ -100,6 +99,27 @@ export class Starling {
     return this.#stream.watch(query, moves);
   }
 
+  /** Puts and deletes stored fences, and gives each outcome after any retries. */
+  changeFences(ops: readonly FenceOp[]): Promise<FenceResult[]> {
+    return change(this.#nodes, ops);
+  }
+
+  /** All stored fences, by name. */
+  async fences(): Promise<Fence[]> {
+    return parseLines((await this.#fetch('/v1/fences'))!.toString());
+  }
+
+  /** Who is inside, in order of arrival and each with `entered`. Undefined if there is no such fence. */
+  async members(fence: string): Promise<Result | undefined> {
+    const answer = await this.#read<SentResult>(`/v1/fences/${encodeURIComponent(fence)}/members`);
+    return answer && toResult(answer);
+  }
+
+  /** For `for await`. It begins after a cursor, at 'now', or else with the oldest event that is kept. */
+  events(channel: string, after?: string): Events {
+    return new Events(this.#nodes, channel, after);
+  }
+
   async #mark(mark: Mark): Promise<WriteResult> {
     const result = (await this.write([mark]))[0]!;
     if (result.outcome === 'invalid') throw new StarlingError(result.error);
@@ -107,11 +127,15 @@ export class Starling {
   }
 
   async #read<Answer>(path: string, body?: Query): Promise<Answer | undefined> {
+    const reply = await this.#fetch(path, body);
+    return reply === undefined ? undefined : parseBytes(reply);
+  }
+
+  async #fetch(path: string, body?: Query): Promise<Buffer | undefined> {
     let cause: Unanswered | undefined;
     for await (const attempt of this.#nodes.attempts()) {
       try {
-        const reply = await this.#nodes.request(path, body && JSON.stringify(body), attempt);
-        return reply === undefined ? undefined : parseBytes(reply);
+        return await this.#nodes.request(path, body && JSON.stringify(body), attempt);
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
         if (!cause || !(failure instanceof Unsent)) cause = failure;
@@ -161,6 +185,11 @@ export class Starling {
     const results = lines.map((line) => parse<WriteResult>(line)).filter((line) => 'outcome' in line);
     return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
   }
+}
+
+function toResult({ snapshot, stale, objects = [], count }: SentResult): Result {
+  const members = objects.map((sent) => toMember(sent, snapshot));
+  return { snapshot, stale, objects: members, count: count ?? members.length };
 }
 
 /** A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one. */

@@ -1,5 +1,6 @@
 /** A client for Starling. Operations and queries are the JSON of the HTTP interface. */
 export { Starling, type Options } from './client.js';
+export type { Events, Fence, FenceEvent, FenceOp, FenceResult } from './fences.js';
 export { StarlingError } from './messages.js';
 export type { Counter, Filter, Mark, Member, Query, Remove, Result, Update, Write, WriteResult } from './messages.js';
 export type { Watch } from './watch.js';

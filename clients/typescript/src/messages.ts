@@ -92,6 +92,8 @@ export interface Member {
   speed?: number;
   heading?: number;
   speedClass?: number;
+  /** For a fence's member: the `time` of its `enter`. */
+  entered?: number;
   expires?: number;
   markExpires?: Record<string, number>;
   markHolders?: Record<string, string>;

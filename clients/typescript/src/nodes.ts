@@ -15,8 +15,8 @@ const LONGEST_VALID_MS = 64_000;
 const MOST_OPEN_REQUESTS = 100;
 const MOST_QUOTED_BYTES = 1000;
 // A proxy may drop the header that names the cluster, so an answer is also known by how it begins.
-const ANSWER = /^\{"(id|snapshot)"/;
-const ABSENT = '{"error":"there is no object ';
+const ANSWER = /^\{"(id|snapshot|fence|op)"/;
+const ABSENT = '{"error":"there is no ';
 
 export interface Attempt {
   /** The silence after which it is given up. */

@@ -68,6 +68,33 @@ export class Visit {
     }
   }
 
+  /** A GET whose reply is read piece by piece. The caller's own time between two pieces is no silence. */
+  async *stream(
+    path: string,
+    headers: Record<string, string>,
+    silenceMs: number,
+  ): AsyncGenerator<{ status: number; headers: IncomingHttpHeaders; text: string }> {
+    const request = this.#protocol.request(this.address.url + path, { headers, agent: this.#agent });
+    request.on('error', () => {});
+    const wait = (ms: number): NodeJS.Timeout => setTimeout(() => request.destroy(new Error('no answer')), ms);
+    let timer = wait(2 * silenceMs);
+    this.#open++;
+    try {
+      const [reply] = (await once(request.end(), 'response')) as [IncomingMessage];
+      for await (const text of reply.setEncoding('utf8')) {
+        clearTimeout(timer);
+        yield { status: reply.statusCode ?? 0, headers: reply.headers, text };
+        timer = wait(silenceMs);
+      }
+    } catch (cause) {
+      throw new Unanswered(`${this.address}: ${(cause as Error).message}`, { cause });
+    } finally {
+      clearTimeout(timer);
+      request.destroy();
+      if (--this.#open === 0 && this.#isLeft) this.#agent.destroy();
+    }
+  }
+
   /** Lets the requests under way end first, since they may only be slow. */
   finish(): void {
     this.#isLeft = true;

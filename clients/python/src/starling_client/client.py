@@ -7,6 +7,7 @@ import uuid
 from typing import Any, Iterable, Self
 from urllib.parse import quote
 
+from .fences import Events, FenceOp, FenceResult, change
 from .messages import (
     Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_line, to_member)
 from .nodes import Attempt, Nodes
@@ -78,9 +79,7 @@ class Starling:
         return await self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
 
     async def query(self, query: Query) -> Result:
-        answer = await self._read("/v1/query", json.dumps(query).encode())
-        objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
-        return Result(answer["snapshot"], answer["stale"], objects, answer.get("count", len(objects)))
+        return to_result(await self._read("/v1/query", json.dumps(query).encode()))
 
     async def get(self, id: str) -> Member | None:
         """None if the object is absent."""
@@ -91,6 +90,23 @@ class Starling:
         """Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks."""
         return self._stream.watch(query, moves)
 
+    async def change_fences(self, ops: Iterable[FenceOp]) -> list[FenceResult]:
+        """Puts and deletes stored fences, and gives each outcome after any retries."""
+        return await change(self._nodes, ops)
+
+    async def fences(self) -> list[FenceOp]:
+        """All stored fences, by name."""
+        return [json.loads(line) for line in (await self._fetch("/v1/fences", None) or b"").splitlines()]
+
+    async def members(self, fence: str) -> Result | None:
+        """Who is inside, in order of arrival and each with `entered`. None if there is no such fence."""
+        answer = await self._read(f"/v1/fences/{quote(fence, safe='')}/members", None)
+        return None if answer is None else to_result(answer)
+
+    def events(self, channel: str, after: str | None = None) -> Events:
+        """For `async for`. It begins after a cursor, at "now", or else with the oldest event that is kept."""
+        return Events(self._nodes, channel, after)
+
     async def _mark(self, mark: Mark) -> WriteResult:
         [result] = await self.write([mark])
         if result["outcome"] == "invalid":
@@ -98,11 +114,14 @@ class Starling:
         return result
 
     async def _read(self, path: str, body: bytes | None) -> Any:
+        reply = await self._fetch(path, body)
+        return None if reply is None else json.loads(reply)
+
+    async def _fetch(self, path: str, body: bytes | None) -> bytes | None:
         cause = None
         async for attempt in self._nodes.attempts():
             try:
-                reply = await self._nodes.request(path, body, attempt)
-                return None if reply is None else json.loads(reply)
+                return await self._nodes.request(path, body, attempt)
             except Unanswered as failure:
                 cause = cause if cause and isinstance(failure, Unsent) else failure
         raise StarlingError(f"No node answered. The last was {cause}") from cause
@@ -144,6 +163,11 @@ class Starling:
         for write in writes[len(results):]:
             results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
         return results
+
+
+def to_result(answer: Any) -> Result:
+    objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
+    return Result(answer["snapshot"], answer["stale"], objects, answer.get("count", len(objects)))
 
 
 def after(earlier: WriteResult, later: WriteResult) -> WriteResult:

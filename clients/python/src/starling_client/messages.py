@@ -106,6 +106,7 @@ class Member(TypedDict):
     speed: NotRequired[float]
     heading: NotRequired[float]
     speedClass: NotRequired[int]
+    entered: NotRequired[int]
     expires: NotRequired[int]
     markExpires: NotRequired[dict[str, int]]
     markHolders: NotRequired[dict[str, str]]

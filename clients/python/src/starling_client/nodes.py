@@ -23,8 +23,8 @@ LONGEST_VALID_SECONDS = 64.0
 MOST_OPEN_REQUESTS = 100
 MOST_QUOTED_BYTES = 1000
 # A proxy may drop the header that names the cluster, so an answer is also known by how it begins.
-ANSWERS = (b'{"id"', b'{"snapshot"')
-ABSENT = b'{"error":"there is no object '
+ANSWERS = (b'{"id"', b'{"snapshot"', b'{"fence"', b'{"op"')
+ABSENT = b'{"error":"there is no '
 
 
 @dataclass

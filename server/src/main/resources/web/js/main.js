@@ -3,6 +3,7 @@ import { call } from './api.js';
 import { Area } from './area.js';
 import { startDemo } from './demo.js';
 import { paintRamp } from './density.js';
+import { Fences } from './fences.js';
 import { Finder } from './finder.js';
 import { FleetLayer, SPEED_CLASSES } from './fleet-layer.js';
 import { Fleet, WORLD } from './fleet.js';
@@ -41,6 +42,7 @@ const fleet = new Fleet(map, regions, showSample);
 const rider = new Rider(map, stream, fleetLayer);
 const area = new Area(map, stream, fleet, fleetLayer);
 const finder = new Finder(map, stream);
+const fences = new Fences(map);
 let started = false;
 let fitted = false;
 /** What the map showed at a press of "Show all" that got no answer. */
@@ -91,6 +93,7 @@ async function pollStatus() {
   try {
     const status = await (await call('v1/status')).json();
     regions.show(status.regions);
+    fences.expect(status.fences?.fences ?? 0);
     showNodes(status, regions.serving);
     markStatus(false);
     // Whoever has moved the map since no longer waits for that.

@@ -5,7 +5,9 @@ import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
 import io.starling.cli.remote.BackupCommand;
 import io.starling.cli.remote.DrainCommand;
+import io.starling.cli.remote.FencesCommand;
 import io.starling.cli.remote.ForgetCommand;
+import io.starling.cli.remote.ForwardCommand;
 import io.starling.cli.remote.GetCommand;
 import io.starling.cli.remote.IngestCommand;
 import io.starling.cli.remote.InitCommand;
@@ -23,6 +25,7 @@ import java.nio.file.NoSuchFileException;
 import java.security.Security;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -82,6 +85,8 @@ public final class Main {
                 GetCommand.class,
                 ReplayCommand.class,
                 IngestCommand.class,
+                FencesCommand.class,
+                ForwardCommand.class,
                 DrainCommand.class,
                 SourcesCommand.class,
                 BackupCommand.class,
@@ -92,7 +97,10 @@ public final class Main {
 
     /** A failure's message is for the user. The stack is for a developer, who sets STARLING_DEBUG. */
     private static int explain(Exception failure, CommandLine command, ParseResult parsed) {
-        command.getErr().println("starling " + command.getCommandName() + ": " + describe(failure));
+        Exception cause = failure instanceof CompletionException && failure.getCause() instanceof Exception inner
+                ? inner
+                : failure;
+        command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + describe(cause));
         if (System.getenv("STARLING_DEBUG") != null) {
             failure.printStackTrace(command.getErr());
         }

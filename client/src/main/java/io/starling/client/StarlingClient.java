@@ -164,6 +164,11 @@ public final class StarlingClient implements AutoCloseable {
         return drain(node, true);
     }
 
+    /** The stored fences, and their events. */
+    public Fences fences() {
+        return new Fences(callLoop, calls, settings);
+    }
+
     /** For a program that takes its writes from a queue. */
     public Sources sources() {
         return sources;

@@ -3,7 +3,9 @@ package io.starling.model;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Polygons;
 
@@ -31,6 +33,9 @@ public final class FenceRules {
     private static final int MOST_TEST_NANOS = 2_000;
     /** So few cannot take that long. */
     private static final int FEW_CORNERS = 250;
+
+    /** Open streams of events at one gateway. */
+    public static final int READERS = 256;
 
     private FenceRules() {}
 
@@ -92,6 +97,13 @@ public final class FenceRules {
             case SHAPE_NOT_SET -> throw new BadInput("a fence needs one of circle and within");
         }
         return query.build();
+    }
+
+    public static FenceResult invalid(String error) {
+        return FenceResult.newBuilder()
+                .setOutcome(Outcome.INVALID)
+                .setError(error)
+                .build();
     }
 
     /** The fence that an operation is about. */

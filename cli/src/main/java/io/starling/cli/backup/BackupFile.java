@@ -2,6 +2,8 @@ package io.starling.cli.backup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceList;
 import io.starling.cli.trace.InputFile;
 import io.starling.model.BadInput;
 import java.io.BufferedInputStream;
@@ -14,6 +16,7 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -22,7 +25,7 @@ import java.util.zip.CheckedOutputStream;
 /**
  * The backup format, in big-endian numbers: the magic line, a version, and then records. A record is a length, an
  * {@link ExportPart}, and the CRC32C of the whole file so far, so that a lost or swapped record shows too. The last
- * record, and only it, has neither objects nor keys.
+ * record, and only it, has no objects, keys or fences.
  */
 public final class BackupFile {
     private static final byte[] MAGIC = "starling backup\n".getBytes(StandardCharsets.US_ASCII);
@@ -63,6 +66,17 @@ public final class BackupFile {
             write(part);
         }
         return objects;
+    }
+
+    void add(List<Fence> fences) throws IOException {
+        write(ExportPart.newBuilder()
+                .setSnapshot(snapshot)
+                .setFences(FenceList.newBuilder().addAllFences(fences).build().toByteString())
+                .build());
+    }
+
+    static List<Fence> fences(ExportPart part) throws IOException {
+        return FenceList.parseFrom(part.getFences()).getFencesList();
     }
 
     Summary finish() throws IOException {
@@ -122,7 +136,8 @@ public final class BackupFile {
     }
 
     private static boolean isEmpty(ExportPart part) {
-        return part.getObjectsCount() + part.getKeysCount() == 0;
+        return part.getObjectsCount() + part.getKeysCount() == 0
+                && part.getFences().isEmpty();
     }
 
     private void write(ExportPart part) throws IOException {

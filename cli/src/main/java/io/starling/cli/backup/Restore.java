@@ -1,9 +1,11 @@
 package io.starling.cli.backup;
 
+import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
+import io.starling.cli.fences.FenceLoad;
 import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResult;
@@ -76,6 +78,15 @@ public final class Restore {
     }
 
     private Report writeAll(Path file, BackupFile.Summary checked, Consumer<String> progress) throws IOException {
+        // Fences come first, so that the objects' visits find them.
+        var fences = new FenceLoad(client.fences());
+        BackupFile.readRecords(
+                file,
+                (offset, encoded, part) -> fences.send(
+                        BackupFile.fences(part).stream()
+                                .map(fence -> FenceOp.newBuilder().setPut(fence).build())
+                                .toList(),
+                        progress));
         var objects = new Tally(client);
         var others = new Tally(client);
         EvenParts.read(file, part -> {
@@ -101,6 +112,7 @@ public final class Restore {
         if (!toInsistOn.isEmpty()) {
             outcomes += ". Those in conflict then got the file's marks that do not expire, where they had room";
         }
+        outcomes += fences.isEmpty() ? "" : ". Fences: " + fences.outcomes();
         return new Report(
                 outcomes,
                 leftOut.stream()

@@ -158,6 +158,10 @@ public final class KafkaOptions {
     }
 
     private Map<String, Object> settings() throws IOException {
+        return settings(brokers, config);
+    }
+
+    public static Map<String, Object> settings(String brokers, @Nullable Path config) throws IOException {
         var properties = new Properties();
         if (config != null) {
             String text;

@@ -2,6 +2,7 @@ package io.starling.cli.remote;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DearQuery;
+import io.starling.api.v1.FenceStatus;
 import io.starling.api.v1.GatewayStatus;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
@@ -49,6 +50,18 @@ final class StatusReport {
                 "GATEWAY|STREAMS|SLOW|QUERIES|ON BORDERS|LATE|AGE",
                 cluster.getNodesList().stream().filter(StatusReport::isGatewayInUse),
                 StatusReport::gatewayRow);
+        FenceStatus fences = cluster.getFences();
+        if (fences.getFences() + fences.getEventBytes() > 0) {
+            text.append("%n%,d fences. Their events take up to %,d MB on a node.%n"
+                    .formatted(fences.getFences(), (fences.getEventBytes() + 999_999) / 1_000_000));
+        }
+        if (fences.getForwardersCount() > 0) {
+            table(
+                    "forwarders",
+                    "FORWARDER|CHANNEL|BEHIND",
+                    fences.getForwardersList().stream(),
+                    each -> List.of(each.getName(), each.getChannel(), each.getBehindMs() / 1000 + " s"));
+        }
         List<Dear> dearest = cluster.getNodesList().stream()
                 .flatMap(node ->
                         node.getGateway().getDearestList().stream().map(query -> new Dear(node.getApi(), query)))

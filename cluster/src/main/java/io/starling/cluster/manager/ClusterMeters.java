@@ -1,5 +1,7 @@
 package io.starling.cluster.manager;
 
+import io.starling.api.v1.FenceStatus;
+import io.starling.api.v1.ForwarderStatus;
 import io.starling.api.v1.SourceStatus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.manager.members.Shortages;
@@ -25,8 +27,13 @@ final class ClusterMeters {
     private final DoubleConsumer paceSeconds;
     private final Consumer<Map<String, Double>> sourceSeconds;
     private final Map<String, Consumer<Map<String, Double>>> shortNodes = new HashMap<>();
+    private final DoubleConsumer fences;
+    private final Consumer<Map<String, Double>> forwarderSeconds;
 
     ClusterMeters(Meters meters) {
+        fences = meters.gauge("cluster_fences", "Stored fences, on the leader.");
+        forwarderSeconds = meters.gauges(
+                "forwarder_behind_seconds", "The age of each forwarder's cursor, on the leader.", "forwarder");
         leading = meters.gauge("leader", "1 on the node that leads the sequencer.");
         members = meters.gauge("members", "Member nodes, on the leader.");
         regions = meters.gauge("cluster_regions", "Regions in any phase, on the leader.");
@@ -57,7 +64,14 @@ final class ClusterMeters {
                 .collect(Collectors.toMap(SourceStatus::getName, source -> source.getBehindMs() / 1e3)));
     }
 
+    void update(FenceStatus status) {
+        fences.accept((double) status.getFences());
+        forwarderSeconds.accept(status.getForwardersList().stream()
+                .collect(Collectors.toMap(ForwarderStatus::getName, each -> each.getBehindMs() / 1e3)));
+    }
+
     void clear() {
+        update(FenceStatus.getDefaultInstance());
         List.of(leading, members, regions, thinShards, fullness, paceSeconds).forEach(gauge -> gauge.accept(0));
         sourceSeconds.accept(Map.of());
         shortNodes.values().forEach(gauges -> gauges.accept(Map.of()));

@@ -69,6 +69,8 @@ final class StatusReport {
                         .setSilentMs((int) Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000)));
             }
         }
+        var fences = new FenceSummary(roll, news.getSnapshot(), nowNanos);
+        status.setFences(fences.status());
         List<String> problems = new Problems(configuration, roll, planner.membership.links(), news)
                 .of(
                         status,
@@ -76,6 +78,7 @@ final class StatusReport {
                         Stream.of(
                                         new DifferingCopies(configuration, roll).problems(),
                                         stalledDisks(),
+                                        fences.problems(),
                                         planner.fullness.problems(),
                                         planner.regions.problems(),
                                         complaints())

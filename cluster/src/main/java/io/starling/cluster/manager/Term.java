@@ -267,6 +267,7 @@ final class Term {
             if (changing || advice.getVotersCount() > 0) {
                 tell(advice);
                 meters.update(configuration, planner, news, new Shortages(roll.answering(env.nanos())));
+                meters.update(new FenceSummary(roll, news.getSnapshot(), env.nanos()).status());
             }
         }
     }

@@ -5,6 +5,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Border;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.events.FenceGateway;
 import io.starling.cluster.ledger.Ledger;
 import io.starling.cluster.manager.Manager;
 import io.starling.cluster.port.AdminPort;
@@ -44,7 +45,8 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
         QueryGateway queries =
                 Relayed.spawn(border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
         AdminPort admin = startAgent(settings, platform, border, sequencer);
-        return new Node(admin, Optional.of(new Ports(writes, queries, admin)), sequencer::leave);
+        var fences = new FenceGateway(writes.commonRows(), queries.fences());
+        return new Node(admin, Optional.of(new Ports(writes, queries, admin, fences)), sequencer::leave);
     }
 
     private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border, Sequencer sequencer) {

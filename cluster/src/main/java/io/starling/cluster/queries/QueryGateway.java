@@ -11,6 +11,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
+import io.starling.cluster.events.FenceReads;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.QueryPort.Subscriber;
@@ -54,6 +55,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final Mailbox mailbox;
     private final Hosts hosts;
     private final Follows follows;
+    private final FenceReads fences;
     private final Plans plans;
     private final Streams streams;
     private final OneShots oneShots;
@@ -86,6 +88,7 @@ public final class QueryGateway implements Actor, QueryPort {
         plans = new Plans(env, hosts, follows, timeline, heapBytes);
         streams = new Streams(env, mailbox, timeline, barrier, plans, heapBytes);
         oneShots = new OneShots(env, timeline, barrier, plans, heapBytes);
+        fences = new FenceReads(env, timeline, barrier, heapBytes);
         strain = new Strain(env.nanos());
         meters = new GatewayMeters(env.meters());
         reportedNanos = env.nanos();
@@ -122,11 +125,24 @@ public final class QueryGateway implements Actor, QueryPort {
             case CUT -> onCut(message.getCut());
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {
-                follows.onReport(from.node(), message.getLedger().getFollowReport());
-                news = true;
+                if (message.getLedger().hasFences()) {
+                    fences.onAnswer(from.node(), message.getLedger().getFences());
+                } else {
+                    follows.onReport(from.node(), message.getLedger().getFollowReport());
+                    news = true;
+                }
             }
             default -> {}
         }
+    }
+
+    public FenceReads fences() {
+        return fences;
+    }
+
+    @Override
+    public void onLoss(Address to) {
+        fences.onLoss(to);
     }
 
     @Override
@@ -177,11 +193,13 @@ public final class QueryGateway implements Actor, QueryPort {
 
         hosts.onView(view, plans);
         follows.onView(view);
+        fences.onView(view);
     }
 
     private void onCut(Cut cut) {
         timeline.onCut(cut);
         barrier.onCut(cut);
+        fences.onCut(cut);
         cutArrived = true;
         newsDue |= news || !hosts.haveParts();
     }
@@ -241,6 +259,7 @@ public final class QueryGateway implements Actor, QueryPort {
         status.setAgeMs((int) NANOSECONDS.toMillis(Math.max(0, timeline.ageNanos(snapshot, now))));
         meters.record(status.build(), timeline.isStale(snapshot, now), (now - reportedNanos) / 1e9);
         reportedNanos = now;
+        status.setStreams(status.getStreams() + fences.readers());
         env.send(
                 new Address(env.self().node(), Address.AGENT),
                 Envelope.newBuilder()

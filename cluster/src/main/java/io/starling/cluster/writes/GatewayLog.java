@@ -15,6 +15,7 @@ import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class GatewayLog {
     private static final long PROBE_NANOS = MILLISECONDS.toNanos(50);
 
     private final Env env;
+    private final CommonRows common;
     private final CopyLinks links;
     private final SnapshotTimes times;
     private final DoubleConsumer gatherSeconds;
@@ -51,9 +53,10 @@ final class GatewayLog {
     /** Results have been called fresh without waiting for what reached this machine before this time. */
     private long floorNanos;
 
-    GatewayLog(Env env, CopyLinks links, SnapshotTimes times, BatchEncoder encoder, Credit credit) {
+    GatewayLog(CommonRows common, Env env, CopyLinks links, SnapshotTimes times, BatchEncoder encoder, Credit credit) {
         this.encoder = encoder;
         this.env = env;
+        this.common = common;
         this.links = links;
         this.times = times;
         gatherSeconds = env.meters()
@@ -70,12 +73,12 @@ final class GatewayLog {
 
     /** Whether anything waits for a batch. */
     boolean holdsAny() {
-        return !live.waiting.isEmpty() || !loads.waiting.isEmpty();
+        return !live.waiting.isEmpty() || !loads.waiting.isEmpty() || !common.isEmpty();
     }
 
     /** Whether only a further cut can let that go. */
     boolean awaitsCut() {
-        return live.awaitsCut() || loads.awaitsCut();
+        return live.awaitsCut() || loads.awaitsCut() || !common.isEmpty();
     }
 
     void add(Piece piece) {
@@ -153,6 +156,11 @@ final class GatewayLog {
                 }
             }
         }
+        while (log != null && common.hasBatch() && links.haveRoom()) {
+            var batch = new OpenBatch(log, ++sent, limit, loads, List.of(), encoder, env.nanos());
+            batch.common = Optional.of(common.takeBatch());
+            post(batch);
+        }
     }
 
     private void post(OpenBatch batch) {
@@ -229,6 +237,7 @@ final class GatewayLog {
     /** Gives up on the requests that are at least this old, and on the batches that depend on them. */
     void fail(long ageNanos, String why) {
         long now = env.nanos();
+        common.refuse(ageNanos, why);
         boolean givenUp = false;
         for (Iterator<OpenBatch> all = unanswered.iterator(); all.hasNext(); ) {
             OpenBatch batch = all.next();
@@ -241,6 +250,7 @@ final class GatewayLog {
                 // Its log has committed it or has ended, so no beat will get it more time.
                 long until = Snapshots.lastForBatch(times.newest());
                 batch.pieces.forEach(piece -> piece.giveUp(why, until));
+                batch.common.ifPresent(rows -> rows.giveUp(why));
             }
         }
         for (Lane lane : lanes) {
@@ -255,6 +265,7 @@ final class GatewayLog {
         for (Iterator<OpenBatch> newestFirst = uncommitted.descendingIterator(); newestFirst.hasNext(); ) {
             OpenBatch batch = newestFirst.next();
             unanswered.removeLastOccurrence(batch);
+            batch.common.ifPresent(CommonRows.Batch::putBack);
             for (int i = batch.pieces.size() - 1; i >= 0; i--) {
                 batch.lane.waiting.addFirst(batch.pieces.get(i));
             }

@@ -11,6 +11,7 @@ import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriterRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A batch that has been sent, and waits for each shard's outcomes from any one of its copies. */
 final class OpenBatch {
@@ -22,6 +23,9 @@ final class OpenBatch {
 
     /** Of its rows, for all shards. */
     final int bytes;
+
+    /** Only a batch without pieces has any. They are set before it is first sent. */
+    Optional<CommonRows.Batch> common = Optional.empty();
 
     boolean committed;
 
@@ -57,7 +61,7 @@ final class OpenBatch {
 
     /** Of its oldest piece. */
     long admittedNanos() {
-        return pieces.get(0).request.admittedNanos;
+        return pieces.isEmpty() ? madeNanos() : pieces.get(0).request.admittedNanos;
     }
 
     /** What the node that keeps these shards gets. */
@@ -68,11 +72,15 @@ final class OpenBatch {
                 .setGateway(writer.getNode())
                 .setNumber(number)
                 .setLimit(limit);
+        common.ifPresent(rows -> part.addAllCommon(rows.rows()));
         return encoded.addTo(part, shards).build();
     }
 
     /** Returns whether that was the last word needed, and the pieces have had their answers. */
     boolean onOutcome(BatchOutcome outcome) {
+        if (common.isPresent()) {
+            return common.get().answer(outcome.getCommonList());
+        }
         encoded.onOutcome(outcome);
         for (ShardExceptions ofShard : outcome.getExceptionsList()) {
             if (Shards.isValid(ofShard.getShard()) && !Masks.has(answered, ofShard.getShard())) {

@@ -49,6 +49,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final RequestQueue requests;
     private final Credit credit;
     private final CopyLinks links;
+    private final CommonRows common;
     private final GatewayLog log;
     private final SourceDesk sources;
     private final Beats beats;
@@ -78,10 +79,15 @@ public final class WriteRouter implements Actor, WritePort {
         requests = new RequestQueue(env, this::onArrivals);
         entrance = new Entrance(env, lease, packers, requests, missing, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
-        log = new GatewayLog(env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
+        common = new CommonRows(env, lease, this::onArrivals);
+        log = new GatewayLog(common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
         sources = new SourceDesk(env, lease, this::wantCut);
         beats = new Beats(env, requests, log, times, sources, sieve);
         reads = new LedgerReads(env, shardMap, lease);
+    }
+
+    public CommonRows commonRows() {
+        return common;
     }
 
     @Override

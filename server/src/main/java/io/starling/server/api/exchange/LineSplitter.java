@@ -13,13 +13,24 @@ public final class LineSplitter {
     private final int mostLineBytes;
     private final Budget.Account memory;
     private final Lines.Taker lines;
+    private final Parser parser;
     private byte[] partial = EMPTY;
     private int partialLength;
     private long begunNanos = Budget.NOT_WAITING;
     private boolean skipping;
 
+    /** Reads the whole lines of a range. */
+    public interface Parser {
+        void readAll(byte[] bytes, int from, int to, Lines.Taker taker);
+    }
+
     /** No chunk may be longer than the longest line. */
     public LineSplitter(int mostLineBytes, Budget.Account memory, Lines.Taker lines) {
+        this(mostLineBytes, memory, Lines::readAll, lines);
+    }
+
+    public LineSplitter(int mostLineBytes, Budget.Account memory, Parser parser, Lines.Taker lines) {
+        this.parser = parser;
         this.mostLineBytes = mostLineBytes;
         this.memory = memory;
         this.lines = lines;
@@ -36,13 +47,13 @@ public final class LineSplitter {
             keep(bytes, 0, start - 1);
             endLine();
         }
-        Lines.readAll(bytes, start, end, lines);
+        parser.readAll(bytes, start, end, lines);
         keep(bytes, end, bytes.length - end);
     }
 
     /** Call it at the body's end too, since the last line needs no line end. */
     public void endLine() {
-        Lines.readAll(partial, 0, partialLength, lines);
+        parser.readAll(partial, 0, partialLength, lines);
         forget();
         skipping = false;
     }

@@ -26,6 +26,15 @@ public final class UrlParameters {
         });
     }
 
+    /** Empty if it is absent. One without a value is most often a shell's variable that was not set. */
+    public static String text(HttpRequest request, String name) {
+        List<String> values = of(request).get(name);
+        if (values != null && values.get(0).isEmpty()) {
+            throw BadInput.of("the URL parameter %s is empty", name);
+        }
+        return values == null ? "" : values.get(0);
+    }
+
     public static boolean flag(HttpRequest request, String name, boolean ifAbsent) {
         List<String> values = of(request).get(name);
         if (values == null) {

@@ -133,6 +133,18 @@ public final class GrpcService {
                 method(StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())),
                 method(StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())),
                 method(StarlingGrpc.getVouchMethod(), Role.WRITE, start -> new VouchCall(start, ports.writes())),
+                fenceMethod(StarlingGrpc.getChangeFencesMethod(), Role.WRITE, FenceCall::change),
+                fenceMethod(StarlingGrpc.getListFencesMethod(), Role.READ, FenceCall::list),
+                fenceMethod(StarlingGrpc.getMembersMethod(), Role.READ, FenceCall::members),
+                fenceMethod(StarlingGrpc.getEventsMethod(), Role.READ, FenceCall::events),
+                unary(
+                        StarlingGrpc.getSaveForwarderMethod(),
+                        Role.WRITE,
+                        (request, call) -> ports.fences().save(request, result -> answer(call, result))),
+                unary(
+                        StarlingGrpc.getListForwardersMethod(),
+                        Role.READ,
+                        (request, call) -> ports.fences().forwarders(call.reply(list -> answer(call, list)))),
                 unary(StarlingGrpc.getRetireSourceMethod(), Role.ADMIN, this::retireSource),
                 unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
                 unary(StarlingGrpc.getInitMethod(), Role.ADMIN, this::init),
@@ -236,6 +248,11 @@ public final class GrpcService {
             started.requestNext();
             return started;
         });
+    }
+
+    private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> fenceMethod(
+            MethodDescriptor<T, ?> method, Role role, BiConsumer<FenceCall<T>, T> answerer) {
+        return method(method, role, start -> new FenceCall<>(start, ports.fences(), answerer));
     }
 
     private static <T> T known(T request) {

@@ -81,7 +81,7 @@ final class ReadCalls {
     }
 
     /** Netty gives each byte of a path as one char. A plus is a plus, and bad UTF-8 must not become another id. */
-    private static String decode(String encodedId) {
+    static String decode(String encodedId) {
         ByteString id;
         try {
             String bytes = URLDecoder.decode(encodedId.replace("+", "%2B"), StandardCharsets.ISO_8859_1);

@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 final class Routes {
     private static final String OBJECTS = "/v1/objects/";
     private static final String STREAMS = "/v1/watch/";
+    private static final String FENCES = "/v1/fences/";
     private static final String METRICS = "/metrics";
     private static final Set<String> QUICK = Set.of(WriteBody.PATH, "/v1/query", WatchStream.PATH, "/readyz");
 
@@ -35,6 +36,7 @@ final class Routes {
     private final RequestChecks checks;
     private final ReadCalls reads;
     private final OperatorCalls operator;
+    private final FenceCalls fences;
     private final Probes probes;
     private final Settling settling;
     private final Budget spool = new Budget(
@@ -45,6 +47,7 @@ final class Routes {
         checks = new RequestChecks(ports, authority);
         reads = new ReadCalls(ports, owners);
         operator = new OperatorCalls(ports);
+        fences = new FenceCalls(ports.fences());
         probes = new Probes(ports, metricsText);
         settling = new Settling(ports);
     }
@@ -85,7 +88,7 @@ final class Routes {
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Route route = WebSocket.isAskedFor(request)
                 ? new Route(GET, Role.READ, reads::watchOnWebSocket, WatchStream.REPORTS)
-                : find(path);
+                : find(path, request.method().equals(POST));
         AdminPort.Duty duty = ports.admin().duty();
         if (!duty.gateways().isEmpty()
                 || (!duty.leaving()
@@ -124,7 +127,10 @@ final class Routes {
         return writer -> writer.read(new TurnedAwayWrites(writer, ports.writes(), full));
     }
 
-    private Route find(String path) throws IOException {
+    private Route find(String path, boolean posted) throws IOException {
+        if (path.startsWith(FENCES)) {
+            return new Route(GET, Role.READ, exchange -> fences.fence(exchange, path.substring(FENCES.length())));
+        }
         if (path.startsWith(OBJECTS)) {
             return new Route(GET, Role.READ, exchange -> reads.object(exchange, path.substring(OBJECTS.length())));
         }
@@ -139,6 +145,13 @@ final class Routes {
             case SourceRoutes.VOUCH -> new Route(POST, Role.WRITE, asked -> SourceRoutes.vouch(asked, ports.writes()));
             case SourceRoutes.RETIRE ->
                 new Route(POST, Role.ADMIN, asked -> SourceRoutes.retire(asked, ports.writes()));
+            case "/v1/fences" ->
+                posted
+                        ? new Route(POST, Role.WRITE, asked -> asked.read(new FenceBody(asked, ports.fences(), spool)))
+                        : new Route(GET, Role.READ, asked -> fences.list(asked, ""));
+            case "/v1/events" -> new Route(GET, Role.READ, fences::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
+            case "/v1/forwarders" ->
+                posted ? new Route(POST, Role.WRITE, fences::save) : new Route(GET, Role.READ, fences::forwarders);
             case "/v1/init" -> new Route(POST, Role.ADMIN, operator::init);
             case "/v1/status" -> new Route(GET, Role.STATUS, operator::status);
             case "/v1/drain" -> new Route(POST, Role.ADMIN, operator::drain);
@@ -152,7 +165,8 @@ final class Routes {
                             HttpResponseStatus.NOT_FOUND,
                             "there is nothing at " + BadInput.quote(path)
                                     + "; the paths are /v1/write, /v1/sources, /v1/query,"
-                                    + " /v1/watch, /v1/objects/ID, /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
+                                    + " /v1/watch, /v1/objects/ID, /v1/fences, /v1/events, /v1/forwarders,"
+                                    + " /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }
                 yield new Route(GET, null, file);
             }

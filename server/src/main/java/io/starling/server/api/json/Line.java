@@ -1,5 +1,6 @@
 package io.starling.server.api.json;
 
+import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ public sealed interface Line {
      * @param versioned whether the caller gave a version
      */
     record Watching(WatchOp op, boolean changes, boolean versioned, double atMs) implements Line {}
+
+    /** A put or a delete of a fence, whose values have yet to be checked. */
+    record Fencing(FenceOp op) implements Line {}
 
     /**
      * A line that cannot be read, with as much as can be told of what it meant.

@@ -255,7 +255,9 @@ public final class Lines {
     private static void refuseNulls(int fields) {
         if (fields != 0) {
             String name = ALL.describe(Integer.lowestOneBit(fields));
-            throw BadInput.of("%s must be %s, but is null", name, name.equals("id") ? "a string" : "a number");
+            throw BadInput.of(
+                    "%s must be %s, but is null",
+                    name, name.equals("id") ? "a string" : "a number");
         }
     }
 

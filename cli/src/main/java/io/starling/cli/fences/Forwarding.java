@@ -1,0 +1,145 @@
+package io.starling.cli.fences;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import io.grpc.Status;
+import io.starling.api.v1.EventsFrame;
+import io.starling.api.v1.FenceEvent;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.Outcome;
+import io.starling.client.EventStream;
+import io.starling.client.Fences;
+import io.starling.client.StarlingException;
+import io.starling.model.BadInput;
+import io.starling.model.FenceRules;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Delivers a channel at least once and in order. The cursor in the cluster moves only past what the sink has taken. */
+public final class Forwarding {
+    private static final Duration WAIT = Duration.ofSeconds(5);
+    private static final long SAVE_NANOS = SECONDS.toNanos(1);
+    private static final long LONGEST_PAUSE_MS = 5_000;
+
+    private final Fences fences;
+    private final Consumer<String> log;
+    private final Forwarder.Builder place;
+
+    /** @param from where to begin, or null to go on from the stored cursor */
+    public Forwarding(Fences fences, String name, String channel, @Nullable String from, Consumer<String> log) {
+        this.fences = fences;
+        this.log = log;
+        place = Forwarder.newBuilder().setName(name).setChannel(channel);
+        FenceRules.check(place.build());
+        Optional<Forwarder> stored = stored(fences, name);
+        if (from != null || stored.map(Forwarder::getRetired).orElse(true)) {
+            place.setVersion(stored.map(Forwarder::getVersion).orElse(0L) + 1).setCursor(from == null ? "" : from);
+        } else if (stored.orElseThrow().getChannel().equals(channel)) {
+            place.mergeFrom(stored.orElseThrow());
+        } else {
+            throw BadInput.of("the forwarder %s reads another channel. Give another --name", BadInput.quote(name));
+        }
+    }
+
+    public static void retire(Fences fences, String name) {
+        Forwarder stored = stored(fences, name)
+                .orElseThrow(() -> BadInput.of(
+                        "the cluster has no forwarder %s; `starling status` lists the names", BadInput.quote(name)));
+        FenceResult result = fences.save(stored.toBuilder()
+                        .setVersion(stored.getVersion() + 1)
+                        .setRetired(true)
+                        .build())
+                .join();
+        if (!FenceLoad.isDone(result)) {
+            throw new IllegalStateException("it was not retired. Try again. " + result.getError());
+        }
+    }
+
+    private static Optional<Forwarder> stored(Fences fences, String name) {
+        return fences.forwarders().join().stream()
+                .filter(each -> each.getName().equals(name))
+                .findAny();
+    }
+
+    /** Returns how many events it has delivered, once it is stopped or has passed this snapshot. */
+    public long run(Sink sink, long lastSnapshot, BooleanSupplier stopped) throws InterruptedException {
+        long delivered = 0;
+        long savedNanos = System.nanoTime() - SAVE_NANOS;
+        boolean unsaved = false;
+        if (place.getCursor().isEmpty()) {
+            save(); // So that the status shows one whose sink never takes anything.
+        }
+        try (EventStream events = fences.events(place.getChannel(), place.getCursor())) {
+            for (long progress = 0; progress < lastSnapshot && !stopped.getAsBoolean(); ) {
+                EventsFrame frame = events.next(WAIT);
+                if (frame == null) {
+                    log.accept("No gateway gives events. Trying on.");
+                } else if (deliver(sink, frame.getEventsList(), stopped)) {
+                    delivered += frame.getEventsCount();
+                    progress = frame.getProgress();
+                    place.setCursor(frame.getCursor());
+                    unsaved = true;
+                }
+                if (unsaved && System.nanoTime() - savedNanos >= SAVE_NANOS) {
+                    unsaved = !save();
+                    savedNanos = System.nanoTime();
+                }
+            }
+        }
+        if (unsaved && !save()) {
+            log.accept("The next run will repeat some events.");
+        }
+        return delivered;
+    }
+
+    /** Returns false if it was stopped first. */
+    private boolean deliver(Sink sink, List<FenceEvent> events, BooleanSupplier stopped) throws InterruptedException {
+        for (List<FenceEvent> some : Lists.partition(events, sink.mostAtOnce())) {
+            for (long pauseMs = 100; ; pauseMs = Math.min(2 * pauseMs, LONGEST_PAUSE_MS)) {
+                try {
+                    sink.deliver(some);
+                    break;
+                } catch (IOException failure) {
+                    if (stopped.getAsBoolean()) {
+                        return false;
+                    }
+                    log.accept(
+                            "Sending " + some.size() + " events again in " + pauseMs + " ms: " + failure.getMessage());
+                    Thread.sleep(pauseMs);
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean save() {
+        String error;
+        try {
+            FenceResult result = fences.save(place.build()).join();
+            if (result.getOutcome() == Outcome.SUPERSEDED && result.getVersion() > place.getVersion()) {
+                throw new IllegalStateException("this forwarder has been retired, or started anew elsewhere");
+            } else if (result.getOutcome() == Outcome.INVALID) {
+                throw new BadInput(result.getError());
+            } else if (FenceLoad.isDone(result) || result.getOutcome() == Outcome.SUPERSEDED) {
+                return true;
+            }
+            error = result.getError();
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof StarlingException cause)
+                    || cause.code() == Status.Code.PERMISSION_DENIED) {
+                throw failure;
+            }
+            error = String.valueOf(cause.getMessage());
+        }
+        log.accept("The cursor was not saved: " + error);
+        return false;
+    }
+}

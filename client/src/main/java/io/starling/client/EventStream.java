@@ -1,0 +1,166 @@
+package io.starling.client;
+
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.starling.api.v1.EventsFrame;
+import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.client.internal.gateways.Backoff;
+import io.starling.client.internal.gateways.Calls;
+import io.starling.client.internal.gateways.Gateway;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Loop;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A channel's events, read frame by frame on one thread. When its gateway fails or stands still, it goes on at another
+ * from its cursor, so each event comes once and in order.
+ */
+public final class EventStream implements AutoCloseable {
+    /** Begins with the oldest event that is kept. */
+    public static final String OLDEST = "";
+
+    /** Begins after the writes that have been acknowledged by the time of the first frame. */
+    public static final String NOW = "now";
+
+    private static final int FRAMES_AHEAD = 4;
+    private static final long PATIENCE_NANOS = 1_000 * Loop.MILLI;
+    private static final int MOST_DOUBLINGS = 3;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final String channel;
+    private final Set<Gateway> tried = new HashSet<>();
+    private volatile Attempt attempt;
+    private volatile boolean closed;
+    private String cursor;
+    private int failures;
+    private @Nullable StarlingException failure;
+
+    EventStream(Loop loop, Calls calls, String channel, String after) {
+        this.loop = loop;
+        this.calls = calls;
+        this.channel = channel;
+        cursor = after;
+        attempt = new Attempt();
+    }
+
+    /**
+     * Waits for the next frame, which may have no events. Returns null if none came in time, and the stream then goes on.
+     *
+     * @throws StarlingException if no gateway would do better: with {@code OUT_OF_RANGE} if the next events are no longer kept
+     */
+    public @Nullable EventsFrame next(Duration timeout) throws InterruptedException {
+        long untilNanos = loop.now() + timeout.toNanos();
+        do {
+            if (closed || failure != null) {
+                throw failure != null ? failure : Failure.closed();
+            }
+            long beganNanos = loop.now();
+            long patienceNanos = (PATIENCE_NANOS << Math.min(failures, MOST_DOUBLINGS)) - attempt.stillNanos;
+            Object news = attempt.news.poll(Math.min(untilNanos - beganNanos, patienceNanos), TimeUnit.NANOSECONDS);
+            long waitedNanos = loop.now() - beganNanos;
+            attempt.stillNanos += waitedNanos;
+            if (news instanceof EventsFrame frame) {
+                if (!frame.getCursor().equals(cursor)) {
+                    cursor = frame.getCursor();
+                    attempt.stillNanos = 0;
+                    failures = 0;
+                }
+                attempt.onLoop(call -> call.request(1));
+                return frame;
+            } else if (news instanceof StarlingException lasting) {
+                failure = lasting;
+                throw lasting;
+            } else if (!closed && (news != null || waitedNanos >= patienceNanos)) {
+                attempt.cancel();
+                TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
+                attempt = new Attempt();
+            }
+        } while (loop.now() < untilNanos);
+        return null;
+    }
+
+    /** The place after the last frame. Store it with what was made of the events, and a new stream can go on from it. */
+    public String cursor() {
+        return cursor;
+    }
+
+    /** Any thread may call it. */
+    @Override
+    public void close() {
+        closed = true;
+        attempt.cancel();
+    }
+
+    /** One call to one gateway. */
+    private final class Attempt extends ClientCall.Listener<EventsFrame> {
+        /** Frames, and then a status that is worth another attempt, or an exception that is not. */
+        final BlockingQueue<Object> news = new LinkedBlockingQueue<>();
+
+        /** For how long the reader has waited since the cursor last moved. */
+        long stillNanos;
+
+        private @Nullable ClientCall<?, ?> call;
+        private String address = "";
+        private volatile boolean cancelled;
+
+        Attempt() {
+            var request = EventsRequest.newBuilder()
+                    .setChannel(channel)
+                    .setAfter(cursor)
+                    .build();
+            calls.withGateway(
+                    tried,
+                    gateway -> start(gateway, request),
+                    none -> news.add(
+                            Calls.isWorthRetrying(none.code().toStatus())
+                                            || none.code() == Status.Code.DEADLINE_EXCEEDED
+                                    ? Status.UNAVAILABLE
+                                    : none));
+        }
+
+        private void start(Gateway gateway, EventsRequest request) {
+            if (!cancelled && !closed) {
+                address = gateway.address;
+                call = gateway.call(StarlingGrpc.getEventsMethod(), CallOptions.DEFAULT, loop.headers(), request, this);
+                call.request(FRAMES_AHEAD);
+            }
+        }
+
+        @Override
+        public void onMessage(EventsFrame frame) {
+            news.add(frame);
+        }
+
+        @Override
+        public void onClose(Status status, Metadata trailers) {
+            news.add(
+                    status.isOk() || Calls.isWorthRetrying(status)
+                            ? status
+                            : new Failure(address, status).asException());
+        }
+
+        void cancel() {
+            cancelled = true;
+            onLoop(open -> open.cancel("No longer needed", null));
+        }
+
+        void onLoop(Consumer<ClientCall<?, ?>> use) {
+            loop.execute(() -> {
+                if (call != null) {
+                    use.accept(call);
+                }
+            });
+        }
+    }
+}

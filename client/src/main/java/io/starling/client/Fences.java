@@ -1,0 +1,157 @@
+package io.starling.client;
+
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceDelete;
+import io.starling.api.v1.FenceMembers;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.ListFencesRequest;
+import io.starling.api.v1.ListForwardersRequest;
+import io.starling.api.v1.MembersRequest;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.client.internal.gateways.Calls;
+import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Inputs;
+import io.starling.client.internal.transport.Loop;
+import io.starling.client.internal.transport.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The areas that the cluster stores, and their events. Any thread may use it. */
+public final class Fences {
+    private static final int REQUEST_OPS = 2_000;
+    private static final int REQUEST_BYTES = 512 << 10;
+
+    private final Loop loop;
+    private final Calls calls;
+    private final Settings settings;
+
+    Fences(Loop loop, Calls calls, Settings settings) {
+        this.loop = loop;
+        this.calls = calls;
+        this.settings = settings;
+    }
+
+    public CompletableFuture<FenceResult> put(Fence fence) {
+        return change(List.of(FenceOp.newBuilder().setPut(fence).build())).thenApply(results -> results.get(0));
+    }
+
+    /** The version must be higher than the fence's. */
+    public CompletableFuture<FenceResult> delete(String name, long version) {
+        var delete = FenceDelete.newBuilder().setName(name).setVersion(version);
+        return change(List.of(FenceOp.newBuilder().setDelete(delete).build())).thenApply(results -> results.get(0));
+    }
+
+    /**
+     * Applies any number of operations, and retries those that are refused or unknown for the client's timeout. If the
+     * future fails, some may have applied, and it is safe to send all again.
+     */
+    public CompletableFuture<List<FenceResult>> change(List<FenceOp> operations) {
+        List<FenceOp> ops = List.copyOf(operations);
+        if (!ops.stream()
+                .allMatch(op -> Inputs.isText(op.getPut().getName())
+                        && Inputs.isText(op.getPut().getChannel())
+                        && Inputs.isText(op.getDelete().getName()))) {
+            return CompletableFuture.failedFuture(Failure.invalid(Inputs.LONE_SURROGATE));
+        }
+        var results = new FenceResult[ops.size()];
+        CompletableFuture<Boolean> done = CompletableFuture.completedFuture(true);
+        for (int next = 0; next < ops.size(); ) {
+            List<Integer> places = new ArrayList<>();
+            for (int bytes = 0; next < ops.size() && places.size() < REQUEST_OPS && bytes < REQUEST_BYTES; next++) {
+                places.add(next);
+                bytes += ops.get(next).getSerializedSize();
+            }
+            // Once one request has used up its time, as in a full cluster, the others get one attempt each.
+            done = done.thenCompose(
+                    settled -> settle(ops, places, results, loop.now() + (settled ? settings.timeout.toNanos() : 0)));
+        }
+        return done.thenApply(unused -> List.of(results));
+    }
+
+    /** The next page of fences by name. Begin with the empty name, and go on after the last until a page is empty. */
+    public CompletableFuture<List<Fence>> list(String after) {
+        return list(ListFencesRequest.newBuilder().setAfter(after));
+    }
+
+    private CompletableFuture<List<Fence>> list(ListFencesRequest.Builder request) {
+        return calls.call(
+                StarlingGrpc.getListFencesMethod(),
+                request.build(),
+                parts -> parts.get(0).getFencesList());
+    }
+
+    public CompletableFuture<Optional<Fence>> get(String name) {
+        return list(ListFencesRequest.newBuilder().setName(name))
+                .thenApply(found -> found.stream()
+                        .filter(fence -> fence.getName().equals(name))
+                        .findAny());
+    }
+
+    /** Who is inside, in order of arrival. Fails with {@code NOT_FOUND} if there is no such fence. */
+    public CompletableFuture<FenceMembers> members(String fence) {
+        return calls.call(
+                StarlingGrpc.getMembersMethod(),
+                MembersRequest.newBuilder().setFence(fence).build(),
+                parts -> {
+                    var whole = FenceMembers.newBuilder();
+                    parts.forEach(whole::mergeFrom);
+                    return whole.build();
+                });
+    }
+
+    /** @param after a cursor, {@link EventStream#OLDEST} or {@link EventStream#NOW} */
+    public EventStream events(String channel, String after) {
+        return new EventStream(loop, calls, channel, after);
+    }
+
+    /** Has the cluster keep a reader's place, and show in its status how far behind that is. */
+    public CompletableFuture<FenceResult> save(Forwarder forwarder) {
+        return calls.call(StarlingGrpc.getSaveForwarderMethod(), forwarder, parts -> parts.get(0));
+    }
+
+    public CompletableFuture<List<Forwarder>> forwarders() {
+        return calls.call(
+                StarlingGrpc.getListForwardersMethod(),
+                ListForwardersRequest.getDefaultInstance(),
+                parts -> parts.get(0).getForwardersList());
+    }
+
+    /** Gives whether all have a final outcome. */
+    private CompletableFuture<Boolean> settle(
+            List<FenceOp> ops, List<Integer> places, FenceResult[] results, long untilNanos) {
+        var request =
+                FenceOps.newBuilder().addAllOps(places.stream().map(ops::get).toList());
+        return calls.call(StarlingGrpc.getChangeFencesMethod(), request.build(), parts -> parts.get(0))
+                .thenCompose(reply -> {
+                    List<Integer> again = new ArrayList<>();
+                    long delayNanos = 0;
+                    for (int i = 0; i < places.size(); i++) {
+                        FenceResult result = reply.getResults(i);
+                        if (result.getOutcome() == Outcome.REFUSED || result.getOutcome() == Outcome.UNKNOWN) {
+                            again.add(places.get(i));
+                            delayNanos = Math.max(delayNanos, Math.max(100, result.getRetryAfterMs()) * Loop.MILLI);
+                            // The call may have gone to a silent gateway first.
+                            result = result.toBuilder()
+                                    .setOutcome(Outcome.UNKNOWN)
+                                    .build();
+                        }
+                        results[places.get(i)] = result;
+                    }
+                    if (again.isEmpty() || loop.now() + delayNanos > untilNanos) {
+                        return CompletableFuture.completedFuture(again.isEmpty());
+                    }
+                    return CompletableFuture.completedFuture(again)
+                            .thenComposeAsync(
+                                    rest -> settle(ops, rest, results, untilNanos),
+                                    CompletableFuture.delayedExecutor(
+                                            delayNanos, TimeUnit.NANOSECONDS, settings.executor));
+                });
+    }
+}

@@ -1,0 +1,156 @@
+"""Stored fences, and the streams of their events."""
+import asyncio
+import json
+import random
+from typing import Any, AsyncGenerator, Iterable, Literal, NotRequired, Required, TypedDict
+from urllib.parse import urlencode
+
+import aiohttp
+from yarl import URL
+
+from .messages import Filter, StarlingError, Unanswered, Unsent
+from .nodes import LONGEST_PAUSE_SECONDS, MOST_QUOTED_BYTES, PAUSE_SECONDS, Attempt, Nodes
+
+OPS_IN_A_REQUEST = 1000
+BYTES_IN_A_REQUEST = 256 << 10
+UNSETTLED = ("refused", "unknown")
+# A node sends over ten progress lines a second. After so many with the same cursor, another may do better.
+MOST_REPEATS = 40
+
+
+class FenceOp(TypedDict, total=False):
+    op: Required[Literal["put", "delete"]]
+    fence: Required[str]
+    version: Required[int]
+    channel: str
+    circle: dict[str, float]
+    within: dict[str, Any]
+    filter: Filter
+    leaveAfterSeconds: float
+    dwellSeconds: float
+    cross: bool
+
+
+class FenceResult(TypedDict, total=False):
+    fence: Required[str | None]
+    outcome: Required[Literal["applied", "duplicate", "superseded", "invalid", "refused", "unknown"]]
+    snapshot: int
+    version: int
+    error: str
+    retryAfterMs: int
+
+
+class Event(TypedDict):
+    cursor: str
+    snapshot: int
+    fence: str
+    id: str
+    event: Literal["enter", "leave", "dwell", "cross"]
+    reason: Literal["moved", "filter", "expired", "removed", "fence"]
+    epoch: NotRequired[int]
+    seq: int
+    lon: float
+    lat: float
+    time: int
+    entered: NotRequired[int]
+
+
+async def change(nodes: Nodes, ops: Iterable[FenceOp]) -> list[FenceResult]:
+    results: list[FenceResult] = []
+    lines: dict[int, str] = {}
+    size = 0
+    for op in ops:
+        lines[len(results)] = line = json.dumps(op)
+        results.append({"fence": op.get("fence"), "outcome": "refused"})
+        size += len(line)
+        if len(lines) == OPS_IN_A_REQUEST or size >= BYTES_IN_A_REQUEST:
+            await _settle(nodes, lines, results)
+            lines, size = {}, 0
+    if lines:
+        await _settle(nodes, lines, results)
+    return results
+
+
+async def _settle(nodes: Nodes, lines: dict[int, str], results: list[FenceResult]) -> None:
+    async for attempt in nodes.attempts():
+        for place, result in zip(list(lines), await _attempt(nodes, list(lines.values()), attempt)):
+            doubtful = results[place]["outcome"] == "unknown" and result["outcome"] in UNSETTLED
+            results[place] = {
+                **result, "fence": results[place]["fence"], "outcome": "unknown" if doubtful else result["outcome"]}
+            if result["outcome"] not in UNSETTLED:
+                del lines[place]
+        if not lines:
+            return
+        nodes.try_another(attempt)
+
+
+async def _attempt(nodes: Nodes, lines: list[str], attempt: Attempt) -> list[FenceResult]:
+    lost: FenceResult = {"fence": None, "outcome": "unknown", "error": "the reply was cut short"}
+    try:
+        reply = await nodes.request("/v1/fences", "\n".join(lines).encode(), attempt) or b""
+    except Unanswered as failure:
+        reply, lost["error"] = b"", str(failure)
+        lost["outcome"] = "refused" if isinstance(failure, Unsent) else "unknown"
+    results = [line for line in map(json.loads, reply.split(b"\n")[:-1]) if "outcome" in line]
+    return results + [lost] * (len(lines) - len(results))
+
+
+class Events:
+    """A channel's events, each once and in order. After a failure it goes on from its cursor, at any node."""
+
+    def __init__(self, nodes: Nodes, channel: str, after: str | None) -> None:
+        self.cursor = after
+        """The place after the last event that was given. It also moves while there are none."""
+        self.progress = 0
+        """All events up to this snapshot have been given."""
+        self._nodes = nodes
+        self._channel = channel
+
+    async def __aiter__(self) -> AsyncGenerator[Event, None]:
+        pause = PAUSE_SECONDS
+        while True:
+            parts, repeats = self._read(), 0
+            try:
+                async for part in parts:
+                    for line in part:
+                        repeats = repeats + 1 if line["cursor"] == self.cursor else 0
+                        self.cursor, pause = line["cursor"], PAUSE_SECONDS
+                        if "event" in line:
+                            yield line
+                        else:
+                            self.progress = line["progress"]
+                    if repeats > MOST_REPEATS:
+                        await parts.athrow(TimeoutError())
+            except Unanswered:
+                await asyncio.sleep(random.uniform(0, pause))
+                pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
+            finally:
+                await parts.aclose()
+
+    async def _read(self) -> AsyncGenerator[list[Any], None]:
+        """Gives the lines of one connection, and then raises. The caller's own time is no node's silence."""
+        route = self._nodes.route
+        visit = await route.visit()
+        query = urlencode({"channel": self._channel} | ({"after": self.cursor} if self.cursor else {}))
+        try:
+            with visit.session() as session:
+                async with asyncio.timeout(2 * self._nodes.patience):
+                    reply = await session.get(
+                        URL(f"{visit.address.url}/v1/events?{query}", encoded=True), headers=route.identity.headers)
+                async with reply:
+                    rest = b""
+                    while part := await asyncio.wait_for(reply.content.readany(), self._nodes.patience):
+                        if reply.status != 200:
+                            rest = part[:MOST_QUOTED_BYTES]
+                            break
+                        whole, _, rest = (rest + part).rpartition(b"\n")
+                        if whole and not whole.startswith(b'{"cursor"'):
+                            break
+                        self._nodes.on_served()
+                        yield json.loads(b"[" + whole.replace(b"\n", b",") + b"]")
+            if self._nodes.is_final(visit.address, reply.status, reply.headers):
+                raise StarlingError(f"{visit.address}: {reply.status} {rest.decode(errors='replace').strip()}")
+        except (aiohttp.ClientError, OSError):
+            pass
+        self._nodes.leave(visit)
+        raise Unanswered(f"{visit.address}: the stream has ended")

@@ -1,0 +1,183 @@
+package io.starling.cluster.events;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.api.v1.EventsRequest;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.FenceMessage;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One reader's way through a channel. The order of events is by snapshot, shard and ordinal, so an event is passed on once
+ * every shard has been fetched up to its place. That order is the same at every gateway, and from every copy.
+ */
+final class EventReader extends Errand implements FencePort.Events {
+    static final String NOW = "now";
+
+    private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(50);
+
+    private final String channel;
+    private final boolean fromNow;
+    private final Cursors.@Nullable Parsed after;
+    private final List<ShardQueue> queues = new ArrayList<>();
+    private final EventFetcher fetcher;
+
+    /** All before it has been passed on. */
+    private Position position = Position.endOf(0);
+
+    private boolean begun;
+    private long repliedNanos;
+    private FencePort.@Nullable EventsReply waiting;
+    private Consumer<FencePort.EventsReply> ending = reply -> {};
+
+    EventReader(FenceReads reads, EventsRequest request) {
+        super(reads);
+        channel = request.getChannel();
+        fromNow = request.getAfter().equals(NOW);
+        after = fromNow || request.getAfter().isEmpty() ? null : Cursors.parse(request.getAfter(), channel);
+        fetcher = new EventFetcher(this, channel, queues);
+    }
+
+    @Override
+    public void next(FencePort.EventsReply reply) {
+        reads.env.execute(() -> {
+            if (over) {
+                ending.accept(reply);
+            } else {
+                waiting = reply;
+                advance(reads.env.nanos());
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        reads.env.execute(() -> end(reply -> {}));
+    }
+
+    @Override
+    void fail(String reason) {
+        end(reply -> reply.batch().unavailable(reason));
+    }
+
+    @Override
+    void advance(long nowNanos) {
+        if (!begun) {
+            failure(arrivedNanos, nowNanos).ifPresent(this::fail);
+        }
+        if (!over && queues.isEmpty()) {
+            findStart();
+        }
+        if (!queues.isEmpty()) {
+            passOn(nowNanos);
+            fetcher.fetch(nowNanos);
+        }
+    }
+
+    @Override
+    void onAnswer(String node, FenceMessage answer, long nowNanos) {
+        fetcher.onAnswer(node, answer.getEventsResult(), nowNanos);
+        queues.stream()
+                .filter(queue -> isLost(queue, nowNanos))
+                .mapToLong(queue -> Collections.min(queue.keptAfter.values()))
+                .max()
+                .ifPresent(this::onKeptOnlyAfter);
+    }
+
+    @Override
+    void onLoss(String node) {
+        fetcher.onLoss(node);
+    }
+
+    private void findStart() {
+        if (after != null) {
+            Position start = after.position();
+            after.foreignTo(reads.cluster)
+                    .ifPresentOrElse(why -> end(reply -> reply.gone().accept(why)), () -> startAt(start));
+        } else if (!fromNow) {
+            startAt(Position.endOf(0));
+        } else if (hasPassedBarrier()) {
+            startAt(Position.endOf(reads.barrier.floor()));
+        }
+    }
+
+    private void startAt(Position start) {
+        position = start;
+        queues.clear();
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            queues.add(new ShardQueue(shard, start));
+        }
+    }
+
+    private boolean seeksOldest() {
+        return after == null && !fromNow && !begun;
+    }
+
+    /** A reader with a place waits for a copy that is down, which may have its events. One without need not. */
+    private boolean isLost(ShardQueue queue, long nowNanos) {
+        return !queue.keptAfter.isEmpty()
+                && (queue.keptAfter.keySet().containsAll(reads.shardMap.copies(queue.shard))
+                        || (seeksOldest() && queue.keptAfter.size() > 1 && nowNanos - arrivedNanos > 4 * HEDGE_NANOS));
+    }
+
+    private void onKeptOnlyAfter(long snapshot) {
+        if (seeksOldest()) {
+            startAt(Position.endOf(snapshot));
+            return;
+        }
+        String why = "the cursor is from " + time(position.snapshot()) + ", but events are kept only from "
+                + time(snapshot) + " on; read without a cursor to begin there, and ask for the fences' members";
+        end(reply -> reply.gone().accept(why));
+    }
+
+    private void passOn(long nowNanos) {
+        FencePort.EventsReply reply = waiting;
+        if (reply == null || (!begun && !queues.stream().allMatch(queue -> queue.confirmed))) {
+            return;
+        }
+        ShardQueue last = queues.get(0);
+        for (ShardQueue queue : queues) {
+            last = queue.through < last.through ? queue : last;
+        }
+        // One snapshot may have more events than the queues hold, so it is passed on as far as it is known.
+        boolean within = last.skip > 0;
+        List<EventRun> runs = new ArrayList<>();
+        for (ShardQueue queue : queues) {
+            queue.takeThrough(last.through + (within && queue.shard <= last.shard ? 1 : 0), runs);
+        }
+        if (runs.isEmpty() && begun && nowNanos - repliedNanos < PROGRESS_NANOS) {
+            return;
+        }
+        Position reached =
+                within ? new Position(last.through + 1, last.shard, last.skip - 1) : Position.endOf(last.through);
+        position = reached.compareTo(position) > 0 ? reached : position;
+        begun = true;
+        repliedNanos = nowNanos;
+        waiting = null;
+        var cursors = new Cursors(reads.cluster, channel);
+        int bytes = runs.stream().mapToInt(EventRun::bytesLeft).sum();
+        reads.sentBytes.accept(bytes);
+        boolean stale = reads.timeline.isStale(last.through, nowNanos);
+        reply.batch().done(new MergedEvents(runs, cursors, cursors.text(position), last.through, stale));
+    }
+
+    private void end(Consumer<FencePort.EventsReply> how) {
+        over = true;
+        ending = how;
+        queues.clear();
+        if (waiting != null) {
+            how.accept(waiting);
+            waiting = null;
+        }
+    }
+
+    private static Instant time(long snapshot) {
+        return Instant.ofEpochMilli(snapshot / 1000);
+    }
+}

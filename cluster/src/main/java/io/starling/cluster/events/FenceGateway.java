@@ -1,0 +1,150 @@
+package io.starling.cluster.events;
+
+import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.FenceList;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.ForwarderList;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.CatalogAsk;
+import io.starling.cluster.wire.CatalogResult;
+import io.starling.cluster.wire.CommonRow;
+import io.starling.cluster.wire.ForwarderCursor;
+import io.starling.cluster.writes.CommonRows;
+import io.starling.model.BadInput;
+import io.starling.model.FenceRules;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Checks what callers ask of fences, on their own threads, and hands it to the gateway's two actors. */
+public final class FenceGateway implements FencePort {
+    private final CommonRows log;
+    private final FenceReads reads;
+
+    public FenceGateway(CommonRows log, FenceReads reads) {
+        this.log = log;
+        this.reads = reads;
+    }
+
+    @Override
+    public void change(List<FenceOp> ops, Consumer<List<FenceResult>> reply) {
+        var results = new FenceResult[ops.size()];
+        List<CommonRow> rows = new ArrayList<>();
+        var places = new IntArrayList();
+        for (int i = 0; i < ops.size(); i++) {
+            try {
+                rows.add(row(ops.get(i)));
+                places.add(i);
+            } catch (BadInput bad) {
+                results[i] = FenceRules.invalid(bad.getMessage());
+            }
+        }
+        if (rows.isEmpty()) {
+            reply.accept(Arrays.asList(results));
+            return;
+        }
+        int[] awaited = {rows.size()};
+        log.offer(rows, (result, row) -> {
+            results[places.getInt(row)] = result;
+            if (--awaited[0] == 0) {
+                reply.accept(Arrays.asList(results));
+            }
+        });
+    }
+
+    @Override
+    public void list(String after, String only, Reply<Page> reply) {
+        if (!only.isEmpty()) {
+            FenceRules.checkName("fence", only);
+        }
+        read(
+                CatalogAsk.newBuilder().setAfter(after).setOnly(only),
+                reply,
+                result -> new Page(
+                        FenceList.newBuilder()
+                                .setSnapshot(result.getSnapshot())
+                                .addAllFences(result.getFencesList())
+                                .build(),
+                        result.getMore()));
+    }
+
+    @Override
+    public void members(String fence, Reply<Optional<Visitors>> reply) {
+        FenceRules.checkName("fence", fence);
+        reads.start(new MembersRead(reads, fence, reply));
+    }
+
+    @Override
+    public Events events(EventsRequest request) {
+        FenceRules.checkName("channel", request.getChannel());
+        var reader = new EventReader(reads, request);
+        reads.start(reader);
+        return reader;
+    }
+
+    @Override
+    public void save(Forwarder forwarder, Consumer<FenceResult> reply) {
+        FenceRules.check(forwarder);
+        Position position = Position.endOf(0);
+        if (!forwarder.getCursor().isEmpty()) {
+            Cursors.Parsed cursor = Cursors.parse(forwarder.getCursor(), forwarder.getChannel());
+            // A node that knows no cluster yet refuses the row.
+            cursor.foreignTo(reads.cluster == 0 ? cursor.cluster() : reads.cluster)
+                    .ifPresent(why -> {
+                        throw new BadInput(why);
+                    });
+            position = cursor.position();
+        }
+        var stored = ForwarderCursor.newBuilder()
+                .setName(forwarder.getName())
+                .setChannel(forwarder.getChannel())
+                .setVersion(forwarder.getVersion())
+                .setRetired(forwarder.getRetired())
+                .setSnapshot(position.snapshot())
+                .setShard(position.shard())
+                .setOrdinal(position.ordinal());
+        log.offer(List.of(CommonRow.newBuilder().setForwarder(stored).build()), (result, row) -> reply.accept(result));
+    }
+
+    @Override
+    public void forwarders(Reply<ForwarderList> reply) {
+        read(
+                CatalogAsk.newBuilder().setForwarders(true),
+                reply,
+                result -> ForwarderList.newBuilder()
+                        .setSnapshot(result.getSnapshot())
+                        .addAllForwarders(result.getForwardersList().stream()
+                                .map(this::shown)
+                                .toList())
+                        .build());
+    }
+
+    private Forwarder shown(ForwarderCursor stored) {
+        var position = new Position(stored.getSnapshot(), stored.getShard(), stored.getOrdinal());
+        return Forwarder.newBuilder()
+                .setName(stored.getName())
+                .setChannel(stored.getChannel())
+                .setVersion(stored.getVersion())
+                .setRetired(stored.getRetired())
+                .setCursor(
+                        position.snapshot() == 0 ? "" : new Cursors(reads.cluster, stored.getChannel()).text(position))
+                .build();
+    }
+
+    private static CommonRow row(FenceOp op) {
+        FenceRules.check(op);
+        var row = CommonRow.newBuilder();
+        return (op.hasPut() ? row.setPut(op.getPut()) : row.setDelete(op.getDelete())).build();
+    }
+
+    private <T> void read(CatalogAsk.Builder ask, Reply<T> reply, Function<CatalogResult, T> answer) {
+        reads.start(new CatalogRead<>(reads, ask, reply, answer));
+    }
+}

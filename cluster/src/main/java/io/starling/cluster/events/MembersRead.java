@@ -1,0 +1,168 @@
+package io.starling.cluster.events;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.FenceMessage;
+import io.starling.cluster.wire.MembersAsk;
+import io.starling.cluster.wire.ShardMembers;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Reads a fence's members. Tables keep no old versions, so it names a snapshot a little ahead, at which one copy of each
+ * shard sets them aside. If one misses that, or has not settled, it tries a later snapshot.
+ */
+final class MembersRead extends Errand {
+    private static final long FIRST_LEAD_MICROS = MILLISECONDS.toMicros(20);
+    private static final int MOST_DOUBLINGS = 4;
+
+    /** A load of many fences keeps the tables scanning for long. */
+    private static final long SETTLING_NANOS = SECONDS.toNanos(30);
+
+    private final String fence;
+    private final Reply<Optional<FencePort.Visitors>> reply;
+
+    /** By node, the shards that are not complete. */
+    private final Map<String, List<Integer>> awaited = new TreeMap<>();
+
+    private final Set<String> shunned = new TreeSet<>();
+    private final int[] counts = new int[Shards.COUNT];
+    private VisitorList visitors = new VisitorList();
+    private int attempts;
+
+    /** 0 between attempts. */
+    private long snapshot;
+
+    private long heardNanos;
+    private long expectedNanos;
+
+    MembersRead(FenceReads reads, String fence, Reply<Optional<FencePort.Visitors>> reply) {
+        super(reads);
+        this.fence = fence;
+        this.reply = reply;
+        heardNanos = arrivedNanos;
+    }
+
+    @Override
+    void advance(long nowNanos) {
+        Optional<String> failure = failure(heardNanos, nowNanos);
+        if (failure.isPresent() || reply.isAbandoned()) {
+            fail(failure.orElse("The caller has gone."));
+        } else if (snapshot == 0 && nowNanos - arrivedNanos > SETTLING_NANOS) {
+            fail("The cluster is still finding the members of new or changed fences. Try again shortly.");
+        } else if (snapshot == 0) {
+            attempt(nowNanos);
+        } else if (reads.newest < snapshot) {
+            expectedNanos = nowNanos;
+            reads.barrier.want();
+        } else if (nowNanos - expectedNanos > HEDGE_NANOS << Math.min(attempts, MOST_DOUBLINGS)) {
+            shunned.addAll(awaited.keySet());
+            forget();
+        }
+    }
+
+    @Override
+    void onAnswer(String node, FenceMessage answer, long nowNanos) {
+        List<Integer> shards = awaited.get(node);
+        if (answer.getMembersResult().getToken() != lastToken || shards == null) {
+            return;
+        }
+        heardNanos = nowNanos;
+        expectedNanos = nowNanos;
+        for (ShardMembers part : answer.getMembersResult().getShardsList()) {
+            switch (part.getState()) {
+                case HELD -> take(part, shards);
+                case NO_FENCE -> finish(Optional.empty());
+                case UNSETTLED -> forget();
+                default -> {
+                    shunned.add(node);
+                    forget();
+                }
+            }
+            if (snapshot == 0) {
+                return;
+            }
+        }
+        if (!shards.isEmpty()) {
+            askFor(node, shards);
+            return;
+        }
+        awaited.remove(node);
+        if (awaited.isEmpty()) {
+            long cut = answer.getMembersResult().getShards(0).getSnapshot();
+            finish(Optional.of(visitors.at(cut, reads.timeline.isStale(cut, nowNanos))));
+        }
+    }
+
+    private void take(ShardMembers part, List<Integer> shards) {
+        int shard = part.getShard();
+        if (part.getSkip() == counts[shard]) {
+            counts[shard] += part.getMembersCount();
+            reads.env.room().charge(visitors.add(shard, part.getMembersList()));
+        }
+        if (counts[shard] >= part.getTotal()) {
+            shards.remove(Integer.valueOf(shard));
+        }
+        if (visitors.heldBytes() > Mail.ENOUGH_BYTES && reads.env.room().isShort()) {
+            fail("The node has no memory for so many members now. Try again later.");
+        }
+    }
+
+    private void attempt(long nowNanos) {
+        if (!hasPassedBarrier()) {
+            return;
+        }
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Optional<String> node = reads.shardMap.reader(shard, attempts, shunned);
+            if (node.isEmpty()) {
+                forget();
+                return;
+            }
+            awaited.computeIfAbsent(node.get(), key -> new ArrayList<>()).add(shard);
+        }
+        nextToken();
+        expectedNanos = nowNanos;
+        snapshot = reads.newest + (FIRST_LEAD_MICROS << Math.min(attempts++, MOST_DOUBLINGS));
+        awaited.forEach(this::askFor);
+        reads.barrier.want();
+    }
+
+    private void askFor(String node, List<Integer> shards) {
+        var ask = MembersAsk.newBuilder().setToken(lastToken).setFence(fence).setSnapshot(snapshot);
+        shards.forEach(shard -> ask.addShards(shard).addSkips(counts[shard]));
+        ask(node, FenceMessage.newBuilder().setMembersAsk(ask));
+    }
+
+    /** Ends the attempt. */
+    private void forget() {
+        reads.env.room().charge(-visitors.heldBytes());
+        visitors = new VisitorList();
+        awaited.clear();
+        Arrays.fill(counts, 0);
+        snapshot = 0;
+    }
+
+    private void finish(Optional<FencePort.Visitors> found) {
+        over = true;
+        forget();
+        reply.done(found);
+    }
+
+    @Override
+    void fail(String reason) {
+        over = true;
+        forget();
+        reply.unavailable(reason);
+    }
+}

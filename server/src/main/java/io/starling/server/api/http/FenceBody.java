@@ -1,0 +1,144 @@
+package io.starling.server.api.http;
+
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.port.FencePort;
+import io.starling.model.FenceRules;
+import io.starling.model.Limits;
+import io.starling.server.api.exchange.Body;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LineOutput;
+import io.starling.server.api.exchange.LineSplitter;
+import io.starling.server.api.exchange.Response;
+import io.starling.server.api.guard.Budget;
+import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.FenceJson;
+import io.starling.server.api.json.FenceReader;
+import io.starling.server.api.json.Line;
+import io.starling.server.api.json.Lines;
+import io.starling.server.api.json.WriteDraft;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Streams {@code POST /v1/fences}: lines go to the ledger a batch at a time, and are answered in their order. */
+final class FenceBody implements Body, Lines.Taker {
+    private static final int BATCH_BYTES = 256 << 10;
+    private static final int LINE_OVERHEAD_BYTES = 128;
+
+    private final Exchange exchange;
+    private final FencePort fences;
+    private final LineSplitter splitter;
+    private final Budget disk;
+    private final ByteBuilder replies = new ByteBuilder();
+    private final List<Line> batch = new ArrayList<>();
+    private @Nullable Spool spool;
+    private int batchBytes;
+    private boolean sent;
+    private boolean ended;
+    private @Nullable String stopped;
+
+    FenceBody(Exchange exchange, FencePort fences, Budget disk) {
+        this.exchange = exchange;
+        this.fences = fences;
+        this.disk = disk;
+        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, FenceReader::readAll, this);
+        exchange.response.type(Response.JSON_LINES);
+    }
+
+    @Override
+    public boolean hungry() {
+        return !sent && batchBytes < BATCH_BYTES;
+    }
+
+    @Override
+    public long begunBytes() {
+        return splitter.begunBytes();
+    }
+
+    @Override
+    public long begunNanos() {
+        return splitter.begunNanos();
+    }
+
+    @Override
+    public void chunk(byte[] bytes) {
+        stopped = spool == null ? null : spool.refusal();
+        if (stopped == null) {
+            splitter.chunk(bytes);
+        }
+    }
+
+    @Override
+    public void end() {
+        if (stopped == null) {
+            splitter.endLine();
+        }
+        ended = true;
+    }
+
+    @Override
+    public void take(WriteDraft write) {
+        throw new IllegalStateException("The reader of fences gives no writes");
+    }
+
+    @Override
+    public void take(Line line) {
+        batch.add(line);
+        batchBytes += LINE_OVERHEAD_BYTES
+                + (line instanceof Line.Fencing good ? good.op().getSerializedSize() : 0);
+    }
+
+    /** The reply begins only after the body, since many clients and proxies read nothing until they have sent all. */
+    @Override
+    public void lull() throws IOException {
+        if (!sent && !batch.isEmpty()) {
+            sent = true;
+            exchange.memory.add(batchBytes);
+            List<FenceOp> ops = batch.stream()
+                    .flatMap(line -> line instanceof Line.Fencing good ? Stream.of(good.op()) : Stream.empty())
+                    .toList();
+            fences.change(ops, results -> exchange.run(() -> onResults(results.iterator())));
+        } else if (!sent && ended) {
+            if (spool != null) {
+                spool.pump();
+            }
+            if (spool == null || spool.isEmpty()) {
+                exchange.answer(output -> {
+                    output.next().add(replies.array(), 0, replies.size());
+                    if (stopped != null) {
+                        output.results().error("no further line was applied: " + stopped);
+                    }
+                });
+            }
+        }
+    }
+
+    private void onResults(Iterator<FenceResult> results) throws IOException {
+        for (Line line : batch) {
+            if (line instanceof Line.Fencing good) {
+                FenceJson.result(FenceRules.name(good.op()), results.next(), replies);
+            } else if (line instanceof Line.Bad bad) {
+                var result = FenceRules.invalid(bad.error()).toBuilder();
+                FenceJson.result(
+                        bad.id(), (bad.noRoom() ? result.setOutcome(Outcome.REFUSED) : result).build(), replies);
+            }
+            if (replies.size() >= LineOutput.PIECE_BYTES) {
+                if (spool == null) {
+                    spool = new Spool(exchange.response, disk);
+                    exchange.whenOver(spool::close);
+                }
+                spool.add(replies.array(), replies.size());
+                replies.clear();
+            }
+        }
+        exchange.memory.give(batchBytes);
+        batch.clear();
+        batchBytes = 0;
+        sent = false;
+    }
+}

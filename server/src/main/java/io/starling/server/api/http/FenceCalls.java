@@ -1,0 +1,139 @@
+package io.starling.server.api.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceMember;
+import io.starling.api.v1.FenceMembers;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.Reply;
+import io.starling.model.BadInput;
+import io.starling.model.FenceRules;
+import io.starling.server.api.exchange.Exchange;
+import io.starling.server.api.exchange.LineOutput;
+import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.Response;
+import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.FenceJson;
+import io.starling.server.api.json.FenceReader;
+import java.io.IOException;
+import java.util.Iterator;
+
+/** Serves the definitions, members and events of fences, and the cursors of forwarders. It runs on workers. */
+final class FenceCalls {
+    static final String CHANNEL = "channel";
+    static final String AFTER = "after";
+
+    private static final String MEMBERS = "/members";
+
+    private final FencePort fences;
+
+    FenceCalls(FencePort fences) {
+        this.fences = fences;
+    }
+
+    void list(Exchange exchange, String after) {
+        fences.list(after, "", exchange.reply(page -> {
+            exchange.response.type(Response.JSON_LINES);
+            var output = new LineOutput(exchange.response::send);
+            for (Fence fence : page.fences().getFencesList()) {
+                FenceJson.fence(fence, output.next());
+            }
+            if (page.more()) {
+                output.finish();
+                list(exchange, page.lastName());
+            } else {
+                output.finish(exchange.response::end);
+            }
+        }));
+    }
+
+    /** Takes the path from the fence's name on. */
+    void fence(Exchange exchange, String path) {
+        boolean members = path.endsWith(MEMBERS);
+        String name = ReadCalls.decode(members ? path.substring(0, path.length() - MEMBERS.length()) : path);
+        FenceRules.checkName("fence", name);
+        var absent = new Refusal(HttpResponseStatus.NOT_FOUND, "there is no fence " + BadInput.quote(name));
+        if (members) {
+            fences.members(name, exchange.reply(found -> members(exchange, found.orElseThrow(() -> absent))));
+        } else {
+            fences.list("", name, exchange.reply(page -> {
+                Fence fence = page.fences().getFencesList().stream().findAny().orElseThrow(() -> absent);
+                exchange.answer(output -> FenceJson.fence(fence, output.next()));
+            }));
+        }
+    }
+
+    private static void members(Exchange exchange, FencePort.Visitors visitors) throws IOException {
+        if (!exchange.memory.addAnswer(visitors.heldBytes())) {
+            throw Refusal.unavailable(exchange.memory.refusal());
+        }
+        exchange.answer(output -> {
+            int written = 0;
+            for (Iterator<FenceMembers> parts = visitors.parts(); parts.hasNext(); ) {
+                FenceMembers part = parts.next();
+                if (written == 0) {
+                    String head = "{\"snapshot\":" + part.getSnapshot() + ",\"stale\":" + part.getStale();
+                    output.next().add(ByteBuilder.ascii(head + ",\"objects\":["));
+                }
+                for (FenceMember member : part.getMembersList()) {
+                    FenceJson.member(
+                            member,
+                            part.getSnapshot(),
+                            written++ == 0 ? output.next() : output.next().add(','));
+                }
+            }
+            output.next().add(ByteBuilder.ascii("]}\n"));
+        });
+    }
+
+    void events(Exchange exchange) {
+        FencePort.Events events = fences.events(EventsRequest.newBuilder()
+                .setChannel(UrlParameters.text(exchange.request, CHANNEL))
+                .setAfter(UrlParameters.text(exchange.request, AFTER))
+                .build());
+        exchange.whenOver(events::close);
+        follow(exchange, events);
+    }
+
+    /** Sending waits for a slow reader, and only then is more asked for. */
+    private static void follow(Exchange exchange, FencePort.Events events) {
+        Reply<FencePort.EventBatch> reply = exchange.reply(batch -> {
+            if (exchange.request.method().equals(HttpMethod.HEAD)) {
+                exchange.response.end(new byte[0]);
+                return;
+            }
+            if (!exchange.response.isStarted()) {
+                exchange.response.type(Response.JSON_LINES).headers().set("x-accel-buffering", "no");
+            }
+            var json = new FenceJson();
+            var output = new LineOutput(exchange.response::send);
+            batch.forEach((bytes, from, to, cursor) -> json.event(bytes, from, to, cursor, output.next()));
+            FenceJson.progress(batch.cursor(), batch.progress(), batch.stale(), output.next());
+            output.finish();
+            follow(exchange, events);
+        });
+        events.next(new FencePort.EventsReply(
+                reply,
+                reason -> exchange.run(() -> {
+                    throw new Refusal(HttpResponseStatus.GONE, reason);
+                })));
+    }
+
+    void forwarders(Exchange exchange) {
+        fences.forwarders(exchange.reply(
+                list -> exchange.answer(output -> output.results().status(list))));
+    }
+
+    void save(Exchange exchange) {
+        exchange.read(new WholeBody(
+                exchange,
+                json -> fences.save(
+                        FenceReader.forwarder(json),
+                        result -> exchange.run(
+                                () -> exchange.answer(output -> FenceJson.result(null, result, output.next()))))));
+    }
+}
