@@ -138,6 +138,98 @@ paths:
                   markExpires: {type: object, additionalProperties: {$ref: "#/components/schemas/Snapshot"}}
                   snapshot: {$ref: "#/components/schemas/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/fences:
+    post:
+      operationId: changeFences
+      summary: Puts and deletes fences. Needs the role write.
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/FenceOp"}
+      responses:
+        "200":
+          description: One line for each, in order.
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/FenceOutcome"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listFences
+      summary: Gives all fences. Needs the role read.
+      responses:
+        "200":
+          description: One put for each, by name.
+          content:
+            application/x-ndjson:
+              schema: {$ref: "#/components/schemas/FenceOp"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fences/{name}:
+    get:
+      operationId: getFence
+      summary: Gives one fence, or 404. Needs the role read.
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Tag"}}
+      responses:
+        "200":
+          description: Its put.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FenceOp"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/fences/{name}/members:
+    get:
+      operationId: members
+      summary: Gives who is inside a fence, or 404. Needs the role read.
+      parameters:
+        - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Tag"}}
+      responses:
+        "200":
+          description: The objects in order of arrival, each with `entered`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Answer"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: events
+      summary: Streams a channel's events. A cursor that is too old, or another cluster's, gets 410. Needs the role read.
+      parameters:
+        - {name: channel, in: query, required: true, schema: {$ref: "#/components/schemas/Tag"}}
+        - {name: after, in: query, schema: {type: string}, description: "A cursor, or `now`. Without it, from the oldest."}
+      responses:
+        "200":
+          description: Events, and a progress at least every 100 ms.
+          content:
+            application/x-ndjson:
+              schema: {oneOf: [{$ref: "#/components/schemas/Event"}, {$ref: "#/components/schemas/EventProgress"}]}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/forwarders:
+    post:
+      operationId: saveForwarder
+      summary: Keeps a reader's place. Needs the role write.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Forwarder"}
+      responses:
+        "200":
+          description: The outcome.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FenceOutcome"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: listForwarders
+      summary: Gives the places that are kept. Needs the role read.
+      responses:
+        "200":
+          description: The retired ones too.
+          content:
+            application/json:
+              schema: {type: object, properties: {forwarders: {type: array, items: {$ref: "#/components/schemas/Forwarder"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: status
@@ -433,6 +525,63 @@ components:
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
         objects: {$ref: "#/components/schemas/Objects"}
+    FenceOp:
+      type: object
+      description: A put needs channel, and one of circle and within. A delete has only the required fields.
+      required: [op, fence, version]
+      additionalProperties: false
+      properties:
+        op: {enum: [put, delete]}
+        fence: {$ref: "#/components/schemas/Tag"}
+        version: {$ref: "#/components/schemas/Count"}
+        channel: {$ref: "#/components/schemas/Tag"}
+        circle: {$ref: "#/components/schemas/Query/properties/circle"}
+        within: {$ref: "#/components/schemas/Query/properties/within"}
+        filter: {$ref: "#/components/schemas/Filter"}
+        leaveAfterSeconds: {type: number, minimum: 0, maximum: 2592000}
+        dwellSeconds: {type: number, minimum: 0, maximum: 2592000}
+        cross: {type: boolean}
+    FenceOutcome:
+      type: object
+      required: [outcome]
+      properties:
+        fence: {type: [string, "null"]}
+        outcome: {enum: [applied, duplicate, superseded, invalid, refused, unknown]}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        version: {type: integer, format: int64, description: "The stored one, if superseded."}
+        retryAfterMs: {type: integer}
+        error: {type: string}
+    Event:
+      type: object
+      required: [cursor, snapshot, fence, id, event, reason, seq, lon, lat, time]
+      properties:
+        cursor: {type: string}
+        snapshot: {$ref: "#/components/schemas/Snapshot"}
+        fence: {type: string}
+        id: {$ref: "#/components/schemas/Id"}
+        event: {enum: [enter, leave, dwell, cross]}
+        reason: {enum: [moved, filter, expired, removed, fence]}
+        epoch: {$ref: "#/components/schemas/Count"}
+        seq: {$ref: "#/components/schemas/Count"}
+        lon: {$ref: "#/components/schemas/Lon"}
+        lat: {$ref: "#/components/schemas/Lat"}
+        time: {type: integer, format: int64, description: Milliseconds since 1970.}
+        entered: {type: integer, format: int64, description: The time of the visit's enter.}
+    EventProgress:
+      type: object
+      required: [cursor, progress, stale]
+      properties: {cursor: {type: string}, progress: {$ref: "#/components/schemas/Snapshot"}, stale: {type: boolean}}
+    Forwarder:
+      type: object
+      description: The highest version wins, and within it the latest cursor.
+      required: [name, channel]
+      additionalProperties: false
+      properties:
+        name: {$ref: "#/components/schemas/Tag"}
+        channel: {$ref: "#/components/schemas/Tag"}
+        version: {$ref: "#/components/schemas/Count"}
+        cursor: {type: string}
+        retired: {type: boolean}
     Watch:
       $ref: "#/components/schemas/Query"
       required: [op, query]

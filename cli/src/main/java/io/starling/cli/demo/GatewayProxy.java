@@ -30,12 +30,12 @@ final class GatewayProxy {
 
     /** Returns false if no gateway could be reached. */
     boolean pass(HttpExchange exchange) throws IOException, InterruptedException {
-String query = exchange.getRequestURI().getRawQuery();
+        String query = exchange.getRequestURI().getRawQuery();
         byte[] body = exchange.getRequestBody().readAllBytes();
         for (int tries = 0; tries < gateways.size(); tries++) {
             int gateway = current.get();
-            URI target = URI.create(
-                    "http://" + gateways.get(gateway) + exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query));
+            URI target = URI.create("http://" + gateways.get(gateway)
+                    + exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query));
             HttpRequest request = HttpRequest.newBuilder(target)
                     .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
                     .build();

@@ -125,7 +125,7 @@ final class FenceBody implements Body, Lines.Taker {
             } else if (line instanceof Line.Bad bad) {
                 var result = FenceRules.invalid(bad.error()).toBuilder();
                 FenceJson.result(
-                        bad.id(), (bad.noRoom() ? result.setOutcome(Outcome.REFUSED) : result).build(), replies);
+                        bad.query(), (bad.noRoom() ? result.setOutcome(Outcome.REFUSED) : result).build(), replies);
             }
             if (replies.size() >= LineOutput.PIECE_BYTES) {
                 if (spool == null) {

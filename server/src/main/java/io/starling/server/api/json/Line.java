@@ -24,6 +24,7 @@ public sealed interface Line {
     /**
      * A line that cannot be read, with as much as can be told of what it meant.
      *
+     * @param query the name of its standing query, or of its fence
      * @param noRoom whether the node lacked the memory for it, so that it may be good and can be sent again
      */
     record Bad(

@@ -255,9 +255,7 @@ public final class Lines {
     private static void refuseNulls(int fields) {
         if (fields != 0) {
             String name = ALL.describe(Integer.lowestOneBit(fields));
-            throw BadInput.of(
-                    "%s must be %s, but is null",
-                    name, name.equals("id") ? "a string" : "a number");
+            throw BadInput.of("%s must be %s, but is null", name, name.equals("id") ? "a string" : "a number");
         }
     }
 
@@ -287,7 +285,7 @@ public final class Lines {
                 JsonToken value = parser.nextToken();
                 if (value == JsonToken.VALUE_STRING && name.equals("id")) {
                     id = wellFormed(parser.getText());
-                } else if (value == JsonToken.VALUE_STRING && name.equals("query")) {
+                } else if (value == JsonToken.VALUE_STRING && (name.equals("query") || name.equals("fence"))) {
                     query = wellFormed(parser.getText());
                 } else if (value == JsonToken.VALUE_NUMBER_INT && name.equals("version")) {
                     version = parser.getLongValue();
