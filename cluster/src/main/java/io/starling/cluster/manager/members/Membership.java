@@ -144,7 +144,7 @@ public final class Membership {
 
     private boolean isCrowdedOut(NodeRecord member) {
         String name = Configuration.name(member);
-        return drains.containsKey(name) || proposedDrains.containsKey(name)
+        return (drains.containsKey(name) || proposedDrains.containsKey(name))
                 ? crowdedOut.contains(name)
                 : member.getCrowdedOut();
     }
