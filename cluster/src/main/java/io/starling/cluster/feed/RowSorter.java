@@ -5,6 +5,7 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.model.ObjectState;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
@@ -19,12 +20,13 @@ final class RowSorter {
     private final PieceRows moves = new PieceRows();
     private final RunWriter movesWriter = new RunWriter();
 
-    /** Leaves, and rows with an id or labels. Their column of labels has places in the list. */
+    /** Leaves, and rows with an id or labels. Their column of labels has places in the list, which holds each set once. */
     private final PieceRows others = new PieceRows();
 
     private final List<ByteString> labels = new ArrayList<>();
+    private final Object2IntOpenHashMap<ByteString> placesOfLabels = new Object2IntOpenHashMap<>();
 
-    /** Pairs of a piece and the hash of long labels that it has. */
+    /** Pairs of a piece and the place of long labels that it has. */
     private final LongOpenHashSet longLabels = new LongOpenHashSet();
 
     private final Sheet block = new Sheet();
@@ -53,8 +55,13 @@ final class RowSorter {
     /** Stores a row with its labels, and returns its number for {@link #putNamed}. */
     int addNamed(ObjectState object, long snapshot, boolean withId) {
         int row = Rows.addReport(others.sheet, object, snapshot);
-        others.sheet.set(Rows.LABELS, row, labels.size());
-        labels.add(Objects.requireNonNull(object.labels));
+        ByteString set = Objects.requireNonNull(object.labels);
+        int place = placesOfLabels.getOrDefault(set, labels.size());
+        if (place == labels.size()) {
+            placesOfLabels.put(set, place);
+            labels.add(set);
+        }
+        others.sheet.set(Rows.LABELS, row, place);
         if (withId) {
             others.sheet.setText(Columns.ID, row, object.idBytes, object.idOffset, object.idLength);
         }
@@ -64,10 +71,9 @@ final class RowSorter {
     /** Returns how many bytes of labels that adds to the piece. */
     int putNamed(int piece, int row) {
         others.put(piece, row);
-        ByteString set = labels.get((int) others.sheet.get(Rows.LABELS, row));
-        boolean adds = set.size() < LONG_LABELS_BYTES
-                || longLabels.add((long) piece << Integer.SIZE | Integer.toUnsignedLong(set.hashCode()));
-        return adds ? set.size() : 0;
+        int place = (int) others.sheet.get(Rows.LABELS, row);
+        int bytes = labels.get(place).size();
+        return bytes < LONG_LABELS_BYTES || longLabels.add((long) piece << Integer.SIZE | place) ? bytes : 0;
     }
 
     int rows() {
@@ -98,7 +104,7 @@ final class RowSorter {
     void write(int piece, Buffer out) {
         out.addVarint(moves.count(piece) + (long) others.count(piece));
         if (others.count(piece) > 0) {
-            var numbers = new Object2IntOpenHashMap<ByteString>();
+            var numbers = new Int2IntOpenHashMap();
             for (int from = others.start(piece); from < others.end(piece); ) {
                 from = writeOthers(from, Math.min(others.end(piece), from + Rows.BLOCK_ROWS), numbers, out);
             }
@@ -115,21 +121,23 @@ final class RowSorter {
         moves.clear();
         others.clear();
         labels.clear();
+        placesOfLabels.clear();
+        placesOfLabels.trim(Rows.BLOCK_ROWS); // To clear a large one takes long.
         longLabels.clear();
     }
 
     /** Writes one block, which ends early if its labels are long. Returns where the next begins. */
-    private int writeOthers(int from, int to, Object2IntOpenHashMap<ByteString> numbers, Buffer out) {
+    private int writeOthers(int from, int to, Int2IntOpenHashMap numbers, Buffer out) {
         int next = from;
         for (int labelsBytes = 0; next < to && labelsBytes < Rows.BLOCK_ROWS * LONG_LABELS_BYTES; next++) {
             int row = block.add(others.sheet, others.sorted[next]);
             if (block.has(Rows.LABELS, row)) {
-                ByteString set = labels.get((int) block.get(Rows.LABELS, row));
-                int number = numbers.getOrDefault(set, numbers.size());
+                int place = (int) block.get(Rows.LABELS, row);
+                int number = numbers.getOrDefault(place, numbers.size());
                 if (number == numbers.size()) {
-                    numbers.put(set, number);
-                    newSets.add(set);
-                    labelsBytes += set.size();
+                    numbers.put(place, number);
+                    newSets.add(labels.get(place));
+                    labelsBytes += labels.get(place).size();
                 }
                 block.set(Rows.LABELS, row, number);
             }
