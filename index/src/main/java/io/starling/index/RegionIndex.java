@@ -32,6 +32,8 @@ public final class RegionIndex {
     /** Putting off the few searches of an ordinary settle would cost more than it saves. */
     private static final long LEAST_UPKEEP_NANOS = 2_000_000;
 
+    private static final int EXPIRIES_PER_SLICE = 25_000;
+
     private final RegionObjects fleet;
     private final Allowance allowance;
     private @Nullable RegionQueries queries;
@@ -66,6 +68,16 @@ public final class RegionIndex {
     /** Drops the objects with such keys. It reads them all. */
     public void removeIf(IntPredicate key) {
         fleet.removeIf(key);
+    }
+
+    /** Whether so many objects may expire by the snapshot that {@link #expireSome} should come before it is settled. */
+    public boolean mayExpireMany(long next) {
+        return fleet.mayExpireMoreThan(EXPIRIES_PER_SLICE, next);
+    }
+
+    /** All changes up to the snapshot must have been given. No earlier one may be settled afterwards. */
+    public void expireSome(long next) {
+        fleet.expire(next, EXPIRIES_PER_SLICE);
     }
 
     /**

@@ -7,7 +7,9 @@ import io.starling.model.ObjectState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Turns the copies' histories into rows for the regions that they concern, on one thread.
@@ -27,9 +29,13 @@ final class Router {
     /** Rows are copied several times on their way to a region, which may be on this node. */
     private static final int ROOM_PARTS_FOR_ENOUGH = 96;
 
+    /** Gathered rows take several times the memory of written ones, so more than these are written ahead. */
+    private static final int MOST_GATHERED_ROWS = 32 << 10;
+
     private final long enoughLongLabelsBytes;
     private final long mostLongLabelsBytes;
 
+    private final Map<Subscription, Buffer> writtenAhead = new HashMap<>();
     private final Trails trails = new Trails();
     private final IntArrayList formerCells = new IntArrayList();
     private final ObjectState stored = new ObjectState();
@@ -73,6 +79,9 @@ final class Router {
      * @param catchingUp whether those are among them that lack earlier snapshots' changes too
      */
     long route(ShardFeed feed, List<Subscription> subscribers, Routes routes, boolean catchingUp) {
+        if (sorter.rows() > MOST_GATHERED_ROWS) {
+            writeAhead();
+        }
         History history = feed.history;
         long from = history.end();
         Arrays.fill(firstChanges, Subscription.NO_CHANGE);
@@ -111,6 +120,25 @@ final class Router {
     }
 
     void write(Subscription subscriber, Buffer message) {
+        Buffer ahead = writtenAhead.isEmpty() ? null : writtenAhead.remove(subscriber);
+        if (ahead != null) {
+            message.add(ahead.bytes, 0, ahead.size);
+        }
+        writeGathered(subscriber, message);
+    }
+
+    private void writeAhead() {
+        sorter.sort();
+        targets.stream()
+                .map(target -> target.subscription)
+                .distinct()
+                .forEach(each -> writeGathered(each, writtenAhead.computeIfAbsent(each, unused -> new Buffer())));
+        mostRows = Math.max(mostRows, sorter.rows());
+        sorter.clear();
+        snapshots.clear();
+    }
+
+    private void writeGathered(Subscription subscriber, Buffer message) {
         boolean hasLegend = false;
         for (int i = 0; i < snapshots.size(); i++) {
             for (int j = 0; j < subscriber.regions.length; j++) {

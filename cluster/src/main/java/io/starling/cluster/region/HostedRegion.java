@@ -113,12 +113,17 @@ final class HostedRegion implements RegionSink {
     }
 
     boolean isFarFrom(long snapshot) {
-        return feed.isFarFrom(snapshot);
+        return feed.isFarFrom(snapshot) || (feed.isFilledBy(snapshot) && index.mayExpireMany(snapshot));
     }
 
     void approach(long snapshot) {
         begin();
-        feed.approach(snapshot, this);
+        if (feed.isFarFrom(snapshot)) {
+            feed.approach(snapshot, this);
+        } else {
+            feed.reach(snapshot, this);
+            index.expireSome(snapshot);
+        }
         meter.onRows(env.nanos() - beganNanos);
     }
 

@@ -97,6 +97,9 @@ final class ModelCluster {
     /** A region of more objects never finishes loading. */
     double mostObjects = Double.POSITIVE_INFINITY;
 
+    /** But it says that it gets on by this share in each second. */
+    double loadingPace;
+
     /** How many times dearer rows are for a copy that has queries. */
     private static final double ACTIVE_ROWS = 2;
 
@@ -111,7 +114,7 @@ final class ModelCluster {
     private final Map<Long, Held> held = new HashMap<>();
     private final Set<Box> givenUp = new HashSet<>();
     private final int threads;
-    private Placement placement = new Placement(0);
+    Placement placement = new Placement(0);
     private int incarnations;
     private boolean voided;
 
@@ -385,7 +388,8 @@ final class ModelCluster {
         } else if (has.lost) {
             return report.setLost(true);
         } else if (!isReady(region)) {
-            return report.setExpectedObjects((int) contents.objects());
+            return report.setExpectedObjects((int) contents.objects())
+                    .setLoadedShare((float) (loadingPace * has.seconds));
         }
         has.ready = true;
         givenUp.remove(box);

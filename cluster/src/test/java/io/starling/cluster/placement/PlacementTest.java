@@ -166,6 +166,33 @@ class PlacementTest {
         assertThat(loadingSeconds).isLessThan(0.1 * (cluster.seconds - start));
     }
 
+    @ParameterizedTest(name = "{0} a second")
+    @CsvSource({"0.01, true", "0, false"})
+    void aRegionThatLoadsSlowlyIsKeptWhileItGetsOn(double pace, boolean kept) {
+        var cluster = loaded(5, 1);
+        cluster.mostObjects = 0;
+        cluster.loadingPace = pace;
+        Member joined = cluster.start("new", "new", "z0");
+        cluster.await(5, () -> !cluster.regionsOf(joined).isEmpty());
+        long loading = cluster.regionsOf(joined).get(0).getId();
+
+        cluster.run(60);
+
+        assertThat(cluster.regions.containsKey(loading)).isEqualTo(kept);
+    }
+
+    @Test
+    void nothingIsBalancedWhileABoxIsLate() {
+        var cluster = loaded(5, 1);
+        cluster.placement.onLateBox(true);
+        Member joined = cluster.start("new", "new", "z0");
+        cluster.run(10);
+        assertThat(cluster.regionsOf(joined)).isEmpty();
+
+        cluster.placement.onLateBox(false);
+        cluster.await(5, () -> !cluster.regionsOf(joined).isEmpty());
+    }
+
     @Test
     void aHostThatLostItsFeedsGetsRegionsBackAtOnce() {
         var cluster = loaded(24, 1);

@@ -197,6 +197,19 @@ final class HostMemoryTest {
     }
 
     @Test
+    void aHostWhoseChangesAreForgottenKeepsItsRegionsAndItsAnswersStayExact() {
+        Rig rig = new Rig(6, 500);
+        CheckingSubscriber subscriber = watchMany(rig, true);
+        rig.world.network().cut(Rig.LEDGER, "h0");
+        rig.world.runFor(millis(11_000));
+        rig.world.network().heal();
+
+        assertThat(subscriber.allFresh()).isFalse();
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(3_000))).isTrue();
+        assertThat(rig.lostRegions).isZero();
+    }
+
+    @Test
     void aHostTakesTurnsWithinALargeSnapshotAndItsAnswersStayExact() {
         Rig rig = new Rig(6, 4_000);
         CheckingSubscriber subscriber = watchMany(rig, true);

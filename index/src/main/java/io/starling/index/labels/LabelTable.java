@@ -92,6 +92,11 @@ public final class LabelTable {
         return sets.note(set, index);
     }
 
+    /** How many first tags the two sets have in common. */
+    public int sharedTags(int one, int other) {
+        return one == ABSENT || other == ABSENT ? 0 : sets.sharedNotes(one, other);
+    }
+
     public boolean has(int set, int tag) {
         return set != ABSENT && sets.hasNote(set, tag);
     }

@@ -15,6 +15,7 @@ final class Expiry {
     private final ObjectTable table;
     private long[] earliestByRun = {};
     private long[] earliestByGroup = {};
+    private int expired;
 
     Expiry(ObjectTable table) {
         this.table = table;
@@ -31,12 +32,26 @@ final class Expiry {
         earliestByGroup[run / GROUP_RUNS] = Math.min(earliestByGroup[run / GROUP_RUNS], expires);
     }
 
-    void forEachDue(long snapshot, IntConsumer expire) {
-        for (int group = 0; group < earliestByGroup.length; group++) {
+    /** Stops once about so many have expired. */
+    void forEachDue(long snapshot, int enough, IntConsumer expire) {
+        expired = 0;
+        for (int group = 0; group < earliestByGroup.length && expired < enough; group++) {
             if (earliestByGroup[group] <= snapshot) {
                 earliestByGroup[group] = scanRuns(group, snapshot, expire);
             }
         }
+    }
+
+    /** Whether more than so many objects may be due. */
+    boolean mayExceed(int most, long snapshot) {
+        int left = most;
+        for (int group = 0; group < earliestByGroup.length && left >= 0; group++) {
+            int end = earliestByGroup[group] > snapshot ? 0 : Math.min(earliestByRun.length, (group + 1) * GROUP_RUNS);
+            for (int run = group * GROUP_RUNS; run < end; run++) {
+                left -= earliestByRun[run] <= snapshot ? RUN_SLOTS : 0;
+            }
+        }
+        return left < 0;
     }
 
     private long scanRuns(int group, long snapshot, IntConsumer expire) {
@@ -63,6 +78,7 @@ final class Expiry {
             if (table.isPresent(slot)) {
                 if (table.expires(slot) <= snapshot) {
                     expire.accept(slot);
+                    expired++;
                 } else {
                     next = Math.min(next, table.expires(slot));
                 }

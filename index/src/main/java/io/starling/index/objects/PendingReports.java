@@ -8,6 +8,7 @@ import io.starling.index.store.Packed;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Place;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Reports that wait for others, in their order, so that their cache misses can overlap. Each is laid out like a record. */
 final class PendingReports {
@@ -29,6 +30,7 @@ final class PendingReports {
 
     private int[] idEnds = {0};
     private int size;
+    private @Nullable ByteString lastLabels;
 
     int size() {
         return size;
@@ -76,13 +78,19 @@ final class PendingReports {
     void clear() {
         size = 0;
         labeled = 0;
+        lastLabels = null;
     }
 
     int encodedBytes() {
         return encodingEnds[labeled];
     }
 
+    @SuppressWarnings("ReferenceEquality") // A feed gives one instance for all objects that share a set.
     private int addLabels(ByteString labels) {
+        if (labels == lastLabels) {
+            return labeled - 1;
+        }
+        lastLabels = labels;
         if (labeled == hashes.length) {
             hashes = Arrays.copyOf(hashes, 2 * labeled + 1);
             encodingEnds = Arrays.copyOf(encodingEnds, hashes.length + 1);

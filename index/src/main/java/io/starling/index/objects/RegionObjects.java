@@ -81,9 +81,17 @@ public final class RegionObjects {
 
     /** Brings the table to the snapshot. */
     public void advance(long snapshot) {
-        flush();
-        expiry.forEachDue(snapshot, dropper);
+        expire(snapshot, Integer.MAX_VALUE);
         log.complete();
+    }
+
+    public boolean mayExpireMoreThan(int most, long snapshot) {
+        return expiry.mayExceed(most, snapshot);
+    }
+
+    public void expire(long snapshot, int enough) {
+        flush();
+        expiry.forEachDue(snapshot, enough, dropper);
     }
 
     /** Says whether the changes until the next settle are needed. */

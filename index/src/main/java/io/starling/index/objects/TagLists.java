@@ -61,10 +61,7 @@ public final class TagLists {
     void onRelabeled(int slot, int oldSet, int newSet) {
         int oldCount = sets.tagCount(oldSet);
         int newCount = sets.tagCount(newSet);
-        int first = 0;
-        while (first < Math.min(oldCount, newCount) && sets.tag(oldSet, first) == sets.tag(newSet, first)) {
-            first++;
-        }
+        int first = sets.sharedTags(oldSet, newSet);
         while (first < Math.min(oldCount, newCount)
                 && sets.tag(oldSet, oldCount - 1) == sets.tag(newSet, newCount - 1)) {
             oldCount--;

@@ -113,6 +113,15 @@ public final class ByteStrings {
         return get(number, NOTES + index);
     }
 
+    /** How many first notes the two have in common. */
+    public int sharedNotes(int one, int other) {
+        int bytes = Math.min(noteCount(one), noteCount(other)) * Integer.BYTES;
+        int from = records.offset(one) + NOTES * Integer.BYTES;
+        int otherFrom = records.offset(other) + NOTES * Integer.BYTES;
+        int differing = Arrays.mismatch(page(one), from, from + bytes, page(other), otherFrom, otherFrom + bytes);
+        return (differing < 0 ? bytes : differing) / Integer.BYTES;
+    }
+
     /** No note is negative. */
     public boolean hasNote(int number, int note) {
         byte[] page = page(number);

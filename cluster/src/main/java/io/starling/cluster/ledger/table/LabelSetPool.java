@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.protobuf.ByteString;
 import io.starling.model.ByteShelf;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -18,6 +19,8 @@ final class LabelSetPool implements IdIndex.Names {
     private final SetCopies copies = new SetCopies();
     private final BitSet unused = new BitSet();
     private final ByteShelf sets = new ByteShelf();
+    private final int[] shownNumbers = new int[FEW];
+    private final ByteString[] shown = new ByteString[FEW];
     private int[] holders = new int[1];
     private int numbers = 1;
     private int firstUnused;
@@ -28,12 +31,23 @@ final class LabelSetPool implements IdIndex.Names {
 
     LabelSetPool(long hashSeed) {
         index = new IdIndex(this, hashSeed);
+        Arrays.fill(shownNumbers, IdIndex.ABSENT);
         keep(EMPTY, LabelSet.EMPTY);
         distinctLabels = new DistinctLabels(hashSeed);
     }
 
     LabelSet get(int number) {
         return new LabelSet(sets.toArray(number));
+    }
+
+    /** The set as regions get it. Objects that change together mostly share a few sets, and get one copy of each. */
+    ByteString shown(int number) {
+        int place = number % FEW;
+        if (shownNumbers[place] != number) {
+            shownNumbers[place] = number;
+            shown[place] = get(number).shown();
+        }
+        return shown[place];
     }
 
     boolean hasTags(int number, byte[] tags, int offset, int length) {
@@ -99,6 +113,7 @@ final class LabelSetPool implements IdIndex.Names {
             count(get(number), -1);
             index.remove(number);
             sets.remove(number);
+            shownNumbers[number % FEW] = IdIndex.ABSENT;
             unused.set(number);
             firstUnused = Math.min(firstUnused, number);
         }

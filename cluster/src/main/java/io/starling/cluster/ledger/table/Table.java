@@ -177,7 +177,7 @@ public final class Table implements ShardWatcher.Contents {
         into.idBytes = pages.idBytes(slot);
         into.idOffset = pages.idOffset(slot);
         into.idLength = pages.idLength(slot);
-        into.labels = labels(slot).shown();
+        into.labels = labelSets.shown(labelsNumber(slot));
     }
 
     int key(int slot) {
