@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
@@ -34,6 +35,7 @@ final class Pace {
 
     private long roundMillis = LEAST_MILLIS;
     private long hostLagMicros;
+    private boolean mostAreLate;
 
     /** Whole milliseconds, so that it seldom changes. */
     long roundNanos() {
@@ -43,6 +45,10 @@ final class Pace {
     /** How far the latest box is behind at its quickest host, beyond what is usual. Writes are held back for that. */
     long hostLagMicros() {
         return hostLagMicros;
+    }
+
+    Lateness lateness() {
+        return hostLagMicros == 0 ? Lateness.NONE : mostAreLate ? Lateness.MOST_HOSTS : Lateness.SOME_BOX;
     }
 
     static long lateMicros(Contact node, long timeOffsetMicros) {
@@ -77,5 +83,8 @@ final class Pace {
             }
         }
         hostLagMicros = lagByBox.values().stream().reduce(0L, Math::max);
+        long late = lagByHost.values().stream().filter(lag -> lag > 0).count();
+        // The two hosts of one box are most of a cluster of three.
+        mostAreLate = late == lagByHost.size() || (late > 2 && 2 * late > lagByHost.size());
     }
 }

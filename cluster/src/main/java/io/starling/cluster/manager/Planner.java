@@ -133,7 +133,7 @@ final class Planner {
         gateways.plan(change, situation);
         replicas.plan(change, news, membership.links(), situation);
         views.relays().plan(change, situation);
-        regions.plan(change, views.relays(), pace, nowNanos);
+        regions.plan(change, views.relays(), pace.lateness(), nowNanos);
         outage.review(change, regions.round);
         advice.setGrowthLimit(fullness.growthLimit()).addAllVoters(voters.wanted(situation));
         voters.successor(news.getVotersList(), advice.getVotersList(), news.getLaggingVotersList())

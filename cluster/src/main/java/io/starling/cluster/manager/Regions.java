@@ -7,6 +7,7 @@ import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
 import io.starling.cluster.placement.Host;
+import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.placement.Placement;
 import io.starling.cluster.placement.Round;
 import io.starling.cluster.state.Configuration;
@@ -51,8 +52,8 @@ final class Regions {
         placement = new Placement(nowNanos);
     }
 
-    void plan(Reconfiguration.Builder change, Relays relays, Pace pace, long nowNanos) {
-        placement.onLateBox(pace.hostLagMicros() > 0);
+    void plan(Reconfiguration.Builder change, Relays relays, Lateness lateness, long nowNanos) {
+        placement.onLateness(lateness);
         twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
         placement.allowTwins(twins);
         round = placement.plan(

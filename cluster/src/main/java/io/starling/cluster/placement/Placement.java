@@ -21,7 +21,7 @@ public final class Placement {
     private final Levelling levelling;
     private long plannedNanos;
     private boolean twins = true;
-    private boolean boxIsLate;
+    private Lateness lateness = Lateness.NONE;
 
     public Placement(long nowNanos) {
         plannedNanos = nowNanos;
@@ -57,14 +57,14 @@ public final class Placement {
             redrawing.divideUnfit();
             redundancy.fillHoles();
             boolean whole = redundancy.restore();
-            boolean mayLoad = whole && budget.allowsHotSpot(draft.workers);
+            boolean mayLoad = whole && lateness != Lateness.MOST_HOSTS && budget.allowsHotSpot(draft.workers);
             redrawing.divide(seconds, mayLoad);
             crowds.review(seconds, mayLoad);
             redundancy.trim();
             if (whole) {
                 levelling.makeRoom();
             }
-            if (whole && !boxIsLate) {
+            if (whole && lateness == Lateness.NONE) {
                 levelling.level(seconds);
                 levelling.gather();
                 redrawing.join(seconds);
@@ -76,9 +76,9 @@ public final class Placement {
         return new Round(draft.edits(), lifecycle.hasHoles(), redundancy.problems(), redundancy.undrained());
     }
 
-    /** While all hosts of some box are late, something is short, and no work is spent on mere balance. */
-    public void onLateBox(boolean any) {
-        boxIsLate = any;
+    /** It holds from the next round on. */
+    public void onLateness(Lateness now) {
+        lateness = now;
     }
 
     /** Whether the hosts have the memory for a second region of each box. It holds from the next round on. */

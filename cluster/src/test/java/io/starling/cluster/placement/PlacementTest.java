@@ -181,15 +181,27 @@ class PlacementTest {
         assertThat(cluster.regions.containsKey(loading)).isEqualTo(kept);
     }
 
+    @ParameterizedTest
+    @CsvSource({"SOME_BOX, true", "MOST_HOSTS, false"})
+    void aHotSpotIsDividedUnlessMostHostsAreLate(Lateness lateness, boolean divided) {
+        var cluster = loaded(5, 4);
+        long built = cluster.lastRegion;
+        cluster.placement.onLateness(lateness);
+        cluster.traffic.crowd(3_000, 2_000, 1e6, 1e5, 10, 1);
+        cluster.run(30);
+
+        assertThat(cluster.lastRegion > built).isEqualTo(divided);
+    }
+
     @Test
     void nothingIsBalancedWhileABoxIsLate() {
         var cluster = loaded(5, 1);
-        cluster.placement.onLateBox(true);
+        cluster.placement.onLateness(Lateness.SOME_BOX);
         Member joined = cluster.start("new", "new", "z0");
         cluster.run(10);
         assertThat(cluster.regionsOf(joined)).isEmpty();
 
-        cluster.placement.onLateBox(false);
+        cluster.placement.onLateness(Lateness.NONE);
         cluster.await(5, () -> !cluster.regionsOf(joined).isEmpty());
     }
 
