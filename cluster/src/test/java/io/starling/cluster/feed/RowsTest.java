@@ -55,7 +55,7 @@ class RowsTest {
         int piece = sorter.addPieces(1);
         for (int row = 0; row < 1_000; row++) {
             object.key = random.nextInt(4_000_000);
-            object.seq = 500 + random.nextInt(100);
+            object.seq = 500L + random.nextInt(100);
             object.lonE7 = 130_000_000 + random.nextInt(9_000_000);
             object.latE7 = 520_000_000 + random.nextInt(5_400_000);
             object.speedMicros = 10_000 * random.nextInt(3_000);
@@ -80,7 +80,7 @@ class RowsTest {
         object.expires = oneOf(ObjectState.NEVER, ObjectState.NEVER - 1, SNAPSHOT + 1);
         object.labels = random.nextBoolean()
                 ? null
-                : ByteString.copyFromUtf8("x".repeat((int) oneOf(0, 5, 9_000 + random.nextInt(20))));
+                : ByteString.copyFromUtf8("x".repeat((int) oneOf(0, 5, 9_000L + random.nextInt(20))));
         object.idBytes = new byte[object.labels == null ? 0 : (int) oneOf(0, 1, 255)];
         object.idOffset = 0;
         object.idLength = object.idBytes.length;
