@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
@@ -22,6 +24,7 @@ import io.starling.cluster.manager.Manager;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.node.Operator;
 import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sequencer.Sequencer;
@@ -50,7 +53,9 @@ final class LedgerCluster {
     final World world;
     WritePort router;
     AdminPort admin;
+    private FencePort fences;
     final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
+    Retention retention = Retention.DEFAULT;
     int objects = 300;
     String idPrefix = "object-";
     int writesPerRequest = 10;
@@ -92,6 +97,7 @@ final class LedgerCluster {
                 world.node("gateway").boot());
         router = gateway.ports().orElseThrow().writes();
         admin = gateway.admin();
+        fences = gateway.ports().orElseThrow().fences();
     }
 
     void boot(String name) {
@@ -100,7 +106,7 @@ final class LedgerCluster {
         var border = new Border(node);
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
-        border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), Retention.DEFAULT, Recorder::new));
+        border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), retention, Recorder::new));
         border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border, sequencer::log));
     }
 
@@ -158,6 +164,16 @@ final class LedgerCluster {
         var reply = new CompletableFuture<WriteReply>();
         router.write(WriteRequest.newBuilder().addAllWrites(List.of(writes)).build(), reply::complete);
         return await(reply);
+    }
+
+    /** Repeats it until it has applied. */
+    void change(FenceOp op) {
+        var reply = new CompletableFuture<List<FenceResult>>();
+        fences.change(List.of(op), reply::complete);
+        if (await(reply).get(0).getSnapshot() == 0) {
+            run(100);
+            change(op);
+        }
     }
 
     <T> T call(Consumer<Reply<T>> request) {

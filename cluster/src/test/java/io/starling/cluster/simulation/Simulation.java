@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster under load, a few bouts of faults, proof that it serves again, and the oracle's verdict. */
@@ -59,6 +60,7 @@ final class Simulation {
     private final Digests digests = new Digests();
     private final List<SpreadCheck> spreadChecks = new ArrayList<>();
     private final @Nullable LibraryRider libraryRider;
+    private final @Nullable FenceUsers fences;
     private boolean loaded = true;
 
     Simulation(long seed) {
@@ -96,7 +98,10 @@ final class Simulation {
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2));
         spreadChecks.addAll(cluster.spreadChecks);
         inputs = new Inputs(world.random().split());
-        history = new History(world, inputs.ids);
+        history = new History(
+                world,
+                Stream.concat(inputs.ids.stream(), FenceWriters.IDS.stream()).toList());
+        fences = seed % 2 == 0 ? null : new FenceUsers(cluster, history);
         StarlingClient library = random.nextBoolean()
                 ? null
                 : cluster.connect(servers -> ClientOptions.servers(servers)
@@ -120,7 +125,7 @@ final class Simulation {
                     world.fingerprint(),
                     world.nanos() / 1_000_000,
                     writes,
-                    history.judge(),
+                    history.judge() + (fences == null ? 0 : fences.judge()),
                     moments.count(Moment.Kind.REGIONS),
                     log.size() - 1);
         } catch (RuntimeException | AssertionError failure) {
@@ -171,6 +176,9 @@ final class Simulation {
         });
         every(150, () -> cluster.anyGateway().filter(gateway -> loaded).ifPresent(this::read));
         every(1_500, inputs::moveCrowd);
+        if (fences != null) {
+            every(50, () -> fences.act(loaded));
+        }
         for (Rider rider : riders) {
             every(200, rider::keepUp);
             every(250, () -> {
@@ -361,6 +369,11 @@ final class Simulation {
     private void proveProgress() {
         riders.forEach(Rider::readQuickly);
         await(() -> {}, writers::done, writers::toString);
+        if (fences != null) {
+            await(() -> {}, fences.writers::done, fences.writers::toString);
+            long written = history.newestSnapshot();
+            await(() -> {}, () -> fences.haveRead(written), fences::toString);
+        }
         long quietNanos = world.nanos();
         await(
                 () -> riders.forEach(Rider::keepUp),

@@ -4,6 +4,7 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Step;
+import java.util.Collection;
 import java.util.TreeMap;
 
 /** What the cuts have said of downtime and of the clocks, and what that makes of the times in a write. */
@@ -47,6 +48,10 @@ final class StepTimes {
         }
     }
 
+    Collection<Step> through(long snapshot) {
+        return bySnapshot.headMap(snapshot, true).values();
+    }
+
     /** The same event with its fix time, and a mark's time to live, in snapshot time. */
     Timeline.Event inSnapshotTime(Timeline.Event event) {
         Write.Builder write = event.write().toBuilder();
@@ -66,7 +71,7 @@ final class StepTimes {
     }
 
     /** When a wait ends that began at this snapshot, and would have ended then if the cluster had always served. */
-    long prolonged(long snapshot, long due) {
+    private long prolonged(long snapshot, long due) {
         long end = due;
         boolean doubted = false;
         for (Step step : bySnapshot.tailMap(snapshot, false).values()) {

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 /** Reads events for gateways, and for peers that lack some. It never passes over a gap without saying so. */
 public final class EventServer {
     private static final int MOST_ANSWER_BYTES = 4 << 20;
-    private static final int CHUNK_BYTES = 256 << 10;
+    private static final int CHUNK_BYTES = 64 << 10;
 
     private final EventStore store;
     private final EventCopy.All copies;

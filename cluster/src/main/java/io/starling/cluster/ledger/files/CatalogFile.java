@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 public final class CatalogFile {
     private static final String NAME = "catalog";
     private static final String DRAFT = "catalog.new";
-    private static final int PART_WEIGHT = 2 << 20;
+    private static final int PART_WEIGHT = 512 << 10;
 
     private final Disk disk;
     /** The catalog that this process has written, and how far. */
