@@ -134,7 +134,7 @@ final class FenceService {
     }
 
     private long storedTwice() {
-        Step next = backlog.step(backlog.head().getKept() + 1);
+        Step next = backlog.step(backlog.stored() + 1);
         return next != null ? next.getSnapshot() - 1 : backlog.base().getSnapshot();
     }
 

@@ -39,6 +39,7 @@ public final class FenceOracle {
     private long snapshot;
     private long served;
     private long down;
+    private long gap;
     private long upSince;
 
     private static final class Tracked {
@@ -81,6 +82,7 @@ public final class FenceOracle {
     /** Its changes of fences follow, and then its writes. */
     public void step(Step step) {
         snapshot = step.getSnapshot();
+        gap = step.getClockGapMicros();
         down += step.getDownMicros();
         served = snapshot - down - step.getDoubtedMicros();
         upSince = step.getDownMicros() > 0 ? snapshot : upSince;
@@ -125,7 +127,9 @@ public final class FenceOracle {
         Write before = object.report;
         long expired = object.expires;
         long life = write.hasTtlSeconds() ? Math.round(write.getTtlSeconds() * 1e6) : Long.MAX_VALUE / 2;
-        long taken = write.hasFixTime() ? Math.min(snapshot, write.getFixTime() * 1000) : snapshot;
+        long taken = write.hasFixTime()
+                ? Math.min(snapshot, StepTimes.inSnapshotTime(write.getFixTime(), snapshot, gap) * 1000)
+                : snapshot;
         long millis = write.hasFixTime() ? write.getFixTime() : snapshot / 1000;
         if (write.getOp() == Write.Op.MARK) {
             write.getMark().getDropList().forEach(object.marks::remove);

@@ -15,6 +15,7 @@ enum PlantedBug {
     ACK_BEFORE_SECOND_SYNC(EarlyAck::new),
     RESULT_WITHOUT_CERTIFICATE(() -> PlantedBug::searchTooLittle),
     SETTLED_AT_ONCE(() -> PlantedBug::settleAtOnce),
+    IMAGE_WITHOUT_EVENTS(() -> PlantedBug::repairNoEvents),
     OLD_WRITES_AFTER_A_SEAL(() -> PlantedBug::forgetTheFloor);
 
     @SuppressWarnings("ImmutableEnumChecker") // It holds a constructor.
@@ -55,6 +56,20 @@ enum PlantedBug {
         }
         Envelope.Builder changed = message.toBuilder();
         changed.getCutsBuilder().getNoticeBuilder().getWriterBuilder().clearFloor();
+        return changed.build();
+    }
+
+    /** A copy that came from an image takes it that there were no events before. */
+    private static Envelope repairNoEvents(Address from, Address to, Envelope message) {
+        if (!message.getLedger().getFenceRepair().hasRecordsChunk()) {
+            return message;
+        }
+        Envelope.Builder changed = message.toBuilder();
+        changed.getLedgerBuilder()
+                .getFenceRepairBuilder()
+                .getRecordsChunkBuilder()
+                .getRecordsBuilderList()
+                .forEach(record -> record.clearRuns());
         return changed.build();
     }
 

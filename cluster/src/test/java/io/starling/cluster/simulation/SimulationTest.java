@@ -35,6 +35,7 @@ class SimulationTest {
     @CsvSource({
         "ACK_BEFORE_SECOND_SYNC, No member has the committed data",
         "RESULT_WITHOUT_CERTIFICATE, EXACT:",
+        "IMAGE_WITHOUT_EVENTS, EXACT:",
         "SETTLED_AT_ONCE, FRESH:"
     })
     void catchesAPlantedBug(PlantedBug bug, String complaint) {

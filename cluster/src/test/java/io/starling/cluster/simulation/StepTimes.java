@@ -59,15 +59,18 @@ final class StepTimes {
         if (write.hasFixTime()) {
             long gap =
                     bySnapshot.getOrDefault(snapshot, Step.getDefaultInstance()).getClockGapMicros();
-            long pastHalfway = write.getFixTime() - (snapshot - gap / 2) / 1000;
-            if (Long.signum(pastHalfway) == -Long.signum(gap)) {
-                write.setFixTime(write.getFixTime() + gap / 1000);
-            }
+            write.setFixTime(inSnapshotTime(write.getFixTime(), snapshot, gap));
         } else if (write.hasMark() && write.hasTtlSeconds()) {
             long expiry = snapshot + Math.round(write.getTtlSeconds() * SECOND);
             write.setTtlSeconds((prolonged(snapshot, expiry) - snapshot) / 1e6);
         }
         return new Timeline.Event(write.build(), snapshot, event.applied());
+    }
+
+    /** A fix time is read by the voters' clocks if it is nearer to those than to the snapshot. */
+    static long inSnapshotTime(long fixTime, long snapshot, long gap) {
+        long pastHalfway = fixTime - (snapshot - gap / 2) / 1000;
+        return Long.signum(pastHalfway) == -Long.signum(gap) ? fixTime + gap / 1000 : fixTime;
     }
 
     /** When a wait ends that began at this snapshot, and would have ended then if the cluster had always served. */

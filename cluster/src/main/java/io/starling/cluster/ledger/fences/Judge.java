@@ -76,11 +76,11 @@ final class Judge {
 
     /** Whether it would be in more fences than it has visits, at its own place. */
     boolean wouldGain() {
-        return placed && state.expires > snapshot && wouldGainAt(state.lonE7, state.latE7);
+        return placed && state.expires > snapshot && wouldGainAt(state.lonE7, state.latE7, false);
     }
 
-    boolean wouldGainAt(int lonE7, int latE7) {
-        findHolding(lonE7, latE7);
+    boolean wouldGainAt(int lonE7, int latE7, boolean unfiltered) {
+        findHolding(lonE7, latE7, unfiltered);
         return candidates.size() > visits.countOf(slot);
     }
 
@@ -212,7 +212,7 @@ final class Judge {
         }
         candidates.clear();
         if (placed) {
-            findHolding(state.lonE7, state.latE7);
+            findHolding(state.lonE7, state.latE7, false);
         }
         for (int i = 0; i < candidates.size() || visit != Visits.NONE; ) {
             long holding = i < candidates.size() ? candidates.get(i, editions).fence : Long.MAX_VALUE;
@@ -386,13 +386,13 @@ final class Judge {
         return StepEvents.event(snapshot, edition, fleet.id(slot), kind, reason, sighting);
     }
 
-    private void findHolding(int lonE7, int latE7) {
+    private void findHolding(int lonE7, int latE7, boolean unfiltered) {
         candidates.clear();
         found.clear();
         lookahead.find(editions, lonE7, latE7, found);
         for (int i = 0; i < found.size(); i++) {
             Edition edition = found.get(i, editions);
-            if (edition.holdsAt(seen) && contains(edition, lonE7, latE7) && matches(edition)) {
+            if (edition.holdsAt(seen) && contains(edition, lonE7, latE7) && (unfiltered || matches(edition))) {
                 candidates.add(edition);
             }
         }

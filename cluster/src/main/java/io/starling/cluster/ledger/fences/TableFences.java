@@ -132,13 +132,16 @@ public final class TableFences {
         return active && weight() > GrowthLimit.ceilingBytes(limit) / 4 && fleet.isOverweight(limit);
     }
 
-    /** Whether there is room for a report of this place. A negative slot stands for a new id, here and below. */
-    public boolean allowsPlace(int slot, int lonE7, int latE7) {
-        if (!isCrowded()) {
-            return true;
-        }
+    /** Whether the object is in more fences than it has visits. */
+    public boolean wouldGain(int slot) {
         read(slot);
-        return slot >= 0 && !judge.wouldGainAt(lonE7, latE7);
+        return judge.wouldGain();
+    }
+
+    /** The same at another place. With new tags, it counts as passing every filter. */
+    public boolean wouldGainAt(int slot, int lonE7, int latE7, boolean retags) {
+        read(slot);
+        return judge.wouldGainAt(lonE7, latE7, retags);
     }
 
     /**
@@ -149,6 +152,7 @@ public final class TableFences {
         return judge.lookahead.prepare(judge.editions, lonsE7, latsE7, count) + judge.visits.touch(slots, count);
     }
 
+    /** A negative slot stands for an id that the table lacks, here and below. */
     public void beforeChange(int slot) {
         if (active) {
             read(slot);

@@ -83,6 +83,8 @@ public final class Row {
     public long ttlMicros;
     /** Milliseconds since 1970, or {@link #NO_FIX_TIME}. */
     public long fixTime;
+    /** The same before it was moved into snapshot time. Events give this one. */
+    public long sentFixTime = NO_FIX_TIME;
 
     public boolean hasPayload;
     public int payloadOffset;

@@ -123,6 +123,7 @@ public final class Applier {
         Sheet sheet = group.sheet;
         for (int i = from; i < to; i++) {
             row.read(sheet, i);
+            row.sentFixTime = row.fixTime;
             if (table.clockGapMicros != 0 && row.fixTime != Row.NO_FIX_TIME) {
                 row.fixTime += ClockGap.shiftMillis(row.fixTime, table.snapshot, table.clockGapMicros);
             }

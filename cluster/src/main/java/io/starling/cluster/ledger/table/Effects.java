@@ -45,9 +45,7 @@ final class Effects {
                     && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
                 table.keys.clock.skipOutages();
             }
-            if (row.op == Write.Op.UPDATE_VALUE
-                    && !table.fences.allowsPlace(slot, row.lonE7, row.latE7)
-                    && ReportEffects.isNewer(table, slot, row)) {
+            if (table.fences.isCrowded() && mayAddVisits(table, slot, row, bytes)) {
                 exceptions.refuse();
                 return;
             }
@@ -72,11 +70,22 @@ final class Effects {
         }
     }
 
+    /** Any write has its object meet the fences that it has missed. A crowded table takes no new id anyway. */
+    private static boolean mayAddVisits(Table table, int slot, Row row, byte[] bytes) {
+        if (slot == IdIndex.ABSENT || row.op == Write.Op.REMOVE_VALUE) {
+            return false;
+        } else if (row.op != Write.Op.UPDATE_VALUE || !ReportEffects.isNewer(table, slot, row)) {
+            return table.fences.wouldGain(slot);
+        }
+        boolean retags = ReportEffects.changesTags(table, table.labelsNumber(slot), row, bytes);
+        return table.fences.wouldGainAt(slot, row.lonE7, row.latE7, retags);
+    }
+
     private static void judge(Table table, int slot, Row row, byte[] bytes) {
         if (row.op == Write.Op.RESTORE_VALUE) {
             table.fences.afterRestore(slot, BackupTimes.translate(EarlierRows.stored(row, bytes), table));
         } else {
-            table.fences.afterChange(slot, row.fixTime);
+            table.fences.afterChange(slot, row.sentFixTime);
         }
     }
 

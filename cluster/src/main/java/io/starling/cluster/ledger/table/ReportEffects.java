@@ -52,7 +52,7 @@ final class ReportEffects {
         int oldLonE7 = ObjectRecord.lonE7(page, at);
         int oldLatE7 = ObjectRecord.latE7(page, at);
         store(table, slot, page, at, row, snapshot, expires);
-        table.fences.afterChange(slot, row.fixTime);
+        table.fences.afterChange(slot, row.sentFixTime);
         if (watcher != null) {
             watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
         }

@@ -130,6 +130,31 @@ class FencesTest {
     }
 
     @Test
+    void anEventHasTheFixTimeThatWasSentWhateverTheClocks() {
+        change(table, RANK + "}");
+        long sent = table.rows.snapshot / 1000 - 3_600_000;
+
+        table.take(
+                table.after(1000).setClockGapMicros(3600 * SECOND).build(),
+                List.of(),
+                List.of(TestTable.parse("id:'a' seq:1 ttl_seconds:30 fix_time:" + sent + INSIDE)));
+
+        assertThat(table.events).extracting(FenceEvent::getTime).containsExactly(sent);
+    }
+
+    @Test
+    void newTagsCannotFillTheMemoryWithVisits() {
+        long ceiling = 1 << 20;
+        table.rows.limit = GrowthLimit.of(ceiling, true);
+        change(table, numbered(100, RANK.replace("rank", "%d") + "filter{all:'free'}}"));
+        write(table, numbered(1000, "id:'%d' seq:1" + INSIDE));
+
+        write(table, numbered(1000, "id:'%d' seq:2 tags{values:'free'}" + INSIDE));
+
+        assertThat(table.rows.table.weight()).isBetween(ceiling, ceiling * 5 / 4);
+    }
+
+    @Test
     void aVisitorIsNotForgotten() {
         change(table, RANK + "leave_after_seconds:1000}");
         write(table, "id:'a' seq:1 ttl_seconds:1" + INSIDE);
