@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.MessageLite;
+import io.starling.api.Fields;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.fences.FenceImage;
 import io.starling.cluster.ledger.rows.IdBytes;
@@ -16,6 +17,7 @@ public final class TableDigest implements AutoCloseable {
     private final TableImage image;
     private final MarkClock clock;
     private final Int2LongOpenHashMap ofLabels = new Int2LongOpenHashMap();
+    private final Fields tag = new Fields();
     private int slot;
     private long digest;
 
@@ -55,8 +57,17 @@ public final class TableDigest implements AutoCloseable {
         image.close();
     }
 
+    /** Where each object has a set of its own, to parse them all would stop the ledger for a tenth of a second at a time. */
     private long hashLabels(int number) {
-        return hash(new LabelDraft(image.labelSet(number)).addTo(StoredObject.newBuilder(), clock));
+        LabelSet set = image.labelSet(number);
+        if (set.hasMarks()) {
+            return hash(new LabelDraft(set).addTo(StoredObject.newBuilder(), clock));
+        }
+        long hash = 0;
+        for (set.openShown(tag); tag.next(); ) {
+            hash = IdBytes.longHash(tag.bytes(), tag.start(), tag.end() - tag.start(), hash);
+        }
+        return hash;
     }
 
     private static long hash(MessageLite part) {
