@@ -91,3 +91,21 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         async with Starling(SERVER, token="not-the-right-token") as stranger:
             with self.assertRaisesRegex(StarlingError, "401"), self.assertLogs("starling_client"):
                 await first(stranger.watch(bad), bool)
+
+    async def test_events_go_on_from_a_cursor(self):
+        put = {"op": "put", "fence": "py/ü", "version": 1, "channel": "py ü",
+               "circle": {"lon": 15, "lat": 15, "meters": 9}}
+        results = await self.starling.change_fences([put, {**put, "version": -1}])
+        self.assertEqual(results[1]["outcome"], "invalid")
+        self.assertIn(put, await self.starling.fences())
+        await self.starling.write(update("py-taxi", seq, 16 - seq % 2, 15) for seq in range(1, 6))
+        seen, cursor = [], None
+        for _ in range(5):
+            async for event in self.starling.events("py ü", cursor):
+                seen, cursor = seen + [event["seq"]], event["cursor"]
+                break
+        self.assertEqual(seen, [1, 2, 3, 4, 5])
+        self.assertEqual(ids(await self.starling.members("py/ü")), ["py-taxi"])
+        self.assertIsNone(await self.starling.members("py-none"))
+        with self.assertRaisesRegex(StarlingError, "another channel"):
+            await anext(aiter(self.starling.events("other", cursor)))

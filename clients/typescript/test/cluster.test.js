@@ -102,3 +102,19 @@ test('outcomes tell what did not take effect', async () => {
   assert.deepEqual([other.outcome, late.outcome, old.expired], ['superseded', 'superseded', true]);
   assert.deepEqual((await starling.get('ts-late')).tags, ['busy']);
 });
+
+test('events go on from a cursor', limit, async () => {
+  const put = { op: 'put', fence: 'ts/ü', version: 1, channel: 'ts ü', circle: { lon: 25, lat: 25, meters: 9 } };
+  assert.equal((await starling.changeFences([put, { ...put, version: -1 }]))[1].outcome, 'invalid');
+  assert.deepEqual((await starling.fences()).find(({ fence }) => fence === put.fence), put);
+  await starling.write([1, 2, 3, 4, 5].map((seq) => update('ts-taxi', seq, 26 - (seq % 2), 25)));
+  let cursor;
+  for (const seq of [1, 2, 3, 4, 5]) {
+    const event = await first(starling.events(put.channel, cursor));
+    assert.deepEqual([event.seq, event.event], [seq, seq % 2 ? 'enter' : 'leave']);
+    cursor = event.cursor;
+  }
+  assert.deepEqual(ids(await starling.members(put.fence)), ['ts-taxi']);
+  assert.equal(await starling.members('ts-none'), undefined);
+  await assert.rejects(first(starling.events('other', cursor)), /another channel/);
+});
