@@ -51,7 +51,7 @@ type Line = FenceEvent | { cursor: string; progress: number };
 
 export async function change(nodes: Nodes, ops: readonly FenceOp[]): Promise<FenceResult[]> {
   const results = ops.map(({ fence }): FenceResult => ({ fence, outcome: 'refused' }));
-  for (let next = 0; next < ops.length; ) {
+  for (let next = 0; next < ops.length;) {
     const lines = new Map<number, string>();
     for (let chars = 0; next < ops.length && lines.size < OPS_IN_A_REQUEST && chars < CHARS_IN_A_REQUEST; next++) {
       lines.set(next, JSON.stringify(ops[next]));
@@ -87,7 +87,10 @@ async function send(nodes: Nodes, lines: Map<number, string>, results: FenceResu
 
 /** Leaves out a last line that has no end. */
 export function parseLines<Value>(text: string): Value[] {
-  return text.split('\n').slice(0, -1).map(parse<Value>);
+  return text
+    .split('\n')
+    .slice(0, -1)
+    .map(parse<Value>);
 }
 
 /** A channel's events, each once and in order. After a failure it goes on from its cursor, at any node. */
@@ -112,7 +115,7 @@ export class Events implements AsyncIterable<FenceEvent> {
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<FenceEvent> {
-    for (let pauseMs = PAUSE_MS; !this.#isClosed; ) {
+    for (let pauseMs = PAUSE_MS; !this.#isClosed;) {
       const before = this.cursor;
       try {
         yield* this.#read();

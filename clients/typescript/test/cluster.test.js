@@ -106,7 +106,10 @@ test('outcomes tell what did not take effect', async () => {
 test('events go on from a cursor', limit, async () => {
   const put = { op: 'put', fence: 'ts/ü', version: 1, channel: 'ts ü', circle: { lon: 25, lat: 25, meters: 9 } };
   assert.equal((await starling.changeFences([put, { ...put, version: -1 }]))[1].outcome, 'invalid');
-  assert.deepEqual((await starling.fences()).find(({ fence }) => fence === put.fence), put);
+  assert.deepEqual(
+    (await starling.fences()).find(({ fence }) => fence === put.fence),
+    put,
+  );
   await starling.write([1, 2, 3, 4, 5].map((seq) => update('ts-taxi', seq, 26 - (seq % 2), 25)));
   let cursor;
   for (const seq of [1, 2, 3, 4, 5]) {

@@ -74,11 +74,12 @@ async def change(nodes: Nodes, ops: Iterable[FenceOp]) -> list[FenceResult]:
 async def _settle(nodes: Nodes, lines: dict[int, str], results: list[FenceResult]) -> None:
     async for attempt in nodes.attempts():
         for place, result in zip(list(lines), await _attempt(nodes, list(lines.values()), attempt)):
-            doubtful = results[place]["outcome"] == "unknown" and result["outcome"] in UNSETTLED
-            results[place] = {
-                **result, "fence": results[place]["fence"], "outcome": "unknown" if doubtful else result["outcome"]}
             if result["outcome"] not in UNSETTLED:
                 del lines[place]
+            elif results[place]["outcome"] == "unknown":
+                result["outcome"] = "unknown"
+            result["fence"] = results[place]["fence"]
+            results[place] = result
         if not lines:
             return
         nodes.try_another(attempt)
@@ -92,7 +93,7 @@ async def _attempt(nodes: Nodes, lines: list[str], attempt: Attempt) -> list[Fen
         reply, lost["error"] = b"", str(failure)
         lost["outcome"] = "refused" if isinstance(failure, Unsent) else "unknown"
     results = [line for line in map(json.loads, reply.split(b"\n")[:-1]) if "outcome" in line]
-    return results + [lost] * (len(lines) - len(results))
+    return results + [lost.copy() for _ in lines[len(results):]]
 
 
 class Events:

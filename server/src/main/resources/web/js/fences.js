@@ -16,7 +16,7 @@ const CALM = { fillOpacity: 0.08, weight: 1.5 };
 async function* linesOf(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   try {
-    for (let rest = '', part; !(part = await reader.read()).done; ) {
+    for (let rest = '', part; !(part = await reader.read()).done;) {
       const lines = (rest + part.value).split('\n');
       rest = lines.pop();
       yield lines.map((line) => JSON.parse(line));
@@ -47,8 +47,18 @@ export class Fences {
     this.#renderer = L.canvas({ pane: 'fences' });
     map.on('moveend', () => this.#draw());
     byId('channel').addEventListener('change', () => byId('events').replaceChildren());
-    repeat(() => this.#load().then(() => 500, () => RELOAD_MS));
-    repeat(() => this.#follow().then(() => 100, () => 500));
+    repeat(() =>
+      this.#load().then(
+        () => 500,
+        () => RELOAD_MS,
+      ),
+    );
+    repeat(() =>
+      this.#follow().then(
+        () => 100,
+        () => 500,
+      ),
+    );
   }
 
   /** Takes the number of fences from the status. */
@@ -99,7 +109,10 @@ export class Fences {
     const path = `v1/events?${new URLSearchParams({ channel, after: 'now' })}`;
     for await (const lines of linesOf(await call(path, undefined, STREAM_MS))) {
       if (document.hidden || channel !== byId('channel').value) return;
-      lines.filter((line) => line.event).slice(-SHOWN_EVENTS).forEach((event) => this.#show(event));
+      lines
+        .filter((line) => line.event)
+        .slice(-SHOWN_EVENTS)
+        .forEach((event) => this.#show(event));
       if (lines.some((line) => line.stale)) return;
     }
   }

@@ -106,7 +106,7 @@ public final class Fences {
                 });
     }
 
-    /** @param after a cursor, {@link EventStream#OLDEST} or {@link EventStream#NOW} */
+    /** Begins after a cursor, {@link EventStream#OLDEST} or {@link EventStream#NOW}. */
     public EventStream events(String channel, String after) {
         return new EventStream(loop, calls, channel, after);
     }
