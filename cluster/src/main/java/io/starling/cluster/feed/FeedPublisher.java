@@ -211,11 +211,19 @@ public final class FeedPublisher implements ShardWatcher {
         Routes own = sessions.size() == subscriptions.listed().size()
                 ? subscriptions.routes()
                 : Subscriptions.routesOf(sessions);
+        // The twins of a single late host answer for it, so it must not crowd out live traffic.
+        boolean paced =
+                subscriptions.listed().stream().filter(Subscription::isLate).count() == 1
+                        && env.silenceOnFullLink(sessions.get(0).host.node()) != Long.MAX_VALUE;
+        boolean rests = false;
         long read = 0;
-        for (int turn = 0; turn < Shards.COUNT && read < MISSED_CHANGES_PER_STEP && !routers[0].isFull(); turn++) {
+        for (int turn = 0;
+                turn < Shards.COUNT && !rests && read < MISSED_CHANGES_PER_STEP && !routers[0].isFull();
+                turn++) {
             int shard = nextShard;
             nextShard = (shard + 1) % Shards.COUNT;
             ShardFeed feed = feeds[shard];
+            rests = paced && feed != null && sessions.get(0).restAfter(feed);
             read += feed == null ? 0 : routers[0].route(feed, sessions, own, true);
             sessions.forEach(session -> session.onCaughtUp(shard));
         }

@@ -20,7 +20,7 @@ final class Outbox {
     private static final int MERGED_CHANGES_BYTES = 128 << 10;
 
     /** Results are stale by the time that such changes arrive, so further ones had better be merged. */
-    private static final long LONGEST_QUEUE_NANOS = MILLISECONDS.toNanos(500);
+    static final long LONGEST_QUEUE_NANOS = MILLISECONDS.toNanos(500);
 
     private final Env env;
     private final Address host;

@@ -1,5 +1,7 @@
 package io.starling.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
@@ -26,6 +28,9 @@ import java.util.Map;
 final class Subscription {
     static final long NO_CHANGE = Long.MAX_VALUE;
 
+    /** On full links, a session that catches up takes this much more than its usual feed. */
+    private static final double CATCHING_UP_SHARE = 0.25;
+
     final Address host;
     final long incarnation;
     final long session;
@@ -40,6 +45,8 @@ final class Subscription {
     long heardNanos;
     Order order;
 
+    private final Env env;
+
     /** By shard, the snapshot up to which the host has the changes, counting those being gathered. */
     private final long[] through = new long[Shards.COUNT];
 
@@ -52,6 +59,7 @@ final class Subscription {
     /** The shards of which the host may have missed changes. It gets those between the rounds, a few shards at a time. */
     private long behind;
 
+    private long restedNanos;
     private boolean hasNews;
 
     /** Unless 0, the gathered rows hold the changes of earlier snapshots as if they were this one's. */
@@ -64,7 +72,9 @@ final class Subscription {
     private boolean overflowed;
 
     Subscription(Env env, Address host, FeedMessage message) {
+        this.env = env;
         this.host = host;
+        restedNanos = env.nanos();
         incarnation = message.getIncarnation();
         session = message.getSession();
         outbox = new Outbox(env, host, incarnation, session);
@@ -120,13 +130,37 @@ final class Subscription {
 
     /** The shards that it can catch up in now. */
     long behind() {
-        return (behind & shards) != 0 && outbox.hasRoom(Traffic.LIVE) ? behind & shards : 0;
+        return (behind & shards) != 0 && env.nanos() - restedNanos >= 0 && outbox.hasRoom(Traffic.LIVE)
+                ? behind & shards
+                : 0;
     }
 
     /** It must catch up in this shard later. It still hears of the snapshot. */
     void leaveBehind(int shard) {
         hasNews |= !outbox.isFull();
         onBehind(shard);
+    }
+
+    /**
+     * It is about to catch up in this shard, and then waits until that is paid for: by its share, and by the changes of the shards that it
+     * is not sent meanwhile. Returns false if there is nothing to pay, or if the host may still be fresh.
+     */
+    boolean restAfter(ShardFeed feed) {
+        History history = feed.history;
+        long from = through[feed.shard];
+        boolean stale = MICROSECONDS.toNanos(history.reached() - from) > Outbox.LONGEST_QUEUE_NANOS;
+        long missed = stale && Masks.has(shards, feed.shard) && from >= history.start()
+                ? history.end() - history.firstAfter(from)
+                : 0;
+        if (missed > 0) {
+            double worthMicros =
+                    (double) (history.reached() - from) * Math.min(1, (double) feed.contents.slots() / (double) missed);
+            restedNanos = env.nanos()
+                    + (long) (1e3
+                            * worthMicros
+                            / (Long.bitCount(behind & shards) + CATCHING_UP_SHARE * Long.bitCount(shards)));
+        }
+        return missed > 0;
     }
 
     void onCaughtUp(int shard) {
