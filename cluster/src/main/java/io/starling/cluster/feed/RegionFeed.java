@@ -238,10 +238,13 @@ public final class RegionFeed {
     }
 
     private void beginContents(Piece run) {
-        run.begun = true;
-        if (!applied.advance(Long.numberOfTrailingZeros(run.shards), run.firstSlot, run.endSlot)) {
+        int shard = Long.numberOfTrailingZeros(run.shards);
+        int firstLacked = applied.nextSlot(shard);
+        if (!applied.advance(shard, run.firstSlot, run.endSlot)) {
             run.skipRows(); // A gap has spoilt the runs before it.
         }
+        run.firstSlot = firstLacked; // Earlier slots may have had later changes.
+        run.begun = true;
     }
 
     private void finish(Piece piece) {
@@ -254,7 +257,7 @@ public final class RegionFeed {
 
     private void applyBlock(Piece piece, RegionSink sink) {
         piece.readBlock(reader, block);
-        long open = piece.shards & applied.whole();
+        long open = piece.kind == Kind.CHANGES ? piece.shards & applied.whole() : 0;
         boolean named = block.uses(Rows.LABELS);
         object.idLength = 0;
         object.labels = null;
@@ -277,7 +280,9 @@ public final class RegionFeed {
 
     private boolean takes(Piece piece, int key) {
         int shard = key % Shards.COUNT;
-        if (!Masks.has(piece.shards, shard)) {
+        if (piece.kind == Kind.CONTENTS) {
+            return key / Shards.COUNT >= piece.firstSlot;
+        } else if (!Masks.has(piece.shards, shard)) {
             return false;
         } else if (key / Shards.COUNT < applied.nextSlot(shard)) {
             return true;
