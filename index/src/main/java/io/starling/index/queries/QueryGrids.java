@@ -26,6 +26,9 @@ final class QueryGrids {
     /** A hit costs as much as this many objects read by a search. */
     private static final int WASTE_PER_HIT = 10;
 
+    /** With fewer inexact plans, most changed objects' tags are never asked for. */
+    private static final int QUERIES_PER_INEXACT_ONE = 16;
+
     /** A listed disc may be this much wider than needed before the query is listed anew. */
     private static final double LOOSEST_DISC = 1.4;
 
@@ -120,12 +123,12 @@ final class QueryGrids {
             tickets.fetchFor(2 * settlement.fleet.log.size());
             matcher.matchChanges();
             reshaper.reshape();
-            if (inexact > 0) {
+            if (inexact > table.subscribers() / QUERIES_PER_INEXACT_ONE) {
                 settlement.fleet.log.fetchTags(settlement.fleet.labels);
             }
         }
-        if (waste.onSnapshot(settlement.snapshot)) {
-            grids.dropIdle(settlement.snapshot);
+        if (waste.onSnapshot(settlement.snapshot) || grids.isReviewing()) {
+            grids.review(settlement.snapshot);
         }
     }
 

@@ -29,6 +29,9 @@ public final class Grids {
     /** What an empty one takes, with its selection and its cells. */
     private static final int GRID_BYTES = 600;
 
+    /** About half a millisecond's work. */
+    private static final int SELECTIONS_PER_REVIEW = 256;
+
     private static final int BATCH = 256;
     private static final int NO_TAG = -1;
 
@@ -42,6 +45,8 @@ public final class Grids {
     private final GridFrame ahead;
     private int count;
     private long entries;
+    private long reviewedEntries;
+    private int nextToReview;
     private boolean routesAreWrong;
 
     public Grids(
@@ -83,10 +88,17 @@ public final class Grids {
         return grid.filled;
     }
 
-    /** The cells must agree with the table. */
-    public void dropIdle(long snapshot) {
-        entries = 0;
-        for (int number = 0; number < tree.limit(); number++) {
+    /** Whether a {@link #review} has yet to be finished. */
+    public boolean isReviewing() {
+        return nextToReview > 0;
+    }
+
+    /** Drops the next selections' idle grids, and fits the tiles of their others. The cells must agree with the table. */
+    public void review(long snapshot) {
+        int from = nextToReview;
+        int to = Math.min(tree.limit(), from + SELECTIONS_PER_REVIEW);
+        nextToReview = to == tree.limit() ? 0 : to;
+        for (int number = from; number < to; number++) {
             Selection selection = tree.find(number);
             for (int i = selection == null ? 0 : selection.grids.size(); selection != null && --i >= 0; ) {
                 Grid grid = selection.grids.get(i);
@@ -94,7 +106,7 @@ public final class Grids {
                 if (snapshot - grid.wantedAt >= LINGER_MICROS) {
                     drop(selection.grids.remove(i));
                 } else {
-                    entries += grid.objects;
+                    reviewedEntries += grid.objects;
                     reshaper.retile(grid);
                 }
             }
@@ -105,6 +117,10 @@ public final class Grids {
                 tree.remove(selection);
                 selection = selection.parent;
             }
+        }
+        if (!isReviewing()) {
+            entries = reviewedEntries;
+            reviewedEntries = 0;
         }
         if (routesAreWrong) {
             routesAreWrong = false;
