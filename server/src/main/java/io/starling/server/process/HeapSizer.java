@@ -90,10 +90,14 @@ final class HeapSizer {
         boolean tight =
                 heapBytes < oldBytes + youngBytes + growthBytes && oldBytes - leastOldBytes > LEAST_SLACK_BYTES / 2;
         // The share is in whole percent, so a heap that is nearly empty may stay as it is. It is then left alone.
-        boolean roomy = heapBytes > Math.max(leastHeapBytes, wantedBytes) + slackBytes
+        boolean roomy = heapBytes > Math.max(leastHeapBytes, wantedBytes) + slackBytes / 2
                 && secondsSinceMarking > SECONDS_AHEAD
                 && (heapBytes != markedHeapBytes || oldBytes < markedOldBytes / 2);
-        if (!tight && !roomy) {
+        // What has grown may be garbage, which would stay for good in a heap that happens to fit it.
+        boolean grown = oldBytes - leastOldBytes > slackBytes
+                && heapBytes > leastHeapBytes
+                && secondsSinceMarking > SECONDS_AHEAD;
+        if (!tight && !roomy && !grown) {
             return OptionalLong.empty();
         }
         leastOldBytes = oldBytes;

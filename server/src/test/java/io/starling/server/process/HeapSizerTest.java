@@ -31,6 +31,16 @@ class HeapSizerTest {
     }
 
     @Test
+    void theGarbageOfAGrowthIsLookedForThoughTheHeapJustFitsIt() {
+        run(3, 100 * MB);
+        while (heap - old > YOUNG + 100 * MB) {
+            assertThat(run(1, 50 * MB)).isZero();
+        }
+
+        assertThat(run(100, 0)).isEqualTo(1);
+    }
+
+    @Test
     void aFullHeapIsMarkedOnlyWhenThereIsMoreToFind() {
         limit = heap;
         old = 300 * MB;
