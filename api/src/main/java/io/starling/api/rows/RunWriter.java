@@ -40,6 +40,7 @@ public final class RunWriter {
     private byte[] legend = {};
     private int legendBytes;
     private byte[] codes = {};
+    private long[] words = {};
     private int stride;
     private int rows;
     private int stemStart;
@@ -63,10 +64,7 @@ public final class RunWriter {
         }
         stride = (bits + Byte.SIZE - 1) / Byte.SIZE;
         codes = withRoom(codes, Math.multiplyExact(rows, stride) + Long.BYTES);
-        Arrays.fill(codes, 0, rows * stride, (byte) 0);
-        for (Scale scale : scales) {
-            scale.pack(cells(sheet, scale.column()), rows, codes, stride);
-        }
+        encodeCodes(sheet);
         encodeLegend(sheet, columns);
         return this;
     }
@@ -117,7 +115,7 @@ public final class RunWriter {
 
     /** The memory that it holds for sheets as large as its largest. */
     public int capacityBytes() {
-        return tails.capacityBytes() + codes.length + legend.length + tailStarts.length * Integer.BYTES;
+        return tails.capacityBytes() + codes.length + legend.length + tailStarts.length * (Integer.BYTES + Long.BYTES);
     }
 
     static int putSized(byte[] source, int from, int length, byte[] out, int at) {
@@ -147,6 +145,24 @@ public final class RunWriter {
             bytes += tailStarts[picked[i] + 1] - tailStarts[picked[i]];
         }
         return bytes;
+    }
+
+    /** Columns that fit one word of a row are put together first, so that each row is written only a few times. */
+    private void encodeCodes(Sheet sheet) {
+        words = words.length >= rows ? words : new long[rows + rows / 2];
+        Arrays.fill(codes, 0, rows * stride, (byte) 0);
+        for (int next = 0; next < scales.size(); ) {
+            if (scales.get(next).bits() == 0) {
+                next++;
+                continue;
+            }
+            int firstByte = scales.get(next).firstBit() / Byte.SIZE;
+            Arrays.fill(words, 0, rows, 0);
+            for (; next < scales.size() && scales.get(next).endBit() <= firstByte * Byte.SIZE + Long.SIZE; next++) {
+                scales.get(next).pack(cells(sheet, scales.get(next).column()), rows, words, firstByte);
+            }
+            Scale.scatter(words, rows, codes, firstByte, stride);
+        }
     }
 
     private void encodeLegend(Sheet sheet, long columns) {

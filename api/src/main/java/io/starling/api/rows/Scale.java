@@ -83,15 +83,26 @@ record Scale(int column, long base, int exponent, int bits, boolean gaps, int fi
         return firstBit + bits;
     }
 
-    /** Adds the codes to rows whose bits for this column are 0, and which a spare word follows. */
-    void pack(long[] cells, int rows, byte[] codes, int stride) {
+    /** Adds the codes to each row's word that begins at this byte of the row, and has room for them. */
+    void pack(long[] cells, int rows, long[] words, int firstByte) {
         long gap = allSet();
         long inverse = INVERSES[exponent];
-        int shift = firstBit % Byte.SIZE;
-        int at = firstBit / Byte.SIZE;
-        for (int row = bits == 0 ? rows : 0; row < rows; row++, at += stride) {
-            long code = cells[row] == ABSENT ? gap : ((cells[row] - base) * inverse) >>> exponent;
-            WORD.set(codes, at, (long) WORD.get(codes, at) | code << shift);
+        int shift = firstBit - firstByte * Byte.SIZE;
+        if (gaps) {
+            for (int row = 0; row < rows; row++) {
+                words[row] |= (cells[row] == ABSENT ? gap : ((cells[row] - base) * inverse) >>> exponent) << shift;
+            }
+        } else if (bits > 0) { // The compiler makes vector code of this one.
+            for (int row = 0; row < rows; row++) {
+                words[row] |= (((cells[row] - base) * inverse) >>> exponent) << shift;
+            }
+        }
+    }
+
+    /** Adds such words to the rows, which a spare word follows. */
+    static void scatter(long[] words, int rows, byte[] codes, int firstByte, int stride) {
+        for (int row = 0, at = firstByte; row < rows; row++, at += stride) {
+            WORD.set(codes, at, (long) WORD.get(codes, at) | words[row]);
         }
     }
 

@@ -5,8 +5,7 @@ import io.starling.api.Cursor;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ShardExceptions;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /** The reports of one batch whose outcomes will give a hint, or renew one that is getting old. */
@@ -16,10 +15,14 @@ final class AwaitedHints {
 
     private final Hints hints;
 
-    // By shard and then by row. Shard s has the elements from starts[s] up to the next.
-    private final LongArrayList keys = new LongArrayList();
-    private final IntArrayList rows = new IntArrayList();
-    private final IntArrayList slots = new IntArrayList();
+    /** Two for each report: its key, and its row above its slot. Shard {@code s} has the reports from {@code starts[s]} up to the next. */
+    private long[] words = {};
+
+    private int count;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the reads that warm the cache.
+    private int touched;
+
     private final int[] starts = new int[Shards.COUNT + 1];
 
     AwaitedHints(Hints hints) {
@@ -28,14 +31,15 @@ final class AwaitedHints {
 
     /** Takes the row's number in its entry. */
     void add(long key, int row, int slot) {
-        keys.add(key);
-        rows.add(row);
-        slots.add(slot);
+        words = 2 * count < words.length ? words : Arrays.copyOf(words, 8 * count + 8);
+        words[2 * count] = key;
+        words[2 * count + 1] = (long) row << Integer.SIZE | Integer.toUnsignedLong(slot);
+        count++;
     }
 
     /** Comes after each shard's rows, for all shards in turn. */
     void endShard(int shard) {
-        starts[shard + 1] = keys.size();
+        starts[shard + 1] = count;
     }
 
     /** Only a report that has applied counts, since no other keeps its id from being forgotten. */
@@ -43,12 +47,17 @@ final class AwaitedHints {
         hints.onOutcome(shard, snapshot, told.getForgottenThrough());
         HintTable table = hints.of(shard);
         BitSet excepted = told.getRows().isEmpty() ? null : exceptedRows(told, table);
+        int sum = 0;
+        for (int i = starts[shard]; i < starts[shard + 1]; i++) {
+            sum += table.touch(words[2 * i]);
+        }
+        touched = sum;
         Cursor handles = new Cursor().open(Bytes.of(told.getHandles()));
         for (int i = starts[shard]; i < starts[shard + 1]; i++) {
-            int slot =
-                    slots.getInt(i) == TO_BE_TOLD && handles.hasMore() ? (int) handles.varint() - 1 : slots.getInt(i);
-            if (slot >= 0 && (excepted == null || !excepted.get(rows.getInt(i)))) {
-                table.put(keys.getLong(i), slot, HintTable.periodOf(snapshot));
+            int slot = (int) words[2 * i + 1];
+            slot = slot == TO_BE_TOLD && handles.hasMore() ? (int) handles.varint() - 1 : slot;
+            if (slot >= 0 && (excepted == null || !excepted.get((int) (words[2 * i + 1] >>> Integer.SIZE)))) {
+                table.put(words[2 * i], slot, HintTable.periodOf(snapshot));
             }
         }
     }

@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 /** Encodes one batch after another, as {@link BatchLegend} describes. A report goes with a handle wherever there is a hint. */
 final class BatchEncoder {
     /** A hint is renewed at this age and not at every use, which would cost a second look at it each time. */
-    private static final int RENEWED_AFTER_PERIODS = 3;
+    private static final int RENEWED_AFTER_PERIODS = 4;
 
     /** More would push each other's pages out of the processor's table before they are used. */
     private static final int FETCHED_ROWS = 128;

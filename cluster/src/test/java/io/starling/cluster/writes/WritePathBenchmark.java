@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Times each stage from a client's sheet to one copy's tables, and counts the bytes. A round has a batch from each of five
- * gateways, which share their hints here. The caches are emptied before each round, as a node's other work would.
+ * gateways, which share their hints here, so the clock runs five times as fast.
+ * The caches are emptied before each round, as a node's other work would.
  * Run by hand, with the names of some fleets. The properties {@code ids} and {@code rows} size the fleet and a batch.
  */
 final class WritePathBenchmark {
@@ -46,7 +47,7 @@ final class WritePathBenchmark {
     private static final int BATCH_ROWS = Integer.getInteger("rows", 3200);
     private static final int REQUESTS_PER_BATCH = 4;
     private static final int GATEWAYS = 5;
-    private static final int ROUNDS = 800;
+    private static final int ROUNDS = 1200;
 
     private enum Fleet {
         /** Random ids of 20 to 36 bytes, and one report in 100 with tags. */
@@ -137,7 +138,7 @@ final class WritePathBenchmark {
     }
 
     private void playRound() {
-        snapshot += 8_000;
+        snapshot += 40_000;
         List<EncodedBatch> batches =
                 Stream.generate(this::batch).limit(GATEWAYS).toList();
         List<WriteBatch> parts = batches.stream()
