@@ -9,9 +9,14 @@ import java.util.concurrent.TimeUnit;
 public final class Overload {
     private static final long LONGEST_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A queue that is kept short runs empty now and then, which does not end the overload. */
+    private static final long LONGEST_LULL_NANOS = LONGEST_BACKLOG_NANOS / 4;
+
     private final long usualWaitNanos;
     private boolean backlogged;
     private long sinceNanos;
+    private boolean hasLasted;
+    private long lastedNanos;
 
     /** @param usualWaitNanos what the queue is cut down to, which must be enough to keep its receiver busy */
     public Overload(long usualWaitNanos) {
@@ -20,7 +25,9 @@ public final class Overload {
 
     /** Takes how long the queue's oldest has waited, or 0 if it is empty. */
     public void onWait(long waitNanos, long nowNanos) {
-        sinceNanos = backlogged ? sinceNanos : nowNanos - waitNanos;
+        hasLasted = lasts(nowNanos) || (hasLasted && nowNanos - lastedNanos < LONGEST_LULL_NANOS);
+        lastedNanos = lasts(nowNanos) ? nowNanos : lastedNanos;
+        sinceNanos = backlogged || hasLasted ? sinceNanos : nowNanos - waitNanos;
         backlogged = waitNanos > usualWaitNanos / 2;
     }
 

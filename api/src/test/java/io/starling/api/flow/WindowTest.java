@@ -61,6 +61,15 @@ class WindowTest {
     }
 
     @Test
+    void aLullInAnOverloadLetsNoLongBacklogFormAgain() {
+        run(5000, 2, 1);
+        run(200, 2, 8);
+        assertThat(held).isEmpty();
+        run(1500, 8, 1);
+        assertThat(waitNanos()).isLessThan(200 * MILLI);
+    }
+
+    @Test
     void quickFailuresEarnNothing() {
         window.onFailed(window.take(100, 0), CREDIT_NANOS, MILLI);
         assertThat(window.room()).isEqualTo(4);

@@ -37,6 +37,11 @@ class FlowControlTest {
     private boolean anySealed;
     private long longestNanos;
 
+    /** Unless it is 0, the writes are reports of so many cars, whose tags are as long as the ids were. */
+    private int cars;
+
+    private long seq;
+
     FlowControlTest() {
         world.runFor(millis(15_000));
         network.tap((from, to, message) -> {
@@ -58,7 +63,7 @@ class FlowControlTest {
         write(client, 2);
         assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
         assertThat(applied()).isBetween(2 * CARRIED_PER_SECOND * 8 / 10, 2 * CARRIED_PER_SECOND * 11 / 10);
-        assertThat(network.bytesFrom(Cluster.CLIENTS) - sentBefore).isLessThan(applied() * ID_BYTES * 13L / 10);
+        assertThat(network.bytesFrom(Cluster.CLIENTS) - sentBefore).isLessThan(13L * applied() * ID_BYTES / 10);
         assertThat(staleCuts).containsOnly(true);
 
         narrowAll(5);
@@ -84,6 +89,18 @@ class FlowControlTest {
         assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED);
         write(client, 1);
         assertCalm();
+    }
+
+    @Test
+    void writesThatWaitBehindOthersToTheirObjectsAreGivenUpAsSoon() {
+        StarlingClient client = connect(Duration.ZERO);
+        cars = 500;
+        narrowAll(NARROW_MBIT);
+        write(client, 5);
+        write(client, 2);
+        assertThat(outcomes).containsKeys(Outcome.APPLIED, Outcome.REFUSED);
+        assertThat(longestNanos).isLessThan(millis(2000));
+        assertThat(staleCuts).containsOnly(true);
     }
 
     @Test
@@ -137,7 +154,12 @@ class FlowControlTest {
             var buffer = new WriteBuffer();
             for (int i = 0; i < WRITES_PER_SECOND / 100; i++) {
                 world.random().nextBytes(id);
-                buffer.add(Writes.remove(HexFormat.of().formatHex(id), 1).build());
+                String text = HexFormat.of().formatHex(id);
+                if (cars == 0) {
+                    buffer.add(Writes.remove(text, 1).build());
+                } else {
+                    buffer.update("car-" + ++seq % cars, seq, 13, 52).tags(List.of(text));
+                }
             }
             long dueNanos = world.nanos();
             client.write(buffer, results -> {

@@ -30,7 +30,6 @@ public final class Batch {
     /** Whether a gateway answered the last attempt. */
     boolean failedByReply;
 
-    /** From when it may be sent. */
     long notBeforeNanos;
 
     /** How long it has waited for credit. */

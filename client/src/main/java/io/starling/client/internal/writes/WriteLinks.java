@@ -53,7 +53,7 @@ final class WriteLinks {
     private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
 
     /** Heartbeats tell of writes that have been held back for so long, since results must soon be stale. */
-    private static final long HELD_LONG_NANOS = 400 * Loop.MILLI;
+    static final long HELD_LONG_NANOS = 400 * Loop.MILLI;
 
     private static final int LEAST_WINDOW = 256;
     private static final int MAX_UNANSWERED = 256;
@@ -158,10 +158,10 @@ final class WriteLinks {
                 directory.conflict(), failure == null ? "No gateway took it in time" : failure.message());
     }
 
-    /** Whether some gateway answers, and has as much as it has given credit for. */
-    boolean lacksCredit() {
+    /** Whether some gateway answers, but has all that it has given credit for, or takes a good part of that time. */
+    boolean areSlow() {
         long now = loop.now();
-        return links.stream().anyMatch(link -> link.isLive(now) && !link.hasCredit());
+        return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
     /** Takes how long the oldest write has been held back, at each tick. */
@@ -271,6 +271,14 @@ final class WriteLinks {
 
         boolean hasCredit() {
             return hasRoom() && unanswered.size() < MAX_UNANSWERED && (creditNanos == 0 || window.hasRoom());
+        }
+
+        boolean isSlow(long now) {
+            return creditNanos > 0
+                    && !unanswered.isEmpty()
+                    && (!hasCredit()
+                            || now - unanswered.values().iterator().next().sentNanos - creditNanos / 4
+                                    > leastRoundTripNanos);
         }
 
         int toMillis(long heldNanos) {

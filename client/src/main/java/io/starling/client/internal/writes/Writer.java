@@ -63,8 +63,13 @@ public final class Writer implements WriteLinks.Listener {
 
     private final Overload overload = new Overload(USUAL_WAIT_NANOS);
 
-    /** Since when writes have waited for credit without a break, or never. */
+    /** Since when a slow cluster has held writes back without a break, or never. */
     private long heldSinceNanos = Long.MAX_VALUE;
+
+    /** The longest wait of a write that was sent of late, and when. Those behind others to their objects show only so. */
+    private long sentWaitNanos;
+
+    private long sentWaitAtNanos;
 
     /** When a reply last settled a write. */
     private long progressNanos;
@@ -219,7 +224,6 @@ public final class Writer implements WriteLinks.Listener {
     private void seal() {
         if (filling.size() > 0) {
             filling.startNanos = stopsAtFailure ? loop.now() : 0;
-            filling.notBeforeNanos = loop.now();
             ready.add(filling);
             filling = new Batch(0);
         }
@@ -237,14 +241,31 @@ public final class Writer implements WriteLinks.Listener {
         ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
         overdue.forEach(batch -> giveUp(batch, now));
         seal();
-        long heldNanos = ready.isEmpty() || !live ? 0 : heldNanos(ready.element(), now);
+        if (!links.areSlow()) {
+            noteWait(0, now);
+        }
+        long heldNanos = live ? Math.max(sentWaitNanos, ready.isEmpty() ? 0 : heldNanos(ready.element(), now)) : 0;
+        boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
+        heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
-        // Writes that are given up would be as old as the overload by now.
-        links.onHeld(overload.lasts(now) ? now - heldSinceNanos : heldNanos);
+        // Writes that are given up are missing as much as those that are held for long.
+        links.onHeld(overload.lasts(now) ? Math.max(heldNanos, WriteLinks.HELD_LONG_NANOS) : heldNanos);
     }
 
+    private void noteWait(long waitNanos, long now) {
+        if (waitNanos >= sentWaitNanos || now - sentWaitAtNanos > 2 * USUAL_WAIT_NANOS) {
+            sentWaitNanos = waitNanos;
+            sentWaitAtNanos = now;
+        }
+    }
+
+    /** The cluster knows of a retry's earlier time. */
     private long heldNanos(Batch batch, long now) {
-        return Math.max(0, now - Math.max(heldSinceNanos, batch.notBeforeNanos));
+        return heldNanos(batch.failures == 0 ? batch.oldestNanos() : batch.notBeforeNanos, now);
+    }
+
+    private long heldNanos(long sinceNanos, long now) {
+        return Math.max(0, now - Math.max(heldSinceNanos, sinceNanos));
     }
 
     /** A job's writes share the link, so while others get through, one that had no reply has only awaited its turn. */
@@ -260,7 +281,7 @@ public final class Writer implements WriteLinks.Listener {
 
     /** A wait in overload is an attempt, which the gateway would have refused. */
     private boolean isOverdue(Batch batch, long sinceNanos, long now) {
-        boolean tried = batch.failures > 0 || overload.givesUp(heldNanos(batch, now), now);
+        boolean tried = batch.failures > 0 || overload.givesUp(heldNanos(sinceNanos, now), now);
         return now - sinceNanos >= (tried ? retryNanos : firstAttemptNanos);
     }
 
@@ -279,13 +300,11 @@ public final class Writer implements WriteLinks.Listener {
                 // them.
                 giveUp(ready.remove(), now);
             } else if (links.send(ready.element(), heldNanos(ready.element(), now))) {
-                ready.remove();
+                noteWait(heldNanos(ready.remove(), now), now);
             } else {
-                heldSinceNanos = heldSinceNanos > now && links.lacksCredit() ? now : heldSinceNanos;
                 return;
             }
         }
-        heldSinceNanos = Long.MAX_VALUE;
     }
 
     @Override
@@ -380,7 +399,7 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     private void giveUp(Batch batch, long now) {
-        giveUp(batch, batch.failures > 0 ? batch.reason : links.lacksCredit() ? OVERLOADED : links.trouble(), now);
+        giveUp(batch, batch.failures > 0 ? batch.reason : overload.lasts(now) ? OVERLOADED : links.trouble(), now);
     }
 
     /** Ends the writes of an unsent batch whose time is up. The others go on waiting. */
@@ -406,9 +425,22 @@ public final class Writer implements WriteLinks.Listener {
             resting.add(retry);
         }
         if (batch.waiting != null) {
-            batch.waiting.forEach(this::admit);
+            admit(batch.waiting);
         }
         seal();
+    }
+
+    /** In overload most are overdue, and would only hold their objects against newer writes. */
+    private void admit(Batch waiting) {
+        long now = loop.now();
+        WriteDetail cause = !stopsAtFailure && overload.lasts(now) ? error(OVERLOADED) : null;
+        waiting.forEach((submission, index) -> {
+            if (cause != null && isOverdue(waiting, submission.submittedNanos, now)) {
+                settle(submission, index, Outcome.REFUSED, 0, cause);
+            } else {
+                admit(submission, index);
+            }
+        });
     }
 
     private void settle(
