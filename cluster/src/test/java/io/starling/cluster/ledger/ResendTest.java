@@ -1,0 +1,72 @@
+package io.starling.cluster.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A batch reaches a node once, unless it is lost. */
+class ResendTest {
+    private final LedgerCluster cluster = new LedgerCluster(1);
+    private final List<String> delivered = new ArrayList<>();
+    private boolean losing;
+    private int pulled;
+
+    ResendTest() {
+        cluster.tap = (from, to, message) -> {
+            var batches = message.getLedger().getBatches().getBatchesList();
+            if (from.slot() != Address.WRITES) {
+                pulled += batches.size();
+            } else if (losing && !batches.isEmpty()) {
+                return null;
+            } else {
+                batches.forEach(batch -> delivered.add(to.node() + " " + batch.getNumber()));
+            }
+            return message;
+        };
+    }
+
+    @Test
+    void whatIsOnlyHeldUpIsNotSentAgain() {
+        LedgerCluster.LEDGERS.forEach(node -> cluster.world.node(node).stall(Address.LEDGER, World.millis(600)));
+        cluster.run(1000);
+        assertEachCameOnce();
+    }
+
+    @Test
+    void whatIsLostIsSentAgainOnce() {
+        losing = true;
+        cluster.run(30);
+        losing = false;
+        cluster.run(500);
+        assertEachCameOnce();
+        assertThat(cluster.longestAckNanos).isLessThan(World.millis(250));
+    }
+
+    @Test
+    void aCopyThatKeepsGettingItsBatchesLateSoonStopsAskingItsPeersForThem() {
+        String victim = cluster.awaitHealth().getLeader().equals("d") ? "c" : "d";
+        cluster.objects = 100_000;
+        cluster.writesPerRequest = 200;
+        for (int stalls = 0; stalls < 30; stalls++) {
+            if (stalls == 20) {
+                pulled = 0;
+                delivered.clear();
+            }
+            cluster.world.network().hold("gateway", victim);
+            cluster.run(150);
+            cluster.world.network().heal();
+        }
+        assertThat(pulled).isLessThan(delivered.size() / 20);
+    }
+
+    private void assertEachCameOnce() {
+        cluster.finish();
+        assertThat(cluster.outcomes).containsOnlyKeys(Outcome.APPLIED);
+        assertThat(delivered).isNotEmpty().doesNotHaveDuplicates();
+    }
+}
