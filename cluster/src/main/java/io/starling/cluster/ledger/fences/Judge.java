@@ -11,9 +11,7 @@ import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
 import io.starling.cluster.ledger.catalog.Lookahead;
 import io.starling.model.ObjectState;
-import io.starling.model.geo.Box;
 import io.starling.model.geo.Effort;
-import io.starling.model.geo.Place;
 import java.util.Objects;
 
 /**
@@ -44,6 +42,7 @@ final class Judge {
     private final Fleet fleet;
     private final Hits found = new Hits();
     private final Hits candidates = new Hits();
+    private final Crossings crossings = new Crossings();
     private final Effort effort = new Effort();
 
     // The object that was last read.
@@ -261,39 +260,12 @@ final class Judge {
         }
     }
 
-    /** The line takes the short way, so over the 180th meridian it is two. */
     private void cross(long millis) {
-        candidates.clear();
-        long from = Place.of(before.lonE7, before.latE7);
-        long to = Place.of(state.lonE7, state.latE7);
-        int edge = Integer.signum(before.lonE7) * Box.GLOBE.east();
-        if (Math.abs((long) state.lonE7 - before.lonE7) <= Box.GLOBE.east()) {
-            findCrossed(from, to);
-        } else {
-            long whole = 2L * edge + state.lonE7 - before.lonE7;
-            long north = whole == 0 ? 0 : ((long) edge - before.lonE7) * ((long) state.latE7 - before.latE7) / whole;
-            findCrossed(from, Place.of(edge, (int) (before.latE7 + north)));
-            findCrossed(Place.of(-edge, (int) (before.latE7 + north)), to);
-        }
-        candidates.sort(editions);
-        for (int i = 0; i < candidates.size(); i++) {
-            events.add(
-                    candidates.get(i, editions),
-                    event(candidates.get(i, editions), Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
-        }
-    }
-
-    private void findCrossed(long from, long to) {
-        found.clear();
-        editions.findAlong(from, to, found);
-        for (int i = 0; i < found.size(); i++) {
-            Edition edition = found.get(i, editions);
-            if (edition.holdsAt(seen)
-                    && !contains(edition, state.lonE7, state.latE7)
-                    && !contains(edition, before.lonE7, before.latE7)
-                    && Objects.requireNonNull(edition.shape).isCrossedBy(from, to)
-                    && matches(edition)) {
-                candidates.add(edition);
+        Hits crossed = crossings.between(before, state, editions);
+        for (int i = 0; i < crossed.size(); i++) {
+            Edition edition = crossed.get(i, editions);
+            if (edition.holdsAt(seen) && matches(edition)) {
+                events.add(edition, event(edition, Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
             }
         }
     }
