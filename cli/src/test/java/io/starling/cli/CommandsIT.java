@@ -77,9 +77,18 @@ class CommandsIT extends EndToEnd {
                 .contains("cut off")
                 .hasLineCount(1);
         assertThat(export(target)).isEmpty();
+        long downBefore = downMicros(target);
         starling.run("restore backup" + secured + starling.token("admin"));
 
-        assertThat(export(target)).isEqualTo(saved);
+        Map<String, StoredObject> restored = export(target);
+        long held = saved.get("van").getMarkExpiresOrThrow("held");
+        assertThat(restored.get("van").getMarkExpiresOrThrow("held") - held)
+                .as("only a stall of the machine may prolong the mark")
+                .isBetween(0L, downMicros(target) - downBefore);
+        restored.put(
+                "van",
+                restored.get("van").toBuilder().putMarkExpires("held", held).build());
+        assertThat(restored).isEqualTo(saved);
         assertThat(starling.run("query --nearest 1,2 --all claimed" + secured + starling.token("read")))
                 .contains("\"van\"");
         assertThat(starling.run(
@@ -147,6 +156,14 @@ class CommandsIT extends EndToEnd {
             }
         }
         return objects;
+    }
+
+    private long downMicros(String server) throws Exception {
+        try (var client = StarlingClient.connect(asAdmin(server))) {
+            return client.status().get().getDowntimesList().stream()
+                    .mapToLong(down -> down.getTo() - down.getFrom())
+                    .sum();
+        }
     }
 
     private static void addTo(Map<String, StoredObject> objects, ExportPart part) {
