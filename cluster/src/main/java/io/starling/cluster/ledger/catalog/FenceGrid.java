@@ -35,7 +35,7 @@ final class FenceGrid {
     private final int[] boxes = new int[SIDE_BITS.length];
     /** A bit for each level. */
     private int used;
-    /** It holds all boxes, so that a stray fix from far away costs little. */
+    /** It holds all boxes, so that places far from them cost little. */
     private Box extent = Box.GLOBE;
 
     boolean isEmpty() {
@@ -70,8 +70,8 @@ final class FenceGrid {
     }
 
     /** Adds the numbers of the boxes that hold the place. */
-    void find(long lonE7, long latE7, Hits into) {
-        for (int rest = used; rest != 0; rest &= rest - 1) {
+    void find(int lonE7, int latE7, Hits into) {
+        for (int rest = extent.contains(lonE7, latE7) ? used : 0; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
             collect(cellAt(level, lonE7, latE7), lonE7, latE7, lonE7, latE7, into);
         }

@@ -20,13 +20,15 @@ import org.jspecify.annotations.Nullable;
  * What it does is part of the format, so a replay makes the same events in the same order.
  */
 public final class TableFences {
-    /** A step scans a slot, and fires a timer, for each so much time since the step before. So writes never wait long. */
-    private static final int MICROS_PER_CHORE = 16;
+    /** A step scans a slot for each so much time since the step before. So writes never wait long. */
+    private static final int MICROS_PER_CHORE = 32;
 
     private static final int LEAST_CHORES = 256;
     private static final int MOST_CHORES = 2048;
     /** An event takes as long as so many slots without one. */
-    private static final int CHORES_PER_EVENT = 4;
+    private static final int CHORES_PER_EVENT = 16;
+    /** Timers get a larger share than the scan, since they must keep up with the reports. */
+    private static final int CHORES_PER_TIMED_EVENT = 4;
 
     private static final int VISIT_WEIGHT = 64;
 
@@ -263,7 +265,7 @@ public final class TableFences {
                 int before = judge.events.count();
                 catchUp(slot);
                 fireIfDue();
-                left -= 1 + CHORES_PER_EVENT * (judge.events.count() - before);
+                left -= 1 + CHORES_PER_TIMED_EVENT * (judge.events.count() - before);
             }
         }
     }
