@@ -53,7 +53,7 @@ final class LedgerCluster {
     final World world;
     WritePort router;
     AdminPort admin;
-    private FencePort fences;
+    FencePort fences;
     final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
     Retention retention = Retention.DEFAULT;
     int objects = 300;

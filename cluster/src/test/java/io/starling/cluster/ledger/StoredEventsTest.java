@@ -7,12 +7,17 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
+import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.FenceOracle;
 import io.starling.cluster.wire.Envelope;
@@ -24,8 +29,11 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +97,63 @@ class StoredEventsTest {
     }
 
     @Test
+    void aCopyThatSkippedStepsHasNotStoredThemWithoutTheirEvents() {
+        int shard = shardOf("object-1");
+        String node = cluster.awaitHealth().getShards(shard).getReplicas(2);
+        var vouches = new AtomicBoolean();
+        Network.Tap usual = cluster.tap;
+        // The cutter hears of no stored step, so the next events count as being on no other disk.
+        cluster.tap = (from, to, message) -> {
+            if (!message.getCuts().hasHoldings()) {
+                return usual.pass(from, to, message);
+            } else if (from.node().equals(node)) {
+                vouches.set(message.getCuts().getHoldings().getStoredList().stream()
+                        .anyMatch(at -> Masks.has(at.getShards(), shard)));
+            }
+            Envelope.Builder changed = message.toBuilder();
+            changed.getCutsBuilder().getHoldingsBuilder().clearStored();
+            return changed.build();
+        };
+        change(1);
+        lost = message -> message.getLedger().getFenceRepair().hasRecordsChunk();
+
+        replaceDisk(node);
+        cluster.run(5000);
+        assertThat(cluster.world.node(node).disk(Address.LEDGER).list()).contains(LedgerFiles.checkpoint(shard));
+        assertThat(vouches).isFalse();
+
+        lost = message -> false;
+        cluster.run(2000);
+        assertThat(vouches).isTrue();
+    }
+
+    @Test
+    void manyMembersComeInPagesAndInOrder() {
+        List<String> ids = Stream.iterate(0, i -> i + 1)
+                .map(i -> "taxi-" + i)
+                .filter(id -> shardOf(id) == 0)
+                .limit(5000)
+                .toList();
+        cluster.write(ids.stream()
+                .map(id -> Write.newBuilder()
+                        .setId(id)
+                        .setSeq(1)
+                        .setLon(1)
+                        .setLat(2)
+                        .build())
+                .toArray(Write[]::new));
+
+        List<String> members = new ArrayList<>();
+        cluster.<Optional<FencePort.Visitors>>call(reply -> cluster.fences.members("zone", reply))
+                .orElseThrow()
+                .parts()
+                .forEachRemaining(part -> part.getMembersList()
+                        .forEach(each -> members.add(each.getMember().getId())));
+
+        assertThat(members.subList(cluster.objects, members.size())).isEqualTo(ids);
+    }
+
+    @Test
     void aDamagedFileIsAGapUntilAPeerHasFilledIt() {
         cluster.run(8000);
         restartAll();
@@ -123,7 +188,7 @@ class StoredEventsTest {
         ClusterStatus status = cluster.awaitHealth();
 
         assertThat(LEDGERS).allMatch(node -> eventFiles(node).isEmpty());
-        int shard = IdBytes.shard("object-1".getBytes(StandardCharsets.UTF_8));
+        int shard = shardOf("object-1");
         for (String node : status.getShards(shard).getReplicasList()) {
             ShardEvents gap = ask(node, shard, 0, 0);
             assertThat(gap.getThrough()).isZero();
@@ -205,6 +270,10 @@ class StoredEventsTest {
         env.execute(() -> Mail.toLedger(env, node, message));
         cluster.world.runUntil(() -> !results.isEmpty(), World.millis(1000));
         return results.get(0).getShards(0);
+    }
+
+    private static int shardOf(String id) {
+        return IdBytes.shard(id.getBytes(StandardCharsets.UTF_8));
     }
 
     private void restartAll() {
