@@ -46,6 +46,26 @@ Drills of five whole nodes on wide links, with faults of 3 s, gave these p99s of
 
 At 200 nodes, a lost ledger node gave 128 ms before and 150 after, and a lost zone 320 and 268. Those are single drills, with other changes between them too.
 
+## Catching up must not take a fair share
+
+On real nodes with links at 80%, results were stale from the moment that a frozen node woke. Its missed changes travel with the live ones, and took as much of each link as any other flow. They cannot travel as repair, since they must stay in order.
+So on full links a node now sends a host that is over 500 ms late a quarter more than its usual feed, unless another host is late too. That other one may be its twin.
+
+Drills with links at 80% paused a node for 4 s, twice for each of two seeds. The cap was a change to the drill that was not kept. These are p99s of freshness in ms.
+
+| | During the pause | After it |
+|---|---|---|
+| Not paced | 233 to 477 | 199 to 730, and once not well after 90 s |
+| Paced however late the host is | 307 to 838 | 103 to 224 |
+| **Paced from 500 ms on** | 233 to 504 | 85 to 109 |
+
+The middle row also slowed the last host of each failover. With pacing the cluster was whole after 10 to 24 s, and without it after 7 to 13 s in the three cases that settled.
+
+## A wrong answer on the way
+
+Until 65755fe5, a run of contents that overlapped the one before it applied whole. If it came after later changes, it put objects back to their earlier state. The random tests had five slots
+in a shard, so no run overlapped. It was found by reading. `RegionFeedTest` has it, and `FeedTest` now also loads large shards over full links.
+
 ## Timers
 
 These went: the shunning of a node with its trial, the two of `Openings`, and the allowance for dear queries in `Pace`.

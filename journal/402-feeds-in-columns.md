@@ -14,14 +14,15 @@ but every copy would route every change, and a node would apply three times as m
 
 ## What it costs
 
-`FeedBenchmark 5 10 8`, one run each on a busy machine, in ns for an update. Steal was not recorded. Its speeds and expiries are random, so its bytes fall only from 74 to 41.
+`FeedBenchmark 5 10 8`, twice in turn on a busy machine, in ns for an update with cold caches. Steal was not recorded. Its speeds and expiries are random, so its bytes fall only from 74 to 41.
 
-| | Ledger, warm and cold | Hosts, warm and cold |
+| | Ledger | Hosts |
 |---|---|---|
-| Fixed rows | 68, 136 | 21, 62 |
-| Columns | 93, 139 | 43, 90 |
+| Fixed rows | 113, 100 | 49, 46 |
+| Columns, cell by cell through the sheet | 158, 159 | 92, 96 |
+| **Columns, with their arrays kept at hand** | 93, 103 | 58, 67 |
 
-So the bytes cost about 0.1 cores at the full load.
+The last row may also owe something to d589ef1d, which packs codes a word at a time. With the middle one, feeds took 0.56 and 0.85 cores in two profiles of the full load, against 0.51 before. The last was not profiled there.
 
 ## Four million marks in one moment
 

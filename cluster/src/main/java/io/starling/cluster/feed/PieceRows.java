@@ -2,19 +2,23 @@ package io.starling.cluster.feed;
 
 import io.starling.api.rows.Sheet;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 
 /**
  * Rows, and which of them each numbered piece gets. A row is stored once however many pieces get it. All lies in a few flat
  * arrays, since a list for each piece would cost a cache miss for each row.
  */
 final class PieceRows {
-    final Sheet sheet = new Sheet();
+    final Rows rows = new Rows();
+    final Sheet sheet = rows.sheet;
 
     /** Once they are sorted, the rows' numbers piece by piece. */
     int[] sorted = {};
 
     /** Pairs of a piece and a row. */
-    private final IntArrayList entries = new IntArrayList();
+    private int[] pairs = new int[2];
+
+    private int size;
 
     /** By piece: how many rows it has, and once they are sorted, where those end. */
     private final IntArrayList ends = new IntArrayList();
@@ -26,8 +30,12 @@ final class PieceRows {
     }
 
     void put(int piece, int row) {
-        entries.add(piece);
-        entries.add(row);
+        if (size == pairs.length) {
+            pairs = Arrays.copyOf(pairs, 2 * size);
+        }
+        pairs[size] = piece;
+        pairs[size + 1] = row;
+        size += 2;
         ends.elements()[piece]++;
     }
 
@@ -40,8 +48,8 @@ final class PieceRows {
             total += count;
         }
         sorted = sorted.length >= total ? sorted : new int[total + total / 2];
-        int[] pairs = entries.elements();
-        for (int at = 0; at < entries.size(); at += 2) {
+
+        for (int at = 0; at < size; at += 2) {
             sorted[next[pairs[at]]++] = pairs[at + 1];
         }
     }
@@ -61,7 +69,7 @@ final class PieceRows {
     void clear() {
 
         sheet.clear();
-        entries.clear();
+        size = 0;
         ends.clear();
     }
 }

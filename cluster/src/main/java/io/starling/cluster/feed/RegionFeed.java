@@ -3,7 +3,6 @@ package io.starling.cluster.feed;
 import io.starling.api.Bytes;
 import io.starling.api.rows.Legend;
 import io.starling.api.rows.RunReader;
-import io.starling.api.rows.Sheet;
 import io.starling.cluster.feed.Piece.Kind;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -41,7 +40,7 @@ public final class RegionFeed {
     private final float[] shares = new float[Shards.COUNT];
     private final RowQueue queue = new RowQueue();
     private final RunReader reader = new RunReader(Rows.BLOCK_ROWS, Integer.MAX_VALUE);
-    private final Sheet block = new Sheet();
+    private final Rows block = new Rows();
     private final ObjectState object = new ObjectState();
 
     /** It can be exact at no snapshot before this one. */
@@ -256,22 +255,23 @@ public final class RegionFeed {
     }
 
     private void applyBlock(Piece piece, RegionSink sink) {
-        piece.readBlock(reader, block);
+        piece.readBlock(reader, block.sheet);
+        block.findColumns();
         long open = piece.kind == Kind.CHANGES ? piece.shards & applied.whole() : 0;
-        boolean named = block.uses(Rows.LABELS);
+        boolean named = block.sheet.uses(Rows.LABELS);
         object.idLength = 0;
         object.labels = null;
-        for (int row = 0; row < block.rows(); row++) {
-            int key = Rows.key(block, row);
+        for (int row = 0; row < block.sheet.rows(); row++) {
+            int key = block.key(row);
             if (!Masks.has(open, key % Shards.COUNT) && !takes(piece, key)) {
                 continue;
             }
-            if (Rows.isLeave(block, row)) {
+            if (block.isLeave(row)) {
                 sink.remove(key);
             } else {
-                Rows.readReport(block, row, piece.snapshot, object);
+                block.readReport(row, piece.snapshot, object);
                 if (named) {
-                    piece.readNames(block, row, object);
+                    piece.readNames(block.sheet, row, object);
                 }
                 sink.put(object);
             }

@@ -41,7 +41,7 @@ final class RowSorter {
 
     /** Stores a row without id and labels, and returns its number for {@link #putMove}. */
     int addMove(ObjectState object, long snapshot) {
-        return Rows.addReport(moves.sheet, object, snapshot);
+        return moves.rows.addReport(object, snapshot);
     }
 
     void putMove(int piece, int row) {
@@ -49,12 +49,12 @@ final class RowSorter {
     }
 
     void putLeave(int piece, int key) {
-        others.put(piece, Rows.addLeave(others.sheet, key));
+        others.put(piece, others.rows.addLeave(key));
     }
 
     /** Stores a row with its labels, and returns its number for {@link #putNamed}. */
     int addNamed(ObjectState object, long snapshot, boolean withId) {
-        int row = Rows.addReport(others.sheet, object, snapshot);
+        int row = others.rows.addReport(object, snapshot);
         ByteString set = Objects.requireNonNull(object.labels);
         int place = placesOfLabels.getOrDefault(set, labels.size());
         if (place == labels.size()) {

@@ -1,11 +1,13 @@
 package io.starling.cluster.feed;
 
+import static io.starling.api.rows.Sheet.ABSENT;
+
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.model.ObjectState;
 
 /**
- * The columns of a feed's rows. A row has the whole report, so that it rests on no earlier one, or only the key if the object has left.
+ * A sheet of a feed's rows. A row has the whole report, so that it rests on no earlier one, or only the key if the object has left.
  *
  * <p>Nearly all rows are plain moves, and share one narrow legend for a whole message. The others have legends of their own.
  *
@@ -41,55 +43,73 @@ final class Rows {
             AGE_MICROS,
             LABELS);
 
-    private Rows() {}
+    final Sheet sheet = new Sheet();
+
+    // The sheet's columns. To look each up for every row takes longer than to fill it.
+    private long[] keys = {};
+    private long[] epochs = {};
+    private long[] seqs = {};
+    private long[] lons = {};
+    private long[] lats = {};
+    private long[] speeds = {};
+    private long[] headings = {};
+    private long[] lives = {};
+    private long[] ages = {};
 
     /** Like the next method, it returns the row's number. */
-    static int addLeave(Sheet sheet, int key) {
+    int addLeave(int key) {
         int row = sheet.add();
-        sheet.set(Columns.HANDLE, row, key);
-        return row;
-    }
-
-    static int addReport(Sheet sheet, ObjectState object, long snapshot) {
-        int row = addLeave(sheet, object.key);
-        sheet.set(Columns.EPOCH, row, object.epoch);
-        sheet.set(Columns.SEQ, row, object.seq);
-        sheet.set(Columns.LON_E7, row, object.lonE7);
-        sheet.set(Columns.LAT_E7, row, object.latE7);
-        sheet.set(
-                Columns.SPEED_MICROS,
-                row,
-                object.speedMicros == ObjectState.NO_SPEED ? Sheet.ABSENT : object.speedMicros);
-        sheet.set(
-                Columns.HEADING_E7, row, object.headingE7 == ObjectState.NO_HEADING ? Sheet.ABSENT : object.headingE7);
-        sheet.set(
-                Columns.TTL_MICROS,
-                row,
-                object.expires == ObjectState.NEVER ? Sheet.ABSENT : object.expires - object.reported);
-        if (object.reported != snapshot) {
-            sheet.set(AGE_MICROS, row, snapshot - object.reported);
+        if (row == 0 || row == keys.length) {
+            findColumns();
         }
+        keys[row] = key;
         return row;
     }
 
-    static int key(Sheet sheet, int row) {
-        return (int) sheet.get(Columns.HANDLE, row);
+    int addReport(ObjectState object, long snapshot) {
+        int row = addLeave(object.key);
+        epochs[row] = object.epoch;
+        seqs[row] = object.seq;
+        lons[row] = object.lonE7;
+        lats[row] = object.latE7;
+        speeds[row] = object.speedMicros == ObjectState.NO_SPEED ? ABSENT : object.speedMicros;
+        headings[row] = object.headingE7 == ObjectState.NO_HEADING ? ABSENT : object.headingE7;
+        lives[row] = object.expires == ObjectState.NEVER ? ABSENT : object.expires - object.reported;
+        ages[row] = snapshot - object.reported;
+        return row;
     }
 
-    static boolean isLeave(Sheet sheet, int row) {
-        return !sheet.has(Columns.LON_E7, row);
+    /** Comes between filling the sheet from a run and the methods below. */
+    void findColumns() {
+        keys = sheet.writable(Columns.HANDLE);
+        epochs = sheet.writable(Columns.EPOCH);
+        seqs = sheet.writable(Columns.SEQ);
+        lons = sheet.writable(Columns.LON_E7);
+        lats = sheet.writable(Columns.LAT_E7);
+        speeds = sheet.writable(Columns.SPEED_MICROS);
+        headings = sheet.writable(Columns.HEADING_E7);
+        lives = sheet.writable(Columns.TTL_MICROS);
+        ages = sheet.writable(AGE_MICROS);
+    }
+
+    int key(int row) {
+        return (int) keys[row];
+    }
+
+    boolean isLeave(int row) {
+        return lons[row] == ABSENT;
     }
 
     /** Fills in all but the id and the labels. */
-    static void readReport(Sheet sheet, int row, long snapshot, ObjectState into) {
-        into.key = key(sheet, row);
-        into.epoch = sheet.get(Columns.EPOCH, row);
-        into.seq = sheet.get(Columns.SEQ, row);
-        into.lonE7 = (int) sheet.get(Columns.LON_E7, row);
-        into.latE7 = (int) sheet.get(Columns.LAT_E7, row);
-        into.speedMicros = (int) sheet.get(Columns.SPEED_MICROS, row, ObjectState.NO_SPEED);
-        into.headingE7 = (int) sheet.get(Columns.HEADING_E7, row, ObjectState.NO_HEADING);
-        into.reported = snapshot - sheet.get(AGE_MICROS, row, 0);
-        into.expires = into.reported + sheet.get(Columns.TTL_MICROS, row, ObjectState.NEVER - into.reported);
+    void readReport(int row, long snapshot, ObjectState into) {
+        into.key = key(row);
+        into.epoch = epochs[row];
+        into.seq = seqs[row];
+        into.lonE7 = (int) lons[row];
+        into.latE7 = (int) lats[row];
+        into.speedMicros = speeds[row] == ABSENT ? ObjectState.NO_SPEED : (int) speeds[row];
+        into.headingE7 = headings[row] == ABSENT ? ObjectState.NO_HEADING : (int) headings[row];
+        into.reported = snapshot - ages[row];
+        into.expires = lives[row] == ABSENT ? ObjectState.NEVER : into.reported + lives[row];
     }
 }

@@ -32,8 +32,13 @@ final class FakeShards {
 
     final Map<Integer, Row> rows = new TreeMap<>();
     final List<ShardWatcher> watchers = new ArrayList<>();
-    /** Random changes use only the first five of each table. */
     int slots = 5;
+
+    /** Random changes use only so many of the first shards, and of their first slots. */
+    int changedShards = Shards.COUNT;
+
+    int changedSlots = 5;
+    ByteString labelsFiller = ByteString.EMPTY;
 
     private final SplittableRandom random;
 
@@ -50,7 +55,8 @@ final class FakeShards {
 
     void cut(long snapshot, int changes) {
         for (int i = 0; i < changes; i++) {
-            change(snapshot, random.nextInt(5 * Shards.COUNT));
+            int drawn = random.nextInt(changedSlots * changedShards);
+            change(snapshot, drawn / changedShards * Shards.COUNT + drawn % changedShards);
         }
         for (ShardWatcher watcher : watchers) {
             for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -91,7 +97,9 @@ final class FakeShards {
             watchers.forEach(watcher -> watcher.removed(key, old.lon, old.lat));
             return;
         }
-        ByteString labels = random.nextInt(4) == 0 ? ByteString.copyFromUtf8("tag" + random.nextInt(100)) : old.labels;
+        ByteString labels = random.nextInt(4) == 0
+                ? ByteString.copyFromUtf8("tag" + random.nextInt(100)).concat(labelsFiller)
+                : old.labels;
         long expires = random.nextBoolean() ? ObjectState.NEVER : snapshot + random.nextLong(1, 300_000);
         Row row = new Row(
                 key, old.id, random.nextInt(10), random.nextInt(10), old.seq + 1, snapshot, expires, labels, true);

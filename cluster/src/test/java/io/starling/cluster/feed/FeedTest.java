@@ -56,7 +56,7 @@ class FeedTest {
     private long sentBytes;
 
     static LongStream seeds() {
-        return LongStream.range(0, 12);
+        return LongStream.range(0, Long.getLong("seeds", 12));
     }
 
     @ParameterizedTest(name = "seed {0}")
@@ -104,6 +104,42 @@ class FeedTest {
 
         assertThat(checked).isGreaterThan(500);
         assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready && !region.lost);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    /** A shard takes many runs, which are ordered twice, come late and wait at the host. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void regionsMatchTheLedgerWhileLargeShardsLoadOverFullLinks(long seed) {
+        start(seed);
+        changesPerCut = 1 + (int) (seed % 3);
+        shards.changedShards = 2;
+        shards.changedSlots = 100;
+        shards.slots = shards.changedSlots;
+        shards.labelsFiller = FILLER;
+        shards.cut(snapshot, 2_000);
+        truth.put(snapshot, List.copyOf(shards.rows.values()));
+        for (int cut = 0; cut < 1_500; cut++) {
+            String ledger = LEDGERS.get(random.nextInt(LEDGERS.size()));
+            switch (random.nextInt(100)) {
+                case 0, 1, 2, 3, 4 -> onHost(() -> reader.onView(view()));
+                case 5, 6 -> onHost(this::replaceRegion);
+                case 7, 8, 9 -> world.network().capacity(ledger, random.nextInt(3, 100));
+                case 10 -> world.network().hold(ledger, "host");
+                case 11, 12, 13, 14 -> world.network().heal();
+                case 15 -> shards.replace(random.nextInt(4), snapshot + 1);
+                case 16, 17, 18 -> onHost(reader::shedRows);
+                case 19, 20, 21 -> loads = random.nextInt(4) > 0;
+                default -> {}
+            }
+            cut();
+        }
+        loads = true;
+        world.network().heal();
+        LEDGERS.forEach(ledger -> world.network().capacity(ledger, 1_000));
+        cutFor(150);
+
+        assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready);
         assertThat(announced).isEqualTo(snapshot);
     }
 

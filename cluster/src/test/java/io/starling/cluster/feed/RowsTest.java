@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.starling.api.Bytes;
 import io.starling.api.rows.RunReader;
-import io.starling.api.rows.Sheet;
 import io.starling.model.ObjectState;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -123,13 +122,14 @@ class RowsTest {
             piece.moves = moves;
         });
         List<Object> got = new ArrayList<>();
-        var block = new Sheet();
+        var block = new Rows();
         while (piece.hasRows()) {
-            piece.readBlock(new RunReader(Rows.BLOCK_ROWS, Integer.MAX_VALUE), block);
-            for (int row = 0; row < block.rows(); row++) {
-                Rows.readReport(block, row, SNAPSHOT, object);
-                piece.readNames(block, row, object);
-                got.add(Rows.isLeave(block, row) ? object.key : describe());
+            piece.readBlock(new RunReader(Rows.BLOCK_ROWS, Integer.MAX_VALUE), block.sheet);
+            block.findColumns();
+            for (int row = 0; row < block.sheet.rows(); row++) {
+                block.readReport(row, SNAPSHOT, object);
+                piece.readNames(block.sheet, row, object);
+                got.add(block.isLeave(row) ? object.key : describe());
             }
         }
         return got;
