@@ -24,6 +24,7 @@ final class AnswerParts implements Answers {
     private static final int PART_BYTES = 256 << 10;
     private static final int SPARE_BYTES = 1 << 10;
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Piece(byte[] change, long snapshot) {}
 
     /** A member as it last was, and as it entered. */
