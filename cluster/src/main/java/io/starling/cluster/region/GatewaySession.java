@@ -61,6 +61,7 @@ final class GatewaySession implements FrameSender.Parts {
 
     private boolean owesFrame;
     private boolean owesFrameNow;
+    private boolean askedAgain;
 
     GatewaySession(Peer gateway, Session session, int number, QueryRoom room, long windowBytes, long snapshot) {
         this.windowBytes = windowBytes;
@@ -80,6 +81,7 @@ final class GatewaySession implements FrameSender.Parts {
         Orders orders = message.getOrders();
         owesFrame = true;
         owesFrameNow |= orders.getOverdue();
+        askedAgain |= orders.getOverdue() && message.getSignal();
         boolean next = session.receive(message);
         frame.reuseIfHeard();
         if (!next) {
@@ -209,9 +211,10 @@ final class GatewaySession implements FrameSender.Parts {
     /** A gateway that asks must learn that the host is only late, and one whose orders were lost must learn that. */
     private void send(float load) {
         frame.send(load);
-        if (frame.isLate() && (owesFrameNow || (owesFrame && session.hasMissed()))) {
-            session.signal(RegionMessage.newBuilder());
+        if (askedAgain || (frame.isLate() && (owesFrameNow || (owesFrame && session.hasMissed())))) {
+            session.signal(RegionMessage.newBuilder(), owesFrameNow);
         }
+        askedAgain = false;
         owesFrameNow = false;
     }
 

@@ -60,11 +60,19 @@ public final class Session {
         flush();
     }
 
-    /** Says that this end is alive, and what it has heard. On a full link it passes what waits, and so can show no gap. */
-    public void signal(RegionMessage.Builder message) {
-        boolean inOrder = env.hasRoom(peer, Traffic.LIVE);
-        message.setSignal(true).setNumber(inOrder ? numbered - waiting.size() : 0);
-        post(message, inOrder ? Traffic.LIVE : Traffic.URGENT);
+    /**
+     * Says that this end is alive, and what it has heard. Only one that keeps its place in line can show a gap.
+     *
+     * @param pressing whether it should also pass all that waits, as it does anyway on a full link
+     */
+    public void signal(RegionMessage.Builder message, boolean pressing) {
+        boolean room = env.hasRoom(peer, Traffic.LIVE);
+        if (pressing || !room) {
+            post(message.setSignal(true), Traffic.URGENT);
+        }
+        if (room) {
+            post(message.setSignal(true).setNumber(numbered - waiting.size()), Traffic.LIVE);
+        }
     }
 
     /** Sends the messages that have waited, as far as there is room. */

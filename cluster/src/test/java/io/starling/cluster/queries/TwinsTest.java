@@ -129,6 +129,21 @@ class TwinsTest {
     }
 
     @Test
+    void whileTheClusterLacksWritesOnlyAHostThatIsGoneLosesItsParts() {
+        Rig rig = new Rig(9, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        rig.shedding = true;
+        rig.world.runFor(millis(1000));
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        healAfter(rig, 1000);
+        assertThat(rig.parts().get(4)).as("the parts at the twin of h0").isZero();
+
+        rig.world.node("h0").crash();
+        rig.world.runFor(millis(600));
+        assertThat(subscriber.behindMicros()).isLessThan(25_000);
+    }
+
+    @Test
     void aDeadHostDoesNotMakeUpTheMajorityOfLateOnesThatExcusesIt() {
         Rig rig = new Rig(8, OBJECTS).withTwins();
         CheckingSubscriber subscriber = watchAreas(rig);

@@ -40,16 +40,30 @@ final class Failover {
 
     private final DoubleConsumer failovers;
     private final LongArrayList lateNanos = new LongArrayList();
+    private final Timeline timeline;
+    private long clusterLateNanos;
+    private long reviewedNanos;
 
-    Failover(Env env) {
+    Failover(Env env, Timeline timeline) {
+        this.timeline = timeline;
+        reviewedNanos = env.nanos();
         failovers = env.meters().counter("host_failovers_total", "Times that a gateway moved off a region host.");
+    }
+
+    /** Whether the whole cluster is late, or has not been well again for as long as it was. */
+    boolean isClusterLate() {
+        return clusterLateNanos > 0;
     }
 
     /** Returns whether any host has begun or ceased to be avoided. */
     boolean review(Collection<HostLink> links, RegionMap map, long nowNanos) {
+        long spanNanos = Math.min(nowNanos - reviewedNanos, timeline.graceNanos());
+        reviewedNanos = nowNanos;
+        clusterLateNanos += timeline.lacksWrites(nowNanos) ? spanNanos : -spanNanos;
+        clusterLateNanos = Math.max(0, Math.min(HostDelay.MEMORY_NANOS, clusterLateNanos));
         links.forEach(link -> link.delay.onReview(nowNanos));
         int most = Math.max(2, sortLateness(links) / 2 + 1);
-        long usualLateNanos = sharedBy(most);
+        long usualLateNanos = Math.max(clusterLateNanos, sharedBy(most));
         long besidesOneNanos = sharedBy(most + 1);
         links.forEach(link -> link.delay.onUsual(usualLateNanos, besidesOneNanos));
         boolean changed = false;

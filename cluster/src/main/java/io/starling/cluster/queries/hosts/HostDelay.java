@@ -13,7 +13,7 @@ public final class HostDelay {
     private static final long GONE_NANOS = MILLISECONDS.toNanos(400);
 
     /** In this time the memory of its lateness fades to about a third. */
-    private static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
+    static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
 
     private final Timeline timeline;
     private final Reported reported;

@@ -211,9 +211,12 @@ public final class HostLink {
             orders.setOverdue(overdue);
             send();
         } else if (speaking) {
-            session.signal(RegionMessage.newBuilder()
-                    .setOrders(
-                            Orders.newBuilder().setHostIncarnation(incarnation).setOverdue(overdue)));
+            session.signal(
+                    RegionMessage.newBuilder()
+                            .setOrders(Orders.newBuilder()
+                                    .setHostIncarnation(incarnation)
+                                    .setOverdue(overdue)),
+                    overdue);
             onSent(overdue);
         }
     }

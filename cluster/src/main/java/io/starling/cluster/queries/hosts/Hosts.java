@@ -58,7 +58,7 @@ public final class Hosts {
     public Hosts(Env env, Timeline timeline) {
         this.env = env;
         this.timeline = timeline;
-        failover = new Failover(env);
+        failover = new Failover(env, timeline);
         sessionResets =
                 env.meters().counter("region_session_resets_total", "Times that a host's queries were installed anew.");
     }
@@ -184,6 +184,11 @@ public final class Hosts {
     /** Whether every host with parts has reported the newest snapshot that any has. */
     public boolean areLevel() {
         return !any(link -> link.hasParts() && link.reported.newest() < timeline.newestReported());
+    }
+
+    /** While it is, a move that can wait would only add to the trouble. */
+    public boolean isClusterLate() {
+        return failover.isClusterLate();
     }
 
     public boolean haveParts() {

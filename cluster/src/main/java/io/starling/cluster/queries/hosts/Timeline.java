@@ -131,6 +131,11 @@ public final class Timeline {
                 && lease.refusal(nowNanos).isEmpty();
     }
 
+    /** Whether even the newest cut lacks writes. Then no choice of hosts makes any result fresh. */
+    boolean lacksWrites(long nowNanos) {
+        return !snapshots.isEmpty() && (shedding || nowNanos - coveredNanos.topLong() > STALE_NANOS);
+    }
+
     /** Snapshots before this one are too old to be fresh. */
     public long freshFrom(long nowNanos) {
         int cut = snapshots.size();

@@ -131,7 +131,8 @@ final class Migration {
         if (twins.alwaysChooses(route) || route.link.isAvoided()) {
             return true;
         }
-        boolean barred = twins.find(twin -> !twin.equals(route) && twin.link.isTrusted(nowNanos)) == null;
+        boolean barred = hosts.isClusterLate()
+                || twins.find(twin -> !twin.equals(route) && twin.link.isTrusted(nowNanos)) == null;
         wantsPass |= barred;
         return barred;
     }
