@@ -104,8 +104,8 @@ final class GatewaySession implements FrameSender.Parts {
         return dueQueue(snapshot) != null;
     }
 
-    /** Starts about this many of the parts that wait for no later snapshot, and returns how many. */
-    int startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
+    /** Starts about this many of the parts that wait for no later snapshot. */
+    void startParts(long snapshot, int most, LongFunction<@Nullable HostedRegion> regions) {
         int left = most;
         for (WaitingInstalls queue = dueQueue(snapshot); left > 0 && queue != null; queue = dueQueue(snapshot)) {
             byte[] bytes = queue.take(install);
@@ -116,7 +116,6 @@ final class GatewaySession implements FrameSender.Parts {
             }
         }
         lateStarts -= most - left;
-        return most - left;
     }
 
     void onResult(long tag, int count, double lastMeters, boolean complete, byte[] change, int at, int length) {

@@ -23,7 +23,6 @@ final class PartServer {
     private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
 
     private static final int STARTS_PER_TURN = 1000;
-    private static final int MOST_TURNS_AT_ONCE = 5;
     private static final long SEARCH_NANOS_PER_TURN = TimeUnit.MILLISECONDS.toNanos(3);
 
     /** Each region gets this much however many there are, so that its new queries wait for no other's. */
@@ -66,7 +65,6 @@ final class PartServer {
     private long upkeepNanos;
     private boolean unfinishedSnapshot;
     private long ticks;
-    private int recentStarts;
 
     PartServer(Env env, Long2ObjectMap<HostedRegion> regions, Crew crew, long heapBytes) {
         this.env = env;
@@ -231,17 +229,9 @@ final class PartServer {
         env.execute(() -> {});
     }
 
-    /** The parts of a lost node are closer to being stale than any others, so a flood of starts gets longer turns. */
-    private int turnsAtOnce() {
-        return Math.min(MOST_TURNS_AT_ONCE, 1 + recentStarts / STARTS_PER_TURN);
-    }
-
     private void startParts() {
-        int most = turnsAtOnce() * STARTS_PER_TURN;
-        recentStarts -= recentStarts / MOST_TURNS_AT_ONCE;
         for (GatewaySession session : sessions.all()) {
-            recentStarts +=
-                    session.startParts(snapshot, 1 + most / sessions.all().size(), regions);
+            session.startParts(snapshot, 1 + STARTS_PER_TURN / sessions.all().size(), regions);
         }
     }
 
@@ -251,7 +241,7 @@ final class PartServer {
             return 0;
         }
         int working = shift.threads();
-        searchNanos = Math.max(LEAST_SEARCH_NANOS, turnsAtOnce() * SEARCH_NANOS_PER_TURN * working / shift.size());
+        searchNanos = Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * working / shift.size());
         shift.run();
         for (GatewaySession session : sessions.all()) {
             session.afterSettling();
