@@ -343,14 +343,6 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
-    void leavesASilentLeaderBeforeTheElectionIsOver() {
-        stuck.addAll(both);
-        home.silent = true;
-        pass(200);
-        assertThat(streamOf(spare).watches).hasSize(1);
-    }
-
-    @Test
     void givesAGatewayTimeToCatchUpAfterAllWereBehind() {
         lagging.addAll(both);
         pass(3000);

@@ -15,9 +15,6 @@ final class Standings {
     /** Each stream pings in its own turn, and pings wait behind watches. */
     private static final long PONG_LEEWAY_NANOS = 120 * Loop.MILLI;
 
-    /** A gateway sends a frame at least this often. */
-    private static final long FRAME_NANOS = 100 * Loop.MILLI;
-
     /** A stream that still moves may be catching up after a pause, so it may lag by more. */
     private static final long SLOW_NANOS = 180 * Loop.MILLI;
 
@@ -72,9 +69,7 @@ final class Standings {
             if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
                 probation.impose(stream.gateway);
             }
-            boolean leftBehind = !stream.queries.isEmpty()
-                    && !isCatchingUp(stream, now)
-                    && (isLeftBehind(stream, now) || isSilentAlone(stream, now));
+            boolean leftBehind = !stream.queries.isEmpty() && !isCatchingUp(stream, now) && isLeftBehind(stream, now);
             if (leftBehind && stream.isDelivering()) {
                 // It lags behind a large result, which would take as long anywhere else.
                 List<KeptQuery> light = stream.lightQueries();
@@ -123,17 +118,6 @@ final class Standings {
                                 && other.isFresh(now)
                                 && lagNanos(other) < Front.LATE_NANOS
                                 && lagNanos >= other.pings.roundTripNanos() * 3 / 4);
-    }
-
-    /** Gateways speak while the cuts pause too, so one that was also the leader need not be waited for until the election. */
-    private boolean isSilentAlone(WatchStream stream, long now) {
-        long overdueNanos = loop.awakeNanosSince(stream.heardNanos()) - FRAME_NANOS;
-        return stream.wasHeard()
-                && overdueNanos >= Front.LATE_NANOS
-                && streams.stream()
-                        .anyMatch(other -> other.isFresh(now)
-                                && other.heardNanos() - stream.heardNanos() > FRAME_NANOS
-                                && overdueNanos >= other.pings.roundTripNanos() * 3 / 4);
     }
 
     private boolean hasFallenSilent(WatchStream stream, long now) {
