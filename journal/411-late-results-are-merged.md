@@ -43,6 +43,18 @@ a fixed size, and probably weigh more at the lower rate: at 1 MB/s in all they h
 | Is a twin better? | As in [212](212-one-test-for-a-late-host.md), but the time for which the cuts themselves have been stale counts as the twin's lateness. |
 | Is another gateway better? | The Java client lets streams that were late together catch up for as long as that lasted. The others stay while progress says `everywhere`. |
 
+## On real links
+
+`benchmarks/faults --short links` ran five nodes at a tenth of the load, on links that were 80% full. Each column is one run. Between them came
+the two rules above on silent hosts and twins, and also the flow control of writes, so the gain of each is not known. No answer was wrong.
+
+| Fault of 4 s | Before | After |
+|---|---|---|
+| The links are squeezed: hosts left; plans placed again; fresh after | 15; 16,164; 12.7 s | 0; 490; 8.6 s |
+| A node is frozen: the same | 7; 17,216; over 15 s | 4; 12,709; 7.2 s |
+
+No session ended. **The 3 s are missed here too.** Results are now half of the bytes between nodes, and they share a full link evenly with writes.
+
 ## What failed
 
 | Try | Outcome |
@@ -55,7 +67,7 @@ a fixed size, and probably weigh more at the lower rate: at 1 MB/s in all they h
 
 Six are gone: a session's pause between repeats and its time to be stuck, the life of an ended part, a backlog's longest wait and its factor,
 and the cap on the patience with a ledger node that still speaks. So are the limit of 32 MB for a session, a stream's allowance, and the
-separate budget for rescues. New are the 30 s above, and the 100 ms of [413](413-leaving-a-dead-node.md). The judge of hosts has kept its constants.
+separate budget for rescues. New is the bound of 30 s above. The judge of hosts has kept its constants.
 
 ## What is left
 
