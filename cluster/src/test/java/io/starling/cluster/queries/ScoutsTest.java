@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Degrees;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,32 @@ class ScoutsTest {
         subscriber.stream.close();
         rig.world.runFor(millis(6000));
         assertThat(parts(rig)).isZero();
+    }
+
+    @Test
+    void aOneShotQueryKeepsItsPartWhileItWaitsForTheScout() {
+        Rig rig = new Rig(4, 100);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < NAMES; i++) {
+            subscriber.watch("q" + i, odd(rig).build(), false, 0);
+            rig.world.runFor(millis(30));
+        }
+        rig.world.network().hold("h3", Rig.GATEWAY);
+        rig.world.runFor(millis(20));
+        List<Installs.Seen> installs = new ArrayList<>();
+        rig.world.network().tap((from, to, message) -> {
+            installs.addAll(Installs.in(message));
+            return message;
+        });
+        Query.Builder query = odd(rig);
+        query.getNearestBuilder().setLon(0).setLat(0);
+        callers.ask(rig, query.build());
+        rig.world.runFor(millis(80));
+        rig.world.network().heal();
+        rig.world.runFor(millis(30));
+
+        assertThat(callers.outcomes).containsExactly("answered");
+        assertThat(installs).hasSize(1);
     }
 
     @ParameterizedTest(name = "seed {0}")

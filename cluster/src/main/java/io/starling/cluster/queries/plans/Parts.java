@@ -118,7 +118,7 @@ final class Parts {
         install.region = table.route(part).region;
         install.lean = plan.audience.takesLeanMoves();
         install.urgent = plan.urgent;
-        install.once = plan.once && plan.parts == 1;
+        install.once = plan.once && plan.parts == 1 && plan.scout == null;
         install.chargedBytes = search.partBytes + area.size();
         install.nearest = search.isNearest();
         install.sameQuery = search.isNearest() && table.isInstalled(part);
