@@ -90,7 +90,12 @@ class CatchingUpTest {
 
         @Override
         public @Nullable Envelope pass(Address from, Address to, Envelope message) {
-            if (releasing || message.getLedger().getImageChunk().getPartsCount() == 0) {
+            if (message.getLedger().getImageChunk().hasQueued() && world.nanos() <= freeNanos) {
+                // The sender cannot see this queue, as it would that of a link.
+                Envelope.Builder truth = message.toBuilder();
+                truth.getLedgerBuilder().getImageChunkBuilder().setQueued(true);
+                return truth.build();
+            } else if (releasing || message.getLedger().getImageChunk().getPartsCount() == 0) {
                 return message;
             }
             Envelope kept = copyOf(message);
