@@ -9,6 +9,7 @@ import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 
@@ -22,6 +23,10 @@ final class Checkpoints {
 
     private static final long LEAST_GAP_BYTES = 4 << 10;
     private static final int LEAST_GAP_BLOCKS = 32;
+    /** The syncs of the log and of the cuts may have to wait for a slice, so on a slow disk slices are smaller. */
+    private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private static final int LEAST_SLICE_BYTES = 16 << 10;
 
     private final Env env;
     private final Env.Lane lane;
@@ -34,6 +39,7 @@ final class Checkpoints {
     private final CheckpointWriter imageWriter;
 
     private int saving;
+    private long sliceBytes = Long.MAX_VALUE;
     private long dueBytes = LEAST_GAP_BYTES;
 
     Checkpoints(Env env, Env.Lane lane, ShardCopies copies, StepBacklog backlog, SharedLog log, FenceStore fences) {
@@ -145,22 +151,32 @@ final class Checkpoints {
         }
 
         void writeSlice() {
+            boolean overdue = log.loggedBytes() - dueBytes >= copies.tableBytes();
             boolean hasRoom = true;
             while (hasRoom && nextPart < image.partCount()) {
                 ImagePart part = image.part(nextPart++);
                 dueBytes += (long) LOG_BYTES_PER_SAVED_BYTE * part.getSerializedSize();
-                hasRoom = ownWriter.add(part);
+                hasRoom = ownWriter.add(part) && (overdue || ownWriter.bytes() < sliceBytes);
             }
             if (nextPart < image.partCount()) {
-                lane.submit(ownWriter::writeSlice, this::onSliceWritten);
+                submit(ownWriter::writeSlice, this::onSliceWritten);
                 return;
             }
             image.close();
-            lane.submit(() -> ownWriter.finish(copy.shard), () -> {
+            submit(() -> ownWriter.finish(copy.shard), () -> {
                 saving--;
                 copy.saved = Math.max(copy.saved, step);
                 copy.savedMet = Math.max(copy.savedMet, met);
                 seconds.accept((env.nanos() - startNanos) / 1e9);
+            });
+        }
+
+        private void submit(Runnable write, Runnable then) {
+            long bytes = ownWriter.bytes();
+            long submittedNanos = env.nanos();
+            lane.submit(write, () -> {
+                sliceBytes = LEAST_SLICE_BYTES + bytes * SLICE_NANOS / Math.max(1, env.nanos() - submittedNanos);
+                then.run();
             });
         }
 

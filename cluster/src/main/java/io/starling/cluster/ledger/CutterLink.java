@@ -27,6 +27,8 @@ final class CutterLink {
     private @Nullable Address cutter;
     private long cluster;
     private long sentNanos;
+    private long askedStep;
+    private long askedNanos;
 
     CutterLink(Env env, ShardCopies copies, StepBacklog backlog) {
         this.env = env;
@@ -59,14 +61,28 @@ final class CutterLink {
         long needsAfter = Math.min(head, copies.needsAfter());
         var holdings = Holdings.newBuilder()
                 .setApplied(Math.min(head, copies.applied()))
-                .setNeedsAfter(needsAfter)
-                .setLacks(backlog.firstMissingAfter(
-                        Math.max(needsAfter, backlog.head().getKept())));
+                .setNeedsAfter(needsAfter);
+        long lacks =
+                backlog.firstMissingAfter(Math.max(needsAfter, backlog.head().getKept()));
+        if (lacks != askedStep
+                || sentNanos - askedNanos > REPEAT_NANOS) { // Each such report is answered with many steps.
+            askedStep = lacks;
+            askedNanos = sentNanos;
+            holdings.setLacks(lacks);
+        }
+        HeldBatch.Builder run = null;
         for (StoredBatch batch : backlog.undecided()) {
-            holdings.addBatches(HeldBatch.newBuilder()
-                    .setWriter(batch.writer)
-                    .setNumber(batch.number)
-                    .setShards(batch.synced));
+            if (run != null
+                    && run.getWriter() == batch.writer
+                    && run.getShards() == batch.synced
+                    && run.getNumber() - run.getEarlier() == batch.number + 1) {
+                run.setEarlier(run.getEarlier() + 1);
+            } else {
+                run = holdings.addBatchesBuilder()
+                        .setWriter(batch.writer)
+                        .setNumber(batch.number)
+                        .setShards(batch.synced);
+            }
         }
         Map<Long, Long> shardsByStep = new TreeMap<>();
         for (ShardCopy copy : copies) {

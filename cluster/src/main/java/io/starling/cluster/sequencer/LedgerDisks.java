@@ -41,7 +41,9 @@ final class LedgerDisks {
         long shardsOf(long log, long number) {
             for (int i = 0; i < holdings.getBatchesCount(); i++) {
                 HeldBatch batch = holdings.getBatches(i);
-                if (batch.getNumber() == number && batch.getWriter() == log) {
+                if (batch.getNumber() - batch.getEarlier() <= number
+                        && number <= batch.getNumber()
+                        && batch.getWriter() == log) {
                     return batch.getShards();
                 }
             }

@@ -55,9 +55,11 @@ final class SpreadCheck {
 
     void observe(String sender, Envelope message) {
         for (HeldBatch held : message.getCuts().getHoldings().getBatchesList()) {
-            shardsByPlace
-                    .computeIfAbsent(new Batch(held.getWriter(), held.getNumber()), batch -> new HashMap<>())
-                    .merge(placeOf.apply(sender), held.getShards(), (one, other) -> one | other);
+            for (long number = held.getNumber() - held.getEarlier(); number <= held.getNumber(); number++) {
+                shardsByPlace
+                        .computeIfAbsent(new Batch(held.getWriter(), number), batch -> new HashMap<>())
+                        .merge(placeOf.apply(sender), held.getShards(), (one, other) -> one | other);
+            }
         }
         if (message.getView().getVersion() > viewVersion) {
             viewVersion = message.getView().getVersion();

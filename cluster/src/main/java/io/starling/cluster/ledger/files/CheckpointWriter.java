@@ -28,6 +28,11 @@ public final class CheckpointWriter {
         return buffer.size() < SLICE_BYTES;
     }
 
+    /** Those of the slice so far. */
+    public int bytes() {
+        return buffer.size();
+    }
+
     public Disk.File writeSlice() {
         Disk.File open = file != null ? file : disk.openUncached(draft);
         if (file == null) {
