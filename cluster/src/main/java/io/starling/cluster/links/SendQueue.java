@@ -50,7 +50,7 @@ public final class SendQueue<M> {
     private final Map<Flow, Line> lines = new LinkedHashMap<>();
     private final ArrayDeque<Line> urgent = new ArrayDeque<>(1);
     private final Level live = new Level(new Window(32 << 10, TimeUnit.MILLISECONDS.toNanos(25)));
-    private final Level repair = new Level(new Window(16 << 10, TimeUnit.MILLISECONDS.toNanos(6)));
+    private final Level repair = new Level(new Window(12 << 10, TimeUnit.MILLISECONDS.toNanos(6)));
     private final RoundTrip roundTrip = new RoundTrip();
     private final ArrayDeque<Ask> asks = new ArrayDeque<>(1);
     private int swampedSlots;
