@@ -23,7 +23,7 @@ class RepairTest {
     private final String victim = cluster.awaitHealth().getLeader().equals("d") ? "c" : "d";
 
     @Test
-    void aCopyThatWasAwayForSecondsNeedsNoImageAndKeepsLittleInMemory() {
+    void aCopyThatWasAwayForSecondsNeedsNoImageEvenOnASmallHeap() {
         SimNode node = cluster.world.node(victim);
         fill(150_000);
         node.crash();
