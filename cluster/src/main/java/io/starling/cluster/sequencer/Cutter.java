@@ -262,6 +262,7 @@ final class Cutter {
         }
         logs.onPublished();
         manager.onPublished(now - publishedNanos);
+        audit.announceSeals();
         publishedNanos = now;
         committedAny = true;
     }

@@ -110,7 +110,6 @@ final class ManagerLink {
 
     void onPublished(long sinceLastNanos) {
         paceNanos += (sinceLastNanos - paceNanos) / 8;
-        audit.announceSeals();
     }
 
     private CutNews.Builder news() {
