@@ -61,6 +61,12 @@ Drills with links at 80% paused a node for 4 s, twice for each of two seeds. The
 
 The middle row also slowed the last host of each failover. With pacing the cluster was whole after 10 to 24 s, and without it after 7 to 13 s in the three cases that settled.
 
+## A frozen leader at the full load
+
+Ten real runs cost 0.13 to 3.4 city-seconds, where 0.5.0 had cost 4.3. In eight, the hosts stood still for 200 to 600 ms after the cuts had resumed, which no drill showed. Reading found two waits.
+A node rested three times as long as its last step had taken, and cold code makes that step slow, so the second host to turn waited. And probes had slowed down during the election.
+A host that lacks changes now waits 8 ms at most, and a new cut makes a probe due. **The runs were not repeated**, so it is not known whether these were the causes.
+
 ## A wrong answer on the way
 
 Until 65755fe5, a run of contents that overlapped the one before it applied whole. If it came after later changes, it put objects back to their earlier state. The random tests had five slots
@@ -69,7 +75,7 @@ in a shard, so no run overlapped. It was found by reading. `RegionFeedTest` has 
 ## Timers
 
 These went: the shunning of a node with its trial, the two of `Openings`, and the allowance for dear queries in `Pace`.
-Two came: the 500 ms of a link's queue, and the 4 s after which a shard may go back.
+Three came: those 8 ms, the 500 ms of a link's queue, and the 4 s after which a shard may go back.
 
 ## What is left
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.NodeRoom;
+import io.starling.cluster.env.Timer;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -22,6 +23,9 @@ public final class FeedPublisher implements ShardWatcher {
 
     /** New sessions and contents take a quarter of the thread's time at most. Those that come meanwhile share a pass. */
     private static final int REST_PER_WORK = 3;
+
+    /** But a host that lacks changes waits no longer. In a failover the first steps are slow, since their code is cold. */
+    private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(8);
 
     /** A few milliseconds of catching up. A round that waited for much more would put other hosts behind in turn. */
     private static final int MISSED_CHANGES_PER_STEP = 40_000;
@@ -48,11 +52,12 @@ public final class FeedPublisher implements ShardWatcher {
     private int nextShard;
 
     private long restedNanos;
-    private boolean stepScheduled;
+    private final Timer stepping;
 
     public FeedPublisher(Env env) {
         this.env = env;
         room = env.room();
+        stepping = new Timer(env, this::step);
         subscriptions = new Subscriptions(env);
         routers = new Router[env.cores()];
         Arrays.setAll(routers, thread -> new Router(room.limitBytes()));
@@ -175,15 +180,16 @@ public final class FeedPublisher implements ShardWatcher {
     }
 
     private void scheduleStep() {
-        if (!stepScheduled && (subscriptions.haveChanged() || loader.hasTargets() || subscriptions.anyBehind())) {
-            stepScheduled = true;
-            env.schedule(Math.max(STEP_GAP_NANOS, restedNanos - env.nanos()), this::step);
+        boolean hostsWait = subscriptions.haveChanged() || subscriptions.anyBehind();
+        if (hostsWait || loader.hasTargets()) {
+            long restNanos = Math.max(STEP_GAP_NANOS, restedNanos - env.nanos());
+            stepping.setBy(env.nanos() + (hostsWait ? Math.min(LONGEST_WAIT_NANOS, restNanos) : restNanos));
         }
     }
 
     /** Takes in new sessions, and sends a bounded amount of missed changes and of contents. */
     private void step() {
-        stepScheduled = false;
+
         long beganNanos = env.nanos();
         if (subscriptions.haveChanged()) {
             sendAll(); // What has been gathered goes by the targets' old numbers.
@@ -194,11 +200,14 @@ public final class FeedPublisher implements ShardWatcher {
             }
         }
         catchUp(subscriptions.behind());
-        boolean served = loader.hasTargets() && loader.step();
+        boolean rested = beganNanos - restedNanos >= 0;
+        boolean loadsOn = loader.hasTargets() && (!rested || loader.step());
         sendAll();
-        restedNanos = env.nanos() + REST_PER_WORK * (env.nanos() - beganNanos);
+        if (rested) {
+            restedNanos = env.nanos() + REST_PER_WORK * (env.nanos() - beganNanos);
+        }
         // Regions that wait for a shard or for their host are looked at again after the next cut or message.
-        if (served || subscriptions.haveChanged() || subscriptions.anyBehind()) {
+        if (loadsOn || subscriptions.haveChanged() || subscriptions.anyBehind()) {
             scheduleStep();
         }
     }

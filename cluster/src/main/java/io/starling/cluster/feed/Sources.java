@@ -110,7 +110,10 @@ final class Sources {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Choice choice = choices[shard];
             if (through[shard] >= choice.awaited) {
-                choice.probes = newest > choice.awaited ? 0 : choice.probes;
+                if (newest > choice.awaited) {
+                    choice.probes = 0;
+                    choice.probeNanos = nowNanos;
+                }
                 choice.awaited = newest;
                 choice.awaitedNanos = nowNanos - choice.awaitedNanos > 0 ? nowNanos : choice.awaitedNanos;
             }

@@ -89,6 +89,17 @@ class SourcesTest {
         assertThat(moves).isZero();
     }
 
+    @ParameterizedTest(name = "{0} ms")
+    @ValueSource(ints = {300, 900, 1_000, 1_100})
+    void aSourceThatIsLostInAPauseOfTheCutsIsLeftAsSoonAfterIt(int pauseMillis) {
+        silent.add("first");
+        cuts = false;
+        run(pauseMillis);
+        cuts = true;
+
+        assertThat(millisUntilAMove()).isBetween(60L, 80L);
+    }
+
     @Test
     void aLateSourceIsKeptWhileTheOthersHaveNoRoom() {
         busy.addAll(List.of("second", "third"));
