@@ -60,6 +60,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     final AtomicInteger exportCalls = new AtomicInteger();
     final AtomicInteger statusCalls = new AtomicInteger();
 
+    volatile int packing;
     volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
     volatile String requiredToken = "";
     volatile LongSupplier clockMillis = () -> 0;
@@ -190,10 +191,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
             } else if (request.hasBehind()) {
                 saidKeepingUp.incrementAndGet();
             }
-            if (request.getWritesCount() > 0) {
+            if (request.getWritesCount() > 0 || !request.getPacked().isEmpty()) {
                 onWrite.accept(request, replies);
             } else if (!silent && !frozen.contains(replies)) {
                 replies.onNext(WriteReply.newBuilder()
+                        .setPacking(packing)
                         .setTime(request.hasSent() ? clockMillis.getAsLong() : 0)
                         .build());
             }

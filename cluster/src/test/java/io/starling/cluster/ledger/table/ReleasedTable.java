@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -49,6 +50,9 @@ final class ReleasedTable {
 
     /** Leaves out the writes that the release calls invalid. */
     ByteString pack(List<Write> writes, int limit) throws ReflectiveOperationException {
+        if (format >= BatchLegend.FIRST_FORMAT) {
+            return TestTable.pack(writes);
+        }
         Object writer = type(LEDGER + "rows.RowWriter").getConstructors()[0].newInstance(1);
         if (format == 2) {
             call(writer, "allow", limit);
@@ -67,8 +71,9 @@ final class ReleasedTable {
 
     void apply(List<ByteString> entries, int limit, long snapshot) throws ReflectiveOperationException {
         List<Object> theirs = new ArrayList<>();
-        for (ByteString entry : entries) {
-            theirs.add(call(type(ByteString.class.getName()), "copyFrom", (Object) entry.toByteArray()));
+        var own = new TestEntries(entries, format, limit);
+        for (int entry = 0; entry < own.count(); entry++) {
+            theirs.add(theirs(own.rows(entry)));
         }
         if (format < 3) {
             call(applier, "apply", table, theirs, snapshot, (Consumer<Object>) exceptions -> {});
@@ -79,6 +84,11 @@ final class ReleasedTable {
                     return switch (method.getName()) {
                         case "count" -> theirs.size();
                         case "rows" -> theirs.get((int) arguments[0]);
+                        case "legend" ->
+                            type(BatchLegend.class.getName())
+                                    .getConstructors()[0]
+                                    .newInstance(theirs(
+                                            own.legend((int) arguments[0]).encoded()));
                         case "format" -> format;
                         case "limit" -> limit;
                         default -> null;
@@ -116,6 +126,10 @@ final class ReleasedTable {
             checkpoint.add(encoded(part));
         }
         return checkpoint;
+    }
+
+    private Object theirs(ByteString bytes) throws ReflectiveOperationException {
+        return call(type(ByteString.class.getName()), "copyFrom", (Object) bytes.toByteArray());
     }
 
     private Class<?> type(String name) throws ClassNotFoundException {
