@@ -31,15 +31,22 @@ Fields and spaces have their columns kept free, and nothing else.
 
 By 360, columns alone save 34 bytes of a batch's row, and handles the other 27.
 
-`benchmarks/bytes` ran five nodes in three zones on 8 cores, once for each row. **All four runs were short of CPU:** the first was 21% stale, and the others over 98%.
-So results were merged, and refused writes added 3 to 51 bytes of debts. Only the first had the old feeds. The host withheld 1 to 22 s.
+`benchmarks/bytes` ran five nodes in three zones on 8 cores, once for each row. **The stale runs were short of CPU.**
+Their results were merged, and refused writes added 3 to 51 bytes of debts. The host withheld 1 to 22 s.
 
-| Bytes for a report | From clients | Batches | The wire | Between zones | Disks |
-|---|---|---|---|---|---|
-| `rush` at scale 0.15 | 39 | 27 | 210 | 67 | 55 |
-| `fleets` at 0.1 | 42 | 29 | 201 | 91 | 59 |
-| `mixed` 90417 at 0.1 | 29 | 29 | 294 | 146 | 58 |
-| `mixed` 90418 at 0.1 | 45 | 32 | 197 | 83 | 70 |
+| Bytes for a report | From clients | Batches | The wire | Between zones | Disks | Stale |
+|---|---|---|---|---|---|---|
+| `rush` at scale 0.15 | 38 | 25 | 175 | 61 | 55 | None |
+| The same, with the old feeds | 39 | 27 | 210 | 67 | 55 | 21% |
+| `fleets` at 0.1 | 40 | 30 | 159 | 57 | 70 | None |
+| The same, earlier | 42 | 29 | 201 | 91 | 59 | 98% |
+| `mixed` 90417 at 0.1 | 25 | 28 | 212 | 85 | 69 | None |
+| The same, earlier | 29 | 29 | 294 | 146 | 58 | 99% |
+| `mixed` 90418 at 0.1 | 45 | 32 | 197 | 83 | 70 | 100% |
+
+**In the stale run of `fleets` the oracle counted one wrong answer of 23,585, and its details were not kept.** Six more runs of that build and seed, four of them overloaded, had none.
+That build had a bug in the feeds which could put an object back to an earlier state, and which 65755fe5 fixed. The oracle also counts it as wrong if the fleet cannot be counted in time.
+Either would fit, but the cause is not known.
 
 ## Cores
 
@@ -82,6 +89,12 @@ cost another page for its id. It was not built.
 The epoch of an object's tags is now kept as its distance from the report's, which saves 8 bytes an id. Tables and hints grow in fewer steps, and the heap is marked once more after it has grown.
 Against that stand 17 bytes an id on each gateway. **5 GB is missed.** Once the load had ended, the two nodes that were looked at each held about 1,000 MB of heap.
 The tables are 300 of that, and the hints 70. The rest was not traced. Sending each shard to one gateway would save 55 MB a node, but would cut each request in five, and was not tried.
+
+## Upgrading
+
+Three processes of 0.5.0 took 48,000 reports with long ids and tags over JSON, and were killed. This build opened their folders, took as many again, of which 36,000 went by handle,
+and was killed too. After each restart, 706 sampled objects were as before. The bench of 0.5.0 also ran against it at scale 0.002, with none of 10,046 answers wrong.
+The prototype of 0.5.0's rows left `benchmarks/layout` with the code that wrote them, and is in ef2328f0.
 
 ## A bug on the way
 
