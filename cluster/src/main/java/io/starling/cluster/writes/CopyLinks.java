@@ -135,6 +135,12 @@ final class CopyLinks {
         links.values().forEach(Link::pump);
     }
 
+    /** The others may commit without a node that was full, and then nothing else asks it whether it has room again. */
+    void tick() {
+        pump();
+        probe(List.of());
+    }
+
     /** Asks every node which of these uncommitted batches it lacks, and those that had no room whether they have some. */
     void probe(List<OpenBatch> batches) {
         var probe = BatchProbe.newBuilder().setNumber(++lastProbe);

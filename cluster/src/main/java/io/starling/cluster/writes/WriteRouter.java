@@ -277,7 +277,7 @@ public final class WriteRouter implements Actor, WritePort {
             lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
         }
         log.expire();
-        links.pump();
+        links.tick();
         log.probeIfStuck();
         long now = env.nanos();
         boolean mayBeSealed = now - openNanos > 2 * TICK_NANOS;

@@ -14,10 +14,12 @@ class ResendTest {
     private final LedgerCluster cluster = new LedgerCluster(1);
     private final List<String> delivered = new ArrayList<>();
     private boolean losing;
+    private boolean anyFull;
     private int pulled;
 
     ResendTest() {
         cluster.tap = (from, to, message) -> {
+            anyFull |= message.getLedger().getReceipt().getFull();
             var batches = message.getLedger().getBatches().getBatchesList();
             if (from.slot() != Address.WRITES) {
                 pulled += batches.size();
@@ -35,6 +37,31 @@ class ResendTest {
         LedgerCluster.LEDGERS.forEach(node -> cluster.world.node(node).stall(Address.LEDGER, World.millis(600)));
         cluster.run(1000);
         assertEachCameOnce();
+    }
+
+    @Test
+    void aNodeThatIsFullGetsNoBatchesUntilItHasRoom() {
+        String victim = cluster.awaitHealth().getLeader().equals("c") ? "b" : "c";
+        var node = cluster.world.node(victim);
+        cluster.world.node("d").crash(); // So that the copies have nowhere to move.
+        cluster.run(10_000);
+        node.crash();
+        node.heapBytes(8 << 20);
+        cluster.boot(victim);
+        cluster.run(2000);
+        node.laneDelay(World.millis(3000), World.millis(3000));
+        cluster.objects = 10_000;
+        cluster.writesPerRequest = 1000;
+        assertThat(cluster.world.runUntil(() -> anyFull, World.millis(2500))).isTrue();
+        cluster.writesPerRequest = 10;
+        cluster.run(20);
+        delivered.clear();
+        cluster.run(200);
+        assertThat(delivered).isNotEmpty().noneMatch(batch -> batch.startsWith(victim));
+
+        node.laneDelay(0, 0);
+        cluster.run(6000);
+        assertThat(delivered).anyMatch(batch -> batch.startsWith(victim));
     }
 
     @Test
