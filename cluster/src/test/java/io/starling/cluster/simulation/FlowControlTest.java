@@ -37,6 +37,9 @@ class FlowControlTest {
     private boolean anySealed;
     private long longestNanos;
 
+    /** How far the last fresh cut held pongs back. */
+    private long doubtNanos;
+
     /** Unless it is 0, the writes are reports of so many cars, whose tags are as long as the ids were. */
     private int cars;
 
@@ -47,6 +50,8 @@ class FlowControlTest {
         network.tap((from, to, message) -> {
             if (message.hasCut()) {
                 staleCuts.add(message.getCut().getShedding());
+                doubtNanos =
+                        staleCuts.contains(true) ? doubtNanos : message.getCut().getDoubtNanos();
             }
             anySealed |= message.getCuts().getNotice().getWriter().getSealed();
             return message;
@@ -101,6 +106,15 @@ class FlowControlTest {
         assertThat(outcomes).containsKeys(Outcome.APPLIED, Outcome.REFUSED);
         assertThat(longestNanos).isLessThan(millis(2000));
         assertThat(staleCuts).containsOnly(true);
+    }
+
+    @Test
+    void pongsWaitForWhatIsHeldBackBeforeThatMakesResultsStale() {
+        StarlingClient client = connect(Duration.ZERO);
+        narrowAll(3);
+        write(client, 4);
+        assertThat(staleCuts).startsWith(false).endsWith(true);
+        assertThat(doubtNanos).isGreaterThan(millis(50));
     }
 
     @Test

@@ -52,9 +52,6 @@ final class WriteLinks {
     /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
     private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
 
-    /** Heartbeats tell of writes that have been held back for so long, since results must soon be stale. */
-    static final long HELD_LONG_NANOS = 400 * Loop.MILLI;
-
     private static final int LEAST_WINDOW = 256;
     private static final int MAX_UNANSWERED = 256;
 
@@ -168,7 +165,7 @@ final class WriteLinks {
     void onHeld(long heldNanos) {
         long now = loop.now();
         for (WriteLink link : links) {
-            if (heldNanos >= HELD_LONG_NANOS && !link.beating && now - link.toldHeldNanos >= HEARTBEAT_NANOS) {
+            if (heldNanos >= HEARTBEAT_NANOS && !link.beating && now - link.toldHeldNanos >= HEARTBEAT_NANOS) {
                 link.toldHeldNanos = now;
                 link.beat(heldNanos, now);
             }

@@ -38,6 +38,9 @@ public final class Writer implements WriteLinks.Listener {
     /** In overload, a write that is not to be retried waits so long for credit. */
     private static final long USUAL_WAIT_NANOS = 150 * Loop.MILLI;
 
+    /** Results are stale without a write that has been held back for so long. */
+    private static final long HELD_LONG_NANOS = 500 * Loop.MILLI;
+
     private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
 
     private final Loop loop;
@@ -249,7 +252,7 @@ public final class Writer implements WriteLinks.Listener {
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
         // Writes that are given up are missing as much as those that are held for long.
-        links.onHeld(overload.lasts(now) ? Math.max(heldNanos, WriteLinks.HELD_LONG_NANOS) : heldNanos);
+        links.onHeld(overload.lasts(now) ? Math.max(heldNanos, HELD_LONG_NANOS) : heldNanos);
     }
 
     private void noteWait(long waitNanos, long now) {
