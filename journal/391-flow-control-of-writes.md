@@ -21,8 +21,11 @@ batches and 75 for its loads, each plus two round trips to the cutter. One rule 
 A batch goes to a node again only if that node, asked by a probe on the same connection, says that it lacks it. That covers broken connections, moved shards, restarts and full nodes alike.
 Requests are cut into pieces of 64 KiB, and a batch is made only while two copies of each shard have taken the last. So what waits can still be refused.
 
-The client tells how long it has held writes back. The gateway counts that only if it was itself slow meanwhile, so a client with a narrow uplink makes nobody stale.
+The client tells how long it has held writes back. The gateway counts that only if it was itself slow meanwhile, so a client with a narrow uplink makes nobody stale. Pongs wait for such writes too.
 A write that the client gives up is owed by nobody: results are stale while it keeps doing so, and for 0.4 s more.
+
+A node that had said "full" was at first asked again only when commits stood still. With two other copies at work that was never, so it got all its batches from peers for good.
+No run showed it. A test written afterwards did (`ResendTest`).
 
 ## Following the bottleneck
 
@@ -36,8 +39,9 @@ Five nodes, with links capped by `tc tbf` at 45% of what that build needed, for 
 | Only a few debts go again | 0.1, 8 | 13% | 88 | 6 s | 5 | Gateways that heard the cuts late named every write that they held. |
 | Unnamed debts while stale anyway; rows in columns | 0.1, 8 | 4% | 43 | Over 8 s | 12 | The leader's link dropped packets, leases ran out, and instant refusals let 700,000 writes cross in vain. |
 | A refusal keeps its room until the retry is due; the audit rests while stale anyway | 0.25, 16 | 22% | 10 | About 3 s | 2 | No seal and no election. Results take 154 of the 322 MB between nodes, and batches 47. |
+| 32184b13, whose feeds are far smaller, so the cap is only 38 Mbit/s | 0.15, 8 | 25% | 16 | About 7 s | 3 | Packets are dropped again, and one log is sealed. Results take 79 of 146 MB. Debts take 33 MB more while it recovers. |
 
-In the last run, links at 80% carried about 77% of the reports once shedding had begun, and results were fresh 3 to 4 s after. A node's pause of 3 s cost 0.03 city-seconds, and 0.3 after it woke.
+In the run at 0.25, links at 80% carried about 77% of the reports once shedding had begun, and results were fresh 3 to 4 s after. A node's pause of 3 s cost 0.03 city-seconds, and 0.3 after it woke.
 The target at 45% is 36%, so it is missed. Results shrink far less than the reports do, and are the next bottleneck.
 
 ## Overload
@@ -48,8 +52,12 @@ The target at 45% is 36%, so it is missed. Results shrink far less than the repo
 |---|---|---|---|---|
 | 2ffcc329 | 82,000 | 25,000 | 5 s | 7 |
 | 44a20f3b, with the longer lull | 290,000 | 1,009,000 | 3 s, but six seals then refused a few more | 4 |
+| Writes behind their objects are shed too | 308,000 | 2,352,000 | 2 s | 0 |
+| 32184b13, with another seed | 525,000 | 3,827,000 | 1 s | 3 |
 
-The second run was still stale at its end, 9 s after the burst. `pulse` at that scale refused nothing and met the waits throughout. The full load was not run.
+Results were fresh 2.8 and 1.7 s after the last two bursts. In the first run that took 8 s, and in the second over 9. The waits were not met within 3 s, since one-shot queries still had a p99 of over 50 ms.
+So the suspicion of [372](372-freshness-and-clients-tried.md), that writes expire in the client's own queue, was right for this build at least.
+`pulse` at that scale refused nothing and met the waits throughout. The full load was not run.
 
 ## What it costs
 
