@@ -151,7 +151,11 @@ public final class TableFences {
      * slots, which may be negative, and their places. The result means nothing.
      */
     public int touch(int[] slots, long[] lonsE7, long[] latsE7, int count) {
-        return judge.lookahead.prepare(judge.editions, lonsE7, latsE7, count) + judge.visits.touch(slots, count);
+        int sum = 0;
+        for (int i = 0; i < count && scan.met < judge.seen; i++) {
+            sum += (int) scan.ahead.get(Math.max(0, slots[i]));
+        }
+        return sum + judge.lookahead.prepare(judge.editions, lonsE7, latsE7, count) + judge.visits.touch(slots, count);
     }
 
     /** A negative slot stands for an id that the table lacks, here and below. */

@@ -8,6 +8,7 @@ import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.Step;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class FenceBenchmark {
     private static final int TABLES = 38;
     private static final int IDS = 62_500;
     private static final int ROWS = 250;
+    private static final int PUTS = 128;
     private static final int STEPS = 500;
     private static final double CITY_METERS = 60_000;
 
@@ -48,10 +50,11 @@ final class FenceBenchmark {
             timeStep(0, 0);
         }
         long heapBefore = heapBytes();
-        long longest = 0;
-        for (int put = 0; put < fences || tables.get(0).fences.chores() > 0; put += 1000) {
-            longest = Math.max(longest, timeStep(Math.min(1000, fences - put), crossed));
+        var putNanos = new LongArrayList(new long[] {0});
+        for (int put = 0; put < fences || tables.get(0).fences.chores() > 0; put += PUTS) {
+            putNanos.add(timeStep(Math.min(PUTS, fences - put), crossed));
         }
+        putNanos.sort(null);
         long heap = heapBytes() - heapBefore;
         eventBytes = 0;
         long[] nanos = LongStream.generate(() -> timeStep(0, 0) / TABLES / ROWS)
@@ -59,14 +62,14 @@ final class FenceBenchmark {
                 .sorted()
                 .toArray();
         System.out.printf(
-                "%d ns a row (quartiles %d and %d), %.1f bytes of events a row, %d visits, %d MB more heap; longest step of the puts %d ms%n",
+                "%d ns a row (quartiles %d and %d), %.1f bytes of events a row, %d visits, %d MB more heap; %d ns a row during the puts%n",
                 nanos[STEPS / 2],
                 nanos[STEPS / 4],
                 nanos[STEPS * 3 / 4],
                 (double) eventBytes / STEPS / TABLES / ROWS,
                 tables.stream().mapToInt(table -> table.fences.visitCount()).sum(),
                 heap >> 20,
-                longest / 1_000_000);
+                putNanos.getLong(putNanos.size() / 2) / TABLES / ROWS);
     }
 
     private long timeStep(int puts, double crossed) {
