@@ -21,8 +21,8 @@ Only the right column was built.
 
 **Visits can fill the memory.** A thousand fences over a whole fleet, put at once, would kill all three copies, and again in each replay.
 No node can estimate a put's members, since it lacks some shards and all must decide alike. So a table that is over its growth limit, with over
-a quarter of that in visits, stops its scan and refuses reports that would add one. Deleting the fences ends it, and every event still comes.
-A change of tags or marks can still add visits then.
+a quarter of that in visits, stops its scan and refuses writes that would add one. Deleting the fences ends it, and every event still comes.
+Only marks that end, and timers that were already set, can still add visits then.
 
 **A scribble.** These are the mean times of one test against 12,000 corners, within their bounds, by `Effort`:
 
@@ -50,3 +50,32 @@ The machine was loaded to twice its cores, so only the ratios within a line mean
 I expected much of the last line from the profile, and it gained nothing that this machine could show. No single place is left that takes over a tenth.
 A scan first tested each object against one box around all new editions, which fences all over a city make useless. They now have a grid of their own.
 With 1,000 puts in each step, the longest step fell from 360 to 120 ms, compilation included.
+
+At the end, in a quieter minute, a row took 146 ns without fences and 520 to 730 with them. While fences were being put it took about 1,000, and so it did with `cross` on all of them.
+The lowest figure makes 2.2 cores at the full load, against a budget of 2.6 that must also pay for the readers.
+
+## On five real nodes
+
+These are two runs of `rush` at a fifth of the load, with 20,000 fences at the same density and one reader. Nodes, bench and reader shared 8 cores, and the host withheld 5 and 10 s.
+The full load was not run.
+
+| | First run | Second run |
+|---|---|---|
+| Server cores before, with the fences, and after their deletion | 4.3, 4.7, 4.1 | 3.8, 4.7, 2.9 |
+| More resident memory | 130 to 260 MB | 240 MB |
+| Events a second | 26,600 | 26,500 |
+| Their p99 from the snapshot to the reader, in two periods | 49 and 51 ms | 46 and 79 ms |
+| Wrong answers, and events out of turn | 0 | 0 |
+| Stale while all were put | Not measured | 10.6 s, with refused writes and three changes of leader |
+| Stale while all were deleted | 4.7 s | About 4 s |
+
+The cost in cores is 12% by the first run and 40% by the second, so these runs cannot say whether it stays within a quarter. Neither met the waits.
+
+After the first I blamed the scan, which allowed an event the time of 4 slots, and an event takes more like 16. I also halved the slice. The second run shows no gain
+from that. Its machine was full for 48 of 105 s. Changing thousands of fences at once still needs spare cores.
+
+## In the simulation
+
+Odd seeds change fences and read their events through all faults, and a brute-force oracle gives the events of eight vehicles to the snapshot. The first sweep failed in 23 of 422 seeds.
+An event's `time` was moved by the gap between snapshot time and the clocks, which is meant only for ages, and the oracle lacked that rule for ages. With both mended, the same seeds and
+more passed, 480 in all. A planted bug that rebuilds a copy without its events is caught.
