@@ -40,7 +40,7 @@ a fixed size, and probably weigh more at the lower rate: at 1 MB/s in all they h
 | A part ends in the middle of a span | It is sent as unfinished, or the gateway would take it for exact at the span's end. A part that is wanted once runs on until its frame is sure to leave, and then says that it has ended. |
 | A key may name another object after a minute | Changes over 30 s apart are never folded. |
 | Is a silent host dead? | The second inquiry and its answer pass the link's queues. |
-| Is a twin better? | As in [212](212-one-test-for-a-late-host.md), but the time for which the cuts themselves have been stale counts as the twin's lateness. |
+| Is a twin better? | As in [212](212-one-test-for-a-late-host.md), but the time for which the cuts themselves have been stale counts as the twin's lateness. A host that is still heard over a full link keeps its parts if the twin has been late too. |
 | Is another gateway better? | The Java client lets streams that were late together catch up for as long as that lasted. The others stay while progress says `everywhere`. |
 
 ## On real links
@@ -61,7 +61,7 @@ No session ended. **The 3 s are missed here too.** Results are now half of the b
 |---|---|
 | Merging as soon as the link has no room | On real nodes that were short of CPU it took a tenth of the hosts' time. Now up to 100 bytes for each part only queue. |
 | One turn of new parts for each merged frame | In that run, first answers took for ever and one-shot queries 3.5 s. Now a quarter of the parts may start for each frame. |
-| Sending only up to the anchor, so that the rest merges on | 4.2 s in place of 3.6 on the narrow link. It was not kept. |
+| Sending what follows the anchor at once, as all runs above did | A member could go twice, and `SlowWayTest` once took over 1 s to recover. Now the rest merges on, and that took under 0.75 s. The benchmark's narrow link did not gain: 4.2 s in place of 3.6, and 3.4 with seed 1. |
 
 ## Timers
 

@@ -29,6 +29,8 @@ final class FrameSender {
 
         /** The gateway is now sure to hear of the present snapshot. Entries may still be added to it. */
         void onFrameEnding();
+
+        void onFrameSent();
     }
 
     /** Entries that hold at the present snapshot. */
@@ -115,7 +117,7 @@ final class FrameSender {
     void catchUp() {
         session.flush();
         while (!late.isEmpty() && hasRoom()) {
-            if (!late.hasSealed()) {
+            if (!late.hasSealed() && !late.sealToAnchor()) {
                 parts.onFrameEnding();
                 setAside();
                 late.seal();
@@ -158,6 +160,9 @@ final class FrameSender {
     private void post(PartialFrame.Builder frame) {
         frame.setLoad(load).addAllClosedRegions(closedRegions).setPartsDiffer(parts.differ());
         closedRegions.clear();
+        if (!frame.getContinued()) {
+            parts.onFrameSent();
+        }
         session.send(RegionMessage.newBuilder().setFrame(frame));
     }
 

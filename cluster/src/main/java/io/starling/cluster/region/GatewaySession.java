@@ -190,6 +190,10 @@ final class GatewaySession implements FrameSender.Parts {
             evict(answered.getLong(i), Kind.ENDED, 0);
         }
         answered.clear();
+    }
+
+    @Override
+    public void onFrameSent() {
         lateStarts = 1 + parts.size() / PARTS_PER_LATE_START;
     }
 

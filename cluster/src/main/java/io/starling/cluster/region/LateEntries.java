@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entries for which a session has had no room, merged part by part. They leave as frames that skip snapshots.
  *
- * <p>A query with parts on several hosts needs a snapshot that all of them report. So what has gathered is cut in two at
- * its anchor of the highest rank, which any other host that is no later reports too.
+ * <p>A query with parts on several hosts needs a snapshot that all of them report. So such a frame ends at the
+ * anchor of the highest rank that has passed while it gathered, which any other host that is no later reports too.
  */
 final class LateEntries {
     /** All that one part has to say of a span. */
@@ -84,14 +84,18 @@ final class LateEntries {
         addTo(newest, entries);
     }
 
+    /** Seals only what has gathered up to the anchor, so that the rest goes on merging. False if there is no anchor. */
+    boolean sealToAnchor() {
+        boolean any = toAnchor != null && sealed.add(toAnchor);
+        toAnchor = null;
+        return any;
+    }
+
     void seal() {
-        if (toAnchor != null) {
-            sealed.add(toAnchor);
-        }
+        sealToAnchor();
         if (newest != null) {
             sealed.add(newest);
         }
-        toAnchor = null;
         newest = null;
     }
 

@@ -118,8 +118,8 @@ class SlowWayTest {
         CheckingSubscriber other = watchBusyTown(rig, eager);
         List<Installs.Seen> installs = tapInstalls(rig);
         slow.backlogBytes = 1 << 30;
-        rig.world.runFor(millis(3000));
         int results = slow.results;
+        rig.world.runFor(millis(3000));
 
         slow.checksOneIn = 0;
         slow.backlogBytes = 0;

@@ -2,6 +2,7 @@ package io.starling.cluster.queries.hosts;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /** How late one host is, and whether it is later than another. A gateway judges its hosts by nothing else. */
@@ -18,6 +19,7 @@ public final class HostDelay {
     private final Timeline timeline;
     private final Reported reported;
     private final LongUnaryOperator unconfirmedNanos;
+    private final LongSupplier silenceOnFullLink;
     private long heardNanos;
 
     /** Since when the gateway has expected frames without a break, if it does. */
@@ -31,7 +33,13 @@ public final class HostDelay {
     private long reviewedNanos;
 
     /** @param unconfirmedNanos for how long, at a given time, the host has left orders unconfirmed */
-    HostDelay(Timeline timeline, Reported reported, LongUnaryOperator unconfirmedNanos, long longAgoNanos) {
+    HostDelay(
+            Timeline timeline,
+            Reported reported,
+            LongUnaryOperator unconfirmedNanos,
+            LongSupplier silenceOnFullLink,
+            long longAgoNanos) {
+        this.silenceOnFullLink = silenceOnFullLink;
         this.timeline = timeline;
         this.reported = reported;
         this.unconfirmedNanos = unconfirmedNanos;
@@ -114,7 +122,10 @@ public final class HostDelay {
         // An outage that this one is over must not keep parts on a host that has gone.
         boolean gone = other.silentNanos(nowNanos)
                 > graceNanos() + GONE_NANOS + 2 * Math.max(usualBesidesOneNanos, lateNanos(nowNanos));
-        return gone || otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos);
+        // On a full link the busiest host is late first, and its parts would take that with them.
+        boolean sameLink =
+                doubtNanos(nowNanos) > graceNanos() / 2 && other.silenceOnFullLink.getAsLong() < graceNanos();
+        return gone || (!sameLink && otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos));
     }
 
     /** How much of its lead over another host may be luck. */

@@ -90,7 +90,12 @@ public final class HostLink {
         interestNanos = sentNanos;
         wantedNanos = sentNanos;
         promisedNanos = sentNanos;
-        delay = new HostDelay(timeline, reported, now -> session.unheardNanos(now), sentNanos);
+        delay = new HostDelay(
+                timeline,
+                reported,
+                now -> session.unheardNanos(now),
+                () -> env.silenceOnFullLink(address.node()),
+                sentNanos);
     }
 
     public void install(Install install, ByteString query, ByteString polygons) {
