@@ -74,6 +74,10 @@ The cost in cores is 12% by the first run and 40% by the second, so these runs c
 After the first I blamed the scan, which allowed an event the time of 4 slots, and an event takes more like 16. I also halved the slice. The second run shows no gain
 from that. Its machine was full for 48 of 105 s. Changing thousands of fences at once still needs spare cores.
 
+A third run, at 0.15 of the load with 2 s withheld, counted the compilers' threads. While the first fences were put, the nodes took 6.7 cores in place of 3.7, and 2.3 of those were compiling.
+While they were deleted it was 5.7 and 1.2. Results were stale for 8 s in all, and resident memory grew by 1 GB. So much of the cost may come only once in a process's life.
+I meant to repeat both on warm nodes, but sent the same versions again, which shows nothing.
+
 ## In the simulation
 
 Odd seeds change fences and read their events through all faults, and a brute-force oracle gives the events of eight vehicles to the snapshot. The first sweep failed in 23 of 422 seeds.
