@@ -12,7 +12,7 @@ Disks are capped by a preloaded library and CPU by stopping the process, since c
 | Checking debts | 15 to 27 MB/s, beside 7 of live traffic (simulated) | The audit rests while results are stale anyway. |
 | A ledger node's report listed each uncommitted batch. Late cuts made it longer, and it is urgent, so it filled the leader's link. | Up to 1.7 MB/s, from 0.25 (simulated) | It lists runs, and asks for missing steps once. After a pause of 3 s, results had stayed stale. Now they never are. |
 | A slice of a checkpoint held up the leader's sync on a disk of 2.5 MB/s | One election, presumably for that | Slices follow the disk's speed. That was not run again on real processes. |
-| Queries are placed again although both twins are as short | 66,000 in one squeeze, of 60,000 queries | Open |
+| Queries are placed again although both twins are as short | 66,000 in one squeeze, of 60,000 queries | The last run had 659 in a squeeze, but still 17,000 after a pause. |
 
 **Tried and dropped.** Sending the questions about debts as repair once results are stale left 7 MB of them in a squeeze. But a test then found results fresh while a write was missing, so it was not landed.
 
@@ -33,6 +33,9 @@ The targets are fresh within 3 s, 36% applied in a squeeze to 45%, and no new le
 | | | | Squeeze, 6 s | 0% | 11.7 | 1 | |
 | With short reports, and the dropped change to debts | Links | 0.2 | Pause, 5 s | 99% | 5.0 | 0 | 6 |
 | | | | Squeeze, 5 s | 21% | 5.2 | 0 | |
+| aabf54a3 | Links | 0.2 | A gateway's pause, 3 s | 100% | 7.1 | 0 | 2 |
+| | | | Squeeze, 3 s | 23% | 3.6 | 0 | |
+| | Links, at 85% use | 0.15 | Pause, 3 s | 100% | 10 | Not recorded | 0 |
 
 So each stall now ends, but most end later than the target. A squeeze of CPU is the worst case: no write applied, and the cause was not found.
 
