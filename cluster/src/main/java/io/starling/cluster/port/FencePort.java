@@ -56,7 +56,7 @@ public interface FencePort {
         void close();
     }
 
-    /** @param gone hears why, if the next events are no longer kept, or the cursor is another cluster's */
+    /** Where the next batch goes. {@code gone} hears why, if the next events are no longer kept, or the cursor is another cluster's */
     record EventsReply(Reply<EventBatch> batch, Consumer<String> gone) {}
 
     /** As an {@link EventsFrame}. */
