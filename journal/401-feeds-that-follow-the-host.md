@@ -61,6 +61,9 @@ Drills with links at 80% paused a node for 4 s, twice for each of two seeds. The
 
 The middle row also slowed the last host of each failover. With pacing the cluster was whole after 10 to 24 s, and without it after 7 to 13 s in the three cases that settled.
 
+One real run with pacing (3b72f465, a tenth of the load, 1 s of steal) did not bear the drills out. After a freeze of 5 s it was fresh in 8.1 s, and in 14.8 s for the leader. A run before had taken 6.6 s.
+Feeds sent no more than usual for the batches. The ledger's reports still flooded full links then, which aabf54a3 mends, and the run was not repeated.
+
 ## A frozen leader at the full load
 
 Ten real runs cost 0.13 to 3.4 city-seconds, where 0.5.0 had cost 4.3. In eight, the hosts stood still for 200 to 600 ms after the cuts had resumed, which no drill showed. Reading found two waits.
