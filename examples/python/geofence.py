@@ -21,9 +21,8 @@ async def main() -> None:
             {"op": "update", "id": "courier-1", "seq": seq + i, "lon": lon, "lat": 51.505,
              "fixTime": now - 10_000 * (2 - i), "ttlSeconds": 60}
             for i, lon in enumerate((-0.135, -0.125, -0.115)))
-        for result in (*fences, *reports):
-            if result["outcome"] not in ("applied", "duplicate"):
-                sys.exit(f"Not applied: {result}")
+        if not {fences[0]["outcome"], *(report["outcome"] for report in reports)} <= {"applied", "duplicate"}:
+            sys.exit(f"Not all was applied: {fences} {reports}")
 
         # A service would store each event's cursor with its own work, and give that as `after` when it starts.
         async for event in starling.events("zones"):

@@ -105,7 +105,7 @@ public final class ForwardCommand implements Callable<Integer> {
         var ended = new CountDownLatch(1);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             stopped = true;
-            Uninterruptibles.awaitUninterruptibly(ended, TIME_TO_STOP);
+            var unused = Uninterruptibles.awaitUninterruptibly(ended, TIME_TO_STOP);
         }));
         try (Sink sink = sink();
                 var client = server.connect()) {

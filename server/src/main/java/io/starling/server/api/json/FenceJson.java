@@ -63,8 +63,10 @@ public final class FenceJson {
             out.add(EPOCH).whole(values[FenceEvent.EPOCH_FIELD_NUMBER]);
         }
         out.add(SEQ).whole(values[FenceEvent.SEQ_FIELD_NUMBER]);
-        out.add(LON).decimal((int) values[FenceEvent.LON_E7_FIELD_NUMBER]);
-        out.add(LAT).decimal((int) values[FenceEvent.LAT_E7_FIELD_NUMBER]);
+        int lonE7 = (int) values[FenceEvent.LON_E7_FIELD_NUMBER];
+        int latE7 = (int) values[FenceEvent.LAT_E7_FIELD_NUMBER];
+        out.add(LON).decimal(lonE7);
+        out.add(LAT).decimal(latE7);
         out.add(TIME).whole(values[FenceEvent.TIME_FIELD_NUMBER]);
         if (entered) {
             out.add(ENTERED).whole(values[FenceEvent.ENTERED_FIELD_NUMBER]);
