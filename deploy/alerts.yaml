@@ -112,6 +112,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "When the {{ $labels.certificate }} certificate of {{ $labels.instance }} expires, no new connection works."
+      - alert: StarlingForwarderBehind
+        expr: starling_forwarder_behind_seconds > 300
+        labels: {severity: warning}
+        annotations:
+          summary: "The forwarder {{ $labels.forwarder }} is {{ $value | humanizeDuration }} behind. Old events are deleted."
       - alert: StarlingBackupOverdue
         # For the job in kubernetes.yaml. The metrics are those of kube-state-metrics.
         expr: >-
