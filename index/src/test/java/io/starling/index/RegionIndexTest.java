@@ -368,7 +368,7 @@ class RegionIndexTest {
         for (int key = 10; key < 20; key++) {
             putWithin(key, 9_000);
         }
-        region.settle(1, 150_000, 0);
+        region.settle(1, 20_000, 0);
         assertThat(region.subscribers.values())
                 .filteredOn(subscriber -> subscriber.complete)
                 .hasSizeBetween(5, 15);

@@ -17,8 +17,6 @@ final class NearestUpkeep {
      */
     private static final int VAIN_HITS_PER_LISTING = 24;
 
-    private static final int SECONDS_CHARGED = 3;
-
     private final Settlement settlement;
     private final QueryTable table;
     private final QueryRows rows;
@@ -75,7 +73,7 @@ final class NearestUpkeep {
         if ((tight || ranking.guard(row) != guard)
                 && plans.refit((NearestQuery) table.at(row), tight)
                 && known
-                && !mayFollow(row)) {
+                && !mayRelist()) {
             roster.clear();
             settlement.sendPutOff(row, members);
             return false;
@@ -94,15 +92,12 @@ final class NearestUpkeep {
     }
 
     /**
-     * A guard that has had to move far is likely to go on, as its matches multiply or vanish. So the query is charged for
-     * going on as it lately has. Where there is no time for that, one search a little later is cheaper than each step.
+     * A guard that has closed in so far is likely to go on, as its matches multiply. If that happens to more queries than
+     * there is time for, one search a little later is cheaper than following each step.
      */
-    private boolean mayFollow(int row) {
-        if (settlement.budget.isSpent()) {
-            return false;
-        }
-        settlement.setAside(SECONDS_CHARGED * rows.nanosPerSecond(row, settlement.snapshot));
-        return true;
+    private boolean mayRelist() {
+        settlement.budget.spend(Settlement.SEARCH_NANOS);
+        return !settlement.budget.isSpent();
     }
 
     /** Returns their number, or -1 if that is over the most. */
@@ -249,7 +244,7 @@ final class NearestUpkeep {
     }
 
     private boolean refill(int row) {
-        if (!mayFollow(row)) {
+        if (settlement.budget.isSpent()) {
             return false;
         }
         for (int rank = 0; rank < ranking.members(row); rank++) {

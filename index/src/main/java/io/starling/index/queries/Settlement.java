@@ -68,12 +68,6 @@ final class Settlement {
         return budget.isSpent() || sentBytes > settleBytes;
     }
 
-    /** Takes time from the budget for work that is yet to come, so it counts for no query's cost. */
-    void setAside(long nanos) {
-        budget.spend(nanos);
-        workedNanos -= nanos;
-    }
-
     void countHits(int hits) {
         workedNanos += (long) HIT_NANOS * hits;
     }
