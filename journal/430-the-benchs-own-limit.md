@@ -18,3 +18,5 @@ That is 17% less. An earlier run of the old code, with more pressure on the cach
 | Threads that derive ahead of those that send | It halves each thread's share but costs more in all. It is the next step if `threadFull` shows again. |
 
 A run now counts the seconds in which its generator was late, one of its threads was full, or its machine was. The last also counts when the servers share that machine and fill it.
+
+At the full load, 7312 then had a lag of 114 ms at p99, not a second. But some thread of the client was still full in 4 s of 20, so that run still says that the client was a limit.

@@ -21,6 +21,9 @@ When a box gets its first match, the scout stops, has its wards placed again a f
 My first rule opened a scout after eight wide placings in 5 s, and kept it for 5 s. The existing tests showed what was wrong with that. On a small map common filters got scouts too, and one moving rider got one for itself.
 Queries that arrive slowly would never have had one. Now only plans that spread for want of matches count, without a clock, and a scout ends with its last ward.
 
+At a fifth of the load, 7302 now has 82,000 parts for 58,000 queries on 12 boxes. That run also showed a mistake: a host ended the only part of a one-shot ward before the scout had come as far, 15,000 times a second.
+With that mended, the full load was fresh ([432](432-when-a-tag-turns.md#at-the-full-load)).
+
 A filter that contradicts itself already took one part ([213](213-how-far-to-reach.md)).
 
 ## A filter for each query

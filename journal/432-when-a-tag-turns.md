@@ -19,3 +19,31 @@ At half the load, on three nodes and 16 cores, the whole city was stale for 2.4 
 These are single runs, and the host withheld 22, 0 and 4 s of CPU from them. Tight listing costs `rush` about 2% in the index: 1,708 ns an update against 1,670, taking turns in one JVM.
 
 My first guess was that searches from the middle of an empty district are slow. They take about 7 µs, and are a third of the extra work while the cars go. Compiled code that is thrown away shows too, but only in a quarter of the samples for 100 ms.
+
+## At the full load
+
+A timeline showed hosts 200 to 300 ms behind before many queries were put off, so that the gateways moved all their parts away. So I tried charging each such query three times its recent cost (ebbe0688, since reverted), which puts off 7 to 27 times as many.
+The two took turns on five nodes of a 32-core VM, with 40 s of warm-up and 20 measured. No answer was wrong.
+
+| | afd35747 | With the higher charge |
+|---|---|---|
+| CPU withheld by the host, s | 418, 1, 3 | 95, 0, 1 |
+| Stale share | 89%, 0.64%, 0.65% | 0.71%, 0.48%, 0.81% |
+| p99, ms | 21,094, 262, 280 | 325, 230, 330 |
+
+It made no difference that these runs can show, so the simpler rule stays. The run with 418 s withheld stalled in its warm-up, and never recovered.
+
+**`shortage` is still not fresh.** Each turn leaves the district about a second late, while the machine has idle cores. One region's thread is the limit, so the next step is to share a storm's queries among the twins at once, or to search on several threads.
+
+The same comparison ran these once each.
+
+| `mixed` | Withheld, s | Stale | p99, ms | Server cores | GB | |
+|---|---|---|---|---|---|---|
+| 7302 | 1 | 0.001% | 120 | 12.2 | 9.7 | |
+| 7312 | 2 | 0.011% | 201 | 18.4 | 13.7 | With the higher charge. The generator was late in 13 s, and a client thread full in 4. |
+| 9201, new | 1 | 0 | 58 | 11.2 | 8.3 | |
+| 7305 | 14 | **71%** | 20,480 | 19.9 | 26.7 | With the higher charge. It stalled in the warm-up. |
+| 9202, new | 5 | **40%** | 9,421 | 19.7 | 25.5 | The same |
+| 7316 | 274 | **100%** | never | 18.0 | 25.4 | Too disturbed to say anything |
+
+7305 and 9202 both look ahead within their own fleets. Why they stall is not known, nor whether the higher charge had a part in it.

@@ -21,3 +21,7 @@ A list of routes is kept once, in one array of ints.
 | In pages | 537 | 432 | 2,960 | 2.4 |
 
 `rush` did not change: 1,663 and 1,670 ns, taking turns in one JVM.
+
+On three nodes at a fifth of the load, the collector then took 0.25 cores, not 0.46, while half as many more reports applied. Both runs were overloaded.
+That profile showed one more cost. The comparison of copies parsed every set, for a quarter of the ledger's time. It now hashes tags where they lie.
+**There is no clean run of 7316 at the full load since.**
