@@ -160,11 +160,14 @@ final class History {
         if (snapshot == previous) {
             return previousEnd;
         }
-        int run = runs.size();
-        while (run > firstRun && runs.getLong(run - RUN_LONGS) > snapshot) {
-            run -= RUN_LONGS;
-        }
+        int run = runAfter(snapshot);
         return run < runs.size() ? runs.getLong(run + FROM) : end;
+    }
+
+    /** For how long the changes after this snapshot have gathered. Snapshots do not tell, since they jump over outages. */
+    long microsOfChangesAfter(long snapshot) {
+        int run = runAfter(snapshot);
+        return run < runs.size() ? ageMicros - runs.getLong(run + BORN) : 0;
     }
 
     /** Whether the change with this number applied before the reached snapshot. */
@@ -178,6 +181,14 @@ final class History {
         int ints = (int) Math.min((end - number) * CHANGE_INTS, Math.min(batch.ints.length, ring.length - at));
         System.arraycopy(ring, at, batch.ints, 0, ints);
         batch.size = ints / CHANGE_INTS;
+    }
+
+    private int runAfter(long snapshot) {
+        int run = runs.size();
+        while (run > firstRun && runs.getLong(run - RUN_LONGS) > snapshot) {
+            run -= RUN_LONGS;
+        }
+        return run;
     }
 
     private int at(long number) {

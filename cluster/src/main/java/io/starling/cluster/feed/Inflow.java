@@ -80,7 +80,7 @@ final class Inflow {
                 session.onContents(message.getContents());
             }
         } else if (session != null && session.owns(message)) {
-            if (session.receive(message)) {
+            if (session.receive(message) && !(session.shards == 0 && leavesAGap(message.getData()))) {
                 return message.hasData() && take(session, message.getData());
             }
             subscribe(node, session.shards);
@@ -149,6 +149,16 @@ final class Inflow {
         }
     }
 
+    /** A node that has missed the end of its session goes on sending, and would spoil each new region in every round. */
+    private boolean leavesAGap(FeedData data) {
+        return data.getThroughCount() > 0 && regions.values().stream().anyMatch(region -> lackedBy(data, region) != 0);
+    }
+
+    /** The shards of which this message may lack some of the region's changes. */
+    private static long lackedBy(FeedData data, RegionFeed region) {
+        return data.getAmendment() < region.firstAmendment ? Masks.ALL : data.getGone();
+    }
+
     private boolean take(LedgerSession session, FeedData data) {
         sources.onHeard(session.shards, env.nanos());
         Bytes changes = session.changesOf(data);
@@ -167,7 +177,7 @@ final class Inflow {
             long snapshot = data.getThrough(i).getSnapshot();
             long shards = data.getThrough(i).getShards() & Progress.before(snapshot, through);
             for (RegionFeed region : regions.values()) {
-                region.onGap(data.getAmendment() < region.firstAmendment ? shards : shards & data.getGone(), snapshot);
+                region.onGap(shards & lackedBy(data, region), snapshot);
             }
             for (long rest = shards; rest != 0; rest &= rest - 1) {
                 through[Long.numberOfTrailingZeros(rest)] = snapshot;

@@ -148,13 +148,13 @@ final class Subscription {
     boolean restAfter(ShardFeed feed) {
         History history = feed.history;
         long from = through[feed.shard];
-        boolean stale = MICROSECONDS.toNanos(history.reached() - from) > Outbox.LONGEST_QUEUE_NANOS;
-        long missed = stale && Masks.has(shards, feed.shard) && from >= history.start()
+        long missedMicros = history.microsOfChangesAfter(from);
+        boolean stale = MICROSECONDS.toNanos(missedMicros) > Outbox.LONGEST_QUEUE_NANOS;
+        long missed = stale && Masks.has(shards, feed.shard) && !empty[feed.shard] && from >= history.start()
                 ? history.end() - history.firstAfter(from)
                 : 0;
         if (missed > 0) {
-            double worthMicros =
-                    (double) (history.reached() - from) * Math.min(1, (double) feed.contents.slots() / (double) missed);
+            double worthMicros = (double) missedMicros * Math.min(1, (double) feed.contents.slots() / (double) missed);
             restedNanos = env.nanos()
                     + (long) (1e3
                             * worthMicros
@@ -165,6 +165,9 @@ final class Subscription {
 
     void onCaughtUp(int shard) {
         behind &= ~Masks.of(shard);
+        if ((behind & shards) == 0) {
+            restedNanos = env.nanos(); // Queries may come back to the host, so its next failover must not wait.
+        }
     }
 
     /**

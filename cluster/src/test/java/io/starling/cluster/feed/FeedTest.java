@@ -168,6 +168,22 @@ class FeedTest {
     }
 
     @Test
+    void aSourceThatHasMissedTheEndOfItsSessionSpoilsNoNewRegion() {
+        startWithRegion();
+        world.network().cut("host", "a");
+        world.network().hold("a", "host");
+        cutFor(20);
+        world.network().heal();
+        List.of("b", "c").forEach(ledger -> world.network().lengthen(ledger, "host", World.millis(2)));
+
+        onHost(this::replaceRegion);
+        cutFor(20);
+
+        assertThat(regions.get(lastId).ready).isTrue();
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
     void aRegionLoadsWhileItsHostWaitsForOtherShards() {
         startWithRegion();
         world.network().cut("a", "host");
