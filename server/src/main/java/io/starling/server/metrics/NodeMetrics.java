@@ -87,7 +87,9 @@ public final class NodeMetrics {
 
             @Override
             public Consumer<Map<String, Double>> gauges(String name, String help, String label) {
-                var newest = new AtomicReference<Map<String, Double>>(Map.of());
+                // Prometheus takes an empty label for none. Without a series, nobody could tell that the metric exists.
+                Map<String, Double> none = Map.of("", 0.0);
+                var newest = new AtomicReference<>(none);
                 GaugeWithCallback.builder()
                         .name(PREFIX + name)
                         .help(help)
@@ -95,7 +97,7 @@ public final class NodeMetrics {
                         .callback(scrape ->
                                 Objects.requireNonNull(newest.get()).forEach((key, value) -> scrape.call(value, key)))
                         .register(registry);
-                return newest::set;
+                return values -> newest.set(values.isEmpty() ? none : values);
             }
 
             @Override
