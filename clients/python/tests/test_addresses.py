@@ -45,25 +45,25 @@ class AddressesTest(unittest.IsolatedAsyncioTestCase):
         return web.Response(status=200 if is_meant else 503, headers={"Starling-Cluster": cluster},
                             text='{"id":"car","outcome":"applied"}\n')
 
-    async def write(self):
-        return (await self.starling.write([REPORT]))[0]["outcome"]
+    async def write(self, id="car"):
+        return (await self.starling.write([{**REPORT, "id": id}]))[0]["outcome"]
 
     async def test_one_failure_moves_all_writes_on_though_many_connections_are_idle(self):
         for turned in (502, 404, 403, "other"):
             with self.subTest(turned):
                 await self.start()
-                await asyncio.gather(*(self.write() for _ in range(20)))
+                await asyncio.gather(*(self.write(str(id)) for id in range(20)))
                 failing = self.writes[-1][0]
                 self.at[failing], self.writes = turned, []
                 for _ in range(20):
                     self.assertEqual(await self.write(), "applied")
-                await asyncio.gather(*(self.write() for _ in range(20)))
+                await asyncio.gather(*(self.write(str(id)) for id in range(20)))
                 self.assertEqual([index for index, _ in self.writes], [failing] + [1 - failing] * 40)
                 self.assertEqual(set(self.applied), {"ours"})
 
     async def test_a_return_to_an_address_takes_new_connections(self):
         await self.start(retry_for=0)
-        await asyncio.gather(*(self.write() for _ in range(20)))
+        await asyncio.gather(*(self.write(str(id)) for id in range(20)))
         self.at = [502] * 2
         self.assertEqual([await self.write(), await self.write()], ["unknown"] * 2)
         self.at = ["ours"] * 2

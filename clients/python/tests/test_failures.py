@@ -6,7 +6,7 @@ import unittest
 from unittest import mock
 
 from aiohttp import test_utils, web
-from starling_client import Starling
+from starling_client import Starling, StarlingError
 
 MARK = {"op": "mark", "id": "car", "add": ["a"], "key": "1"}
 PLAIN = {"op": "update", "id": "car", "seq": 2, "lon": 0, "lat": 0}
@@ -99,6 +99,37 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.outcomes([TAGGED, MARK, PLAIN]), ["unknown", "refused", "refused"])
         self.assertEqual(self.sent, [[TAGGED]] * len(self.sent))
 
+    async def test_overlapping_calls_wait_for_a_retry_and_then_share_a_request(self):
+        self.replies = [["refused"], None, ["applied"], ["applied"] * 999]
+        self.assertEqual(await asyncio.gather(*(self.outcomes([write]) for write in TURNS)), [["applied"]] * 1000)
+        self.assertEqual(self.sent, [TURNS[:1]] * 3 + [TURNS[1:]])
+
+    async def test_a_call_waits_only_for_its_own_objects_and_outlives_those_before_it(self):
+        async def write(request):
+            [line] = map(json.loads, (await request.text()).splitlines())
+            self.sent.append((line["id"], line["seq"]))
+            if line["seq"] == 1:
+                begun.set()
+                await ended.wait()
+                return web.Response(status=403)
+            return web.Response(text=json.dumps({"id": "car", "outcome": "applied"}) + "\n")
+
+        starling = await self.client_of(write, patience=60)
+        for end in (StarlingError, asyncio.CancelledError):
+            begun, ended, self.sent = asyncio.Event(), asyncio.Event(), []
+            first, second, third = (asyncio.create_task(starling.write([each])) for each in TURNS[:3])
+            await begun.wait()
+            second.cancel()
+            with self.assertRaises(TypeError):
+                await starling.write([{**PLAIN, "tags": object()}])
+            await starling.write([{**PLAIN, "id": "bus"}])
+            (ended.set if end is StarlingError else first.cancel)()
+            with self.assertRaises(end):
+                await first
+            self.assertEqual((await third)[0]["outcome"], "applied")
+            ended.set()
+            self.assertEqual(self.sent, [("car", 1), ("bus", 2), ("car", 3)])
+
     async def test_a_speed_or_heading_that_is_no_number_is_left_out(self):
         self.replies = [["applied"]]
         await self.outcomes([{**PLAIN, "speed": float("nan"), "heading": float("inf")}])
@@ -161,7 +192,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         hundred = asyncio.Barrier(100)
         starling = await self.client_of(slow_write, patience=4, retry_for=0)
         self.stop_clock()
-        results = await asyncio.gather(*(starling.write([PLAIN]) for _ in range(1000)))
+        results = await asyncio.gather(*(starling.write([{**PLAIN, "id": str(id)}]) for id in range(1000)))
         await hundred.abort()
         self.assertEqual({result["outcome"] for [result] in results}, {"applied"})
 

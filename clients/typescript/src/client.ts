@@ -2,13 +2,14 @@
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Events, change, parseLines, type Fence, type FenceOp, type FenceResult } from './fences.js';
-import { faultOf, parse, parseBytes, stringify } from './json.js';
-import { StarlingError, Unanswered, Unsent, toMember } from './messages.js';
+import { parse, parseBytes, stringify } from './json.js';
+import { StarlingError, Unanswered, Unsent, isUnsettled, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
 import { Nodes, hasLasted, type Attempt } from './nodes.js';
-import { requests, withReleaseKey } from './order.js';
+import { withReleaseKey } from './order.js';
 import { Route } from './route.js';
 import { Stream } from './stream.js';
+import { Turns } from './turns.js';
 import type { Watch } from './watch.js';
 
 const FEWEST_IN_A_REQUEST = 50;
@@ -27,6 +28,7 @@ export interface Options {
 export class Starling {
   readonly #nodes: Nodes;
   readonly #stream: Stream;
+  readonly #turns = new Turns((path, writes) => this.#settle(path, writes));
 
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
   constructor(servers: readonly string[], { clusterId, token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
@@ -45,25 +47,7 @@ export class Starling {
    */
   async write(writes: readonly Write[], { live = true } = {}): Promise<WriteResult[]> {
     const path = live ? '/v1/write' : '/v1/write?live=false';
-    const pending = writes.map(withReleaseKey);
-    const results = pending.map((write): WriteResult => {
-      const fault = faultOf(write);
-      const outcome = fault ? 'invalid' : 'refused';
-      return { id: write.id, outcome, error: fault ?? 'an earlier write to this object failed' };
-    });
-    const failed = new Set<string>();
-    for (const request of requests(pending)) {
-      const places = request.filter(
-        (place) => results[place]!.outcome !== 'invalid' && !failed.has(pending[place]!.id),
-      );
-      if (places.length === 0) continue;
-      const sent = places.map((place) => pending[place]!);
-      for (const [index, result] of (await this.#settle(path, sent)).entries()) {
-        results[places[index]!] = result;
-        if (isUnsettled(result)) failed.add(sent[index]!.id);
-      }
-    }
-    return results;
+    return this.#turns.write(path, writes.map(withReleaseKey));
   }
 
   /** Of the holders who want this mark on an object that is there and matches, one gets `applied`. */
@@ -200,8 +184,4 @@ function after(earlier: WriteResult, later: WriteResult): WriteResult {
   if (limits.every(Boolean)) later.until = Math.max(...limits);
   else delete later.until;
   return later;
-}
-
-function isUnsettled({ outcome }: WriteResult): boolean {
-  return outcome === 'refused' || outcome === 'unknown';
 }

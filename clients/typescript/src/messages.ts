@@ -122,3 +122,7 @@ export interface SentResult {
 export function toMember({ ageMs, ...fields }: SentMember, snapshot: number): Member {
   return Object.assign(fields, { fixTime: Math.floor(snapshot / 1000) - ageMs });
 }
+
+export function isUnsettled({ outcome }: WriteResult): boolean {
+  return outcome === 'refused' || outcome === 'unknown';
+}

@@ -56,7 +56,9 @@ async function twoAddresses(context, at, more = [], options = {}) {
   });
   const starling = new Starling([`fleet_starling:${port}`], { patienceMs: 60_000, retryForMs: 60_000, ...options });
   context.after(() => starling.close());
-  const write = async () => (await starling.write([{ op: 'update', id: 'car', seq: 1, lon: 0, lat: 0 }]))[0].outcome;
+  let count = 0;
+  const report = () => ({ op: 'update', id: `car-${count++}`, seq: 1, lon: 0, lat: 0 });
+  const write = async () => (await starling.write([report()]))[0].outcome;
   return { write, applied, writes };
 }
 

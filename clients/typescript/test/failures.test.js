@@ -1,6 +1,6 @@
 // The client against a mock node that fails in each way.
 import assert from 'node:assert/strict';
-import { once } from 'node:events';
+import { EventEmitter, once } from 'node:events';
 import { createServer } from 'node:http';
 import { text } from 'node:stream/consumers';
 import { after, test } from 'node:test';
@@ -117,6 +117,33 @@ test('no write is sent behind one that failed', async () => {
   assert.ok(requests.flatMap(({ writes }) => writes).every(({ tags }) => tags));
 });
 
+test('overlapping calls wait for a retry, and then share a request', async () => {
+  [replies, requests] = [[['refused'], null, ['applied'], Array(999).fill('applied')], []];
+  assert.deepEqual((await Promise.all(TURNS.map((write) => outcomes(write)))).flat(), Array(1000).fill('applied'));
+  assert.deepEqual(
+    requests.map(({ writes }) => writes),
+    [...Array(3).fill(TURNS.slice(0, 1)), TURNS.slice(1)],
+  );
+});
+
+test('a call waits only for its own objects, and outlives those before it', async (context) => {
+  const sent = [];
+  const node = new EventEmitter();
+  const client = await clientOf(context, { patienceMs: 60_000 }, async (request, reply) => {
+    const { id, seq } = JSON.parse(await text(request));
+    sent.push(`${id} ${seq}`);
+    if (seq === 1) node.emit('held', reply);
+    else reply.end('{"id":"car","outcome":"applied"}\n');
+  });
+  const [first, second] = TURNS.slice(0, 2).map((write) => client.write([write]));
+  const [held] = await once(node, 'held');
+  await client.write([{ ...PLAIN, id: 'bus' }]);
+  held.writeHead(403).end();
+  await assert.rejects(first, /403/);
+  assert.equal((await second)[0].outcome, 'applied');
+  assert.deepEqual(sent, ['car 1', 'bus 2', 'car 2']);
+});
+
 test('a release keeps one key through its retries', async () => {
   [replies, requests] = [[null, ['applied'], ['applied']], []];
   await starling.release('car', 'claimed', 'ride');
@@ -136,7 +163,7 @@ test('a burst of calls takes few connections', async () => {
   replies = Array(1000).fill(['applied']);
   let connections = 0;
   server.on('connection', () => connections++);
-  const all = await Promise.all(replies.map(() => outcomes(PLAIN)));
+  const all = await Promise.all(replies.map((_, n) => outcomes({ ...PLAIN, id: `car-${n}` })));
   assert.deepEqual(new Set(all.flat()), new Set(['applied']));
   assert.ok(connections <= 300, `${connections} connections`);
 });

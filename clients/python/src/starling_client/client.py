@@ -9,15 +9,16 @@ from urllib.parse import quote
 
 from .fences import Events, FenceOp, FenceResult, change
 from .messages import (
-    Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_line, to_member)
+    UNSETTLED, Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_line,
+    to_member)
 from .nodes import Attempt, Nodes
-from .order import object_of, requests, with_release_key
+from .order import with_release_key
 from .route import Route
 from .stream import Stream
+from .turns import Turns
 from .watch import Watch
 
 FEWEST_IN_A_REQUEST = 50
-UNSETTLED = ("refused", "unknown")
 
 
 class Starling:
@@ -33,6 +34,7 @@ class Starling:
                  tls: ssl.SSLContext | None = None, patience: float = 1, retry_for: float = 10) -> None:
         self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience), patience, retry_for)
         self._stream = Stream(self._nodes)
+        self._turns = Turns(self._settle)
 
     async def __aenter__(self) -> Self:
         return self
@@ -50,18 +52,7 @@ class Starling:
         :param live: False for a file's load, whose waits then make nobody's results stale
         """
         path = "/v1/write" if live else "/v1/write?live=false"
-        pending = [with_release_key(write) for write in writes]
-        results: list[WriteResult] = [
-            {"id": write.get("id"), "outcome": "refused", "error": "an earlier write to this object failed"}
-            for write in pending]
-        failed: set[str] = set()
-        for places in requests(pending):
-            if places := [place for place in places if object_of(pending[place]) not in failed]:
-                for place, result in zip(places, await self._settle(path, [pending[at] for at in places])):
-                    results[place] = result
-                    if result["outcome"] in UNSETTLED:
-                        failed.add(object_of(pending[place]))
-        return results
+        return await self._turns.write(path, [with_release_key(write) for write in writes])
 
     async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
                     condition: Filter | None = None) -> WriteResult:

@@ -8,12 +8,11 @@ from urllib.parse import urlencode
 import aiohttp
 from yarl import URL
 
-from .messages import Filter, StarlingError, Unanswered, Unsent
+from .messages import UNSETTLED, Filter, StarlingError, Unanswered, Unsent
 from .nodes import LONGEST_PAUSE_SECONDS, MOST_QUOTED_BYTES, PAUSE_SECONDS, Attempt, Nodes
 
 OPS_IN_A_REQUEST = 1000
 BYTES_IN_A_REQUEST = 256 << 10
-UNSETTLED = ("refused", "unknown")
 # A node sends over ten progress lines a second. After so many with the same cursor, another may do better.
 MOST_REPEATS = 40
 

@@ -4,6 +4,8 @@ import math
 from dataclasses import dataclass
 from typing import Any, Literal, NotRequired, Required, Sequence, TypedDict, cast
 
+UNSETTLED = ("refused", "unknown")
+
 
 class StarlingError(Exception):
     """A request was rejected, or no node answered in time."""
