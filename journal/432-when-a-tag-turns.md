@@ -47,3 +47,5 @@ The same comparison ran these once each.
 | 7316 | 274 | **100%** | never | 18.0 | 25.4 | Too disturbed to say anything |
 
 7305 and 9202 both look ahead within their own fleets. Why they stall is not known, nor whether the higher charge had a part in it.
+The index alone takes 8 to 10% less on both than it did. At a fifth of the load, 7305 stalled in its warm-up too, but then stayed fresh, with only 400 widenings and narrowings a second.
+Its index took 1.6 cores there, which would be 8 at the full load. So the likeliest cause is that the machine has too little left to recover from a stall.
