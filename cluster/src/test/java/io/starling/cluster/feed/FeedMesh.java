@@ -41,6 +41,7 @@ final class FeedMesh {
 
     final long usualBytes;
 
+    private final boolean alike;
     private final Random random;
     private final List<FeedPublisher> publishers = new ArrayList<>();
     private final List<List<FeedPublisher>> copies = new ArrayList<>();
@@ -51,7 +52,9 @@ final class FeedMesh {
     private int cuts;
     private long lastRegion;
 
-    FeedMesh(long seed, int slots) {
+    /** @param alike whether all objects have one speed, heading and sequence number, so that a row takes about a quarter of the bytes */
+    FeedMesh(long seed, int slots, boolean alike) {
+        this.alike = alike;
         world = new World(seed);
         random = new Random(seed);
         lons = random.ints((long) slots * Shards.COUNT, 0, NODES.size() * BOX_E7)
@@ -275,8 +278,7 @@ final class FeedMesh {
             into.latE7 = lats[into.key];
             into.reported = reported[into.key];
             into.expires = ObjectState.NEVER;
-            // Rows that are alike would take hardly any bytes.
-            into.epoch = HashCommon.murmurHash3(1L + into.key);
+            into.epoch = alike ? 0 : HashCommon.murmurHash3(1L + into.key);
             into.seq = HashCommon.murmurHash3(into.epoch);
             into.speedMicros = (int) into.seq;
             into.headingE7 = (int) into.epoch;

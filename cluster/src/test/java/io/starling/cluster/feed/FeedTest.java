@@ -54,6 +54,7 @@ class FeedTest {
     private boolean loads = true;
     private int largestMessage;
     private long sentBytes;
+    private long changesBytes;
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("seeds", 12));
@@ -258,6 +259,23 @@ class FeedTest {
     }
 
     @Test
+    void aHostThatLostItsRegionsIsSentNoChangesAsOldAsThose() {
+        startWithOneSource(6_400);
+        onHost(() -> reader.lose(lastId));
+        regions.remove(lastId);
+        cutFor(2);
+        putCars(6_400);
+        cutFor(200);
+        changesBytes = 0;
+
+        onHost(this::replaceRegion);
+        cutFor(20);
+
+        assertThat(changesBytes).isZero();
+        assertThat(regions.get(lastId).ready).isTrue();
+    }
+
+    @Test
     void aHostThatLacksOneShardLoadsOnlyThat() {
         startWithOneSource(6_400);
         putCars(6_400);
@@ -454,6 +472,7 @@ class FeedTest {
 
         assertThat(announced).isEqualTo(snapshot);
         assertThat(regions.get(lastId).rows).hasSize(10_000);
+        assertThat(changesBytes).isLessThan(1 << 20);
         assertThat(largestMessage).isLessThan(2 << 20);
     }
 
@@ -569,6 +588,7 @@ class FeedTest {
         world.network().tap((from, to, message) -> {
             largestMessage = Math.max(largestMessage, message.getSerializedSize());
             sentBytes += message.getSerializedSize();
+            changesBytes += message.getFeed().getData().getChanges().size();
             return message;
         });
         onHost(() -> reader.onView(view()));

@@ -32,7 +32,7 @@ final class FeedTrials {
     }
 
     private static void trial(String name, long seed, int millis, Consumer<FeedMesh> trouble) {
-        var mesh = new FeedMesh(seed, SLOTS);
+        var mesh = new FeedMesh(seed, SLOTS, false);
         mesh.cap(1.25);
         mesh.run(1_000);
         long bytes = mesh.sentBytes();

@@ -8,12 +8,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feeds take 80% of the links. To catch up on a whole fleet with the rest takes a host 3.2 s at best. */
 class ShortLinksTest {
     private static final double USUAL_CAP = 1.25;
 
-    private final FeedMesh mesh = new FeedMesh(1, 8_000);
+    private FeedMesh mesh = new FeedMesh(1, 8_000, false);
 
     ShortLinksTest() {
         mesh.cap(USUAL_CAP);
@@ -66,5 +67,28 @@ class ShortLinksTest {
         assertThat(mesh.world.network().bytes(Traffic.REPAIR).get("contents") == before)
                 .isEqualTo(awaited);
         assertThat(lags).allMatch(lag -> awaited || lag < 200);
+    }
+
+    /** Rows that are alike need only 5 Mbit/s. One seed alone may pass by luck. */
+    @Test
+    @ExpectedToFail(
+            value = "under 10 Mbit/s the links' least windows hold hundreds of milliseconds",
+            withExceptions = AssertionError.class)
+    void allThatHoldsOnVeryNarrowLinksToo() {
+        for (Runnable scenario : List.<Runnable>of(
+                this::aSqueezeOfAllLinksEndsSoonAfterItsCause,
+                this::aPauseCostsFewerBytesThanKeepingUpAndMakesNoOtherHostLate,
+                () -> aNewRegionLoadsAsRepairUnlessQueriesWaitForIt(true))) {
+            for (int seed = 1; seed <= 8; seed++) {
+                mesh = new FeedMesh(seed, 8_000, true);
+                mesh.cap(USUAL_CAP);
+                try {
+                    scenario.run();
+                } finally {
+                    mesh.cap(100);
+                    mesh.run(2_000); // Regions must become exact after a miss too, and a late host may be resting.
+                }
+            }
+        }
     }
 }

@@ -82,17 +82,22 @@ final class LostPartsTest {
 
     @Test
     void aPartThatItsHostEndedUnbeknownToTheGatewayIsPlacedAgain() {
+        List<Installs.Seen> again = new ArrayList<>();
         rig.world.network().tap((from, to, message) -> {
             if (Installs.in(message).isEmpty()) {
                 return message;
             }
-            rig.world.network().tap((anyFrom, anyTo, later) -> later);
+            rig.world.network().tap((anyFrom, anyTo, later) -> {
+                again.addAll(Installs.in(later));
+                return later;
+            });
             return Installs.rewritten(message, install -> install.once = true);
         });
         // Nobody ever comes here, so the result stays right meanwhile.
         subscriber.watch("desert", square(-Town.STEPS * Town.STEP_E7, -Town.STEPS * Town.STEP_E7, 1), true, 0);
         rig.world.runFor(millis(500));
 
+        assertThat(again).isNotEmpty();
         assertThat(rig.parts()).containsExactly(1, 0, 0, 0);
     }
 

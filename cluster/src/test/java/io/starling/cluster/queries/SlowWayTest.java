@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results on a way that is too narrow for them. The subscriber checks them against a full scan. */
 class SlowWayTest {
@@ -26,9 +27,21 @@ class SlowWayTest {
     @ParameterizedTest(name = "eager {0}")
     @ValueSource(booleans = {false, true})
     void aNarrowLinkMovesNoPartAndRepeatsNothing(boolean eager) {
+        assertThat(afterASqueeze(eager, OBJECTS / 10).allFresh()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "under 10 Mbit/s the links' own buffers hold seconds of results, which nothing can merge",
+            withExceptions = AssertionError.class)
+    void aVeryNarrowLinkRecoversAsSoon() {
+        assertThat(afterASqueeze(false, 0).allFresh()).isTrue();
+    }
+
+    private static CheckingSubscriber afterASqueeze(boolean eager, int withLongTags) {
         Rig rig = new Rig(1, OBJECTS).withTwins();
         CheckingSubscriber subscriber = watchBusyTown(rig, eager);
-        rig.town.lengthenTags(OBJECTS / 10); // Or the links' own buffers would hold seconds of results.
+        rig.town.lengthenTags(withLongTags);
         rig.world.runFor(millis(100));
         long before = rig.world.network().bytesTo(Rig.GATEWAY);
         rig.world.runFor(millis(1000));
@@ -36,13 +49,13 @@ class SlowWayTest {
         List<Installs.Seen> installs = tapInstalls(rig);
 
         rig.world.network().capacity(Rig.GATEWAY, 0.45 * neededMegabits);
-        rig.world.runFor(millis(5000));
+        rig.world.runFor(millis(6000));
         rig.world.network().capacity(Rig.GATEWAY, neededMegabits / 0.8);
         rig.world.runFor(millis(1000));
 
-        assertThat(subscriber.allFresh()).isTrue();
         assertThat(installs).isEmpty();
         assertThat(rig.world.network().bytes(Traffic.REPEAT)).isEmpty();
+        return subscriber;
     }
 
     @Test
