@@ -163,14 +163,18 @@ public final class RegionFeed {
         }
     }
 
-    /** A run that comes too late, or after one that was lost, is ordered again. */
+    /**
+     * A run that comes too late, or after one that was lost, is ordered again. One that overlaps those before it counts only as
+     * their sequel: their slots may have had later changes, and a gap that spoils them must spoil it too.
+     */
     void addContents(FeedRows run) {
         int shard = run.getShard();
         boolean first = !Masks.has(received.begun(), shard);
+        int firstLacked = received.nextSlot(shard);
         if (run.getSnapshot() >= floors[shard] && received.advance(shard, run.getFirstSlot(), run.getNextSlot())) {
 
             Piece piece = queue.add(Kind.CONTENTS, run.getSnapshot(), Masks.of(shard), Bytes.of(run.getRows()));
-            piece.firstSlot = run.getFirstSlot();
+            piece.firstSlot = firstLacked;
             piece.endSlot = run.getNextSlot();
             piece.share = run.getShare();
             contentsBytes += piece.size();
@@ -237,13 +241,10 @@ public final class RegionFeed {
     }
 
     private void beginContents(Piece run) {
-        int shard = Long.numberOfTrailingZeros(run.shards);
-        int firstLacked = applied.nextSlot(shard);
-        if (!applied.advance(shard, run.firstSlot, run.endSlot)) {
+        run.begun = true;
+        if (!applied.advance(Long.numberOfTrailingZeros(run.shards), run.firstSlot, run.endSlot)) {
             run.skipRows(); // A gap has spoilt the runs before it.
         }
-        run.firstSlot = firstLacked; // Earlier slots may have had later changes.
-        run.begun = true;
     }
 
     private void finish(Piece piece) {

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Contents of shard 0 that arrive after later changes have been applied. */
@@ -39,6 +40,18 @@ class RegionFeedTest implements RegionSink {
         assertThat(feed.received.nextSlot(0)).isZero();
     }
 
+    @Test
+    void aRunThatWaitsBetweenTwoGapsBringsNoObjectThatLeftInTheSecond() {
+        addContents(10, 1);
+        receiveContents(35, 2, 0, 1);
+        missChangesThrough(30);
+        missChangesThrough(40);
+        receiveContents(40, 2, 1);
+        load(40);
+
+        assertThat(slots).containsExactly(1);
+    }
+
     @Override
     public void put(ObjectState object) {
         slots.add(object.key / Shards.COUNT);
@@ -55,12 +68,17 @@ class RegionFeedTest implements RegionSink {
     }
 
     private void addContents(long snapshot, int endSlot) {
+        receiveContents(snapshot, endSlot, IntStream.range(0, endSlot).toArray());
+        load(snapshot);
+    }
+
+    private void receiveContents(long snapshot, int endSlot, int... presentSlots) {
         var object = new ObjectState();
         object.idBytes = new byte[1];
         object.idLength = 1;
         object.labels = ByteString.EMPTY;
         ByteString rows = piece(sorter -> {
-            for (int slot = 0; slot < endSlot; slot++) {
+            for (int slot : presentSlots) {
                 object.key = slot * Shards.COUNT;
                 sorter.putNamed(0, sorter.addNamed(object, snapshot, true));
             }
@@ -70,6 +88,10 @@ class RegionFeedTest implements RegionSink {
                 .setNextSlot(endSlot)
                 .setRows(rows)
                 .build());
+    }
+
+    private void missChangesThrough(long snapshot) {
+        feed.onGap(Masks.of(0), snapshot);
         load(snapshot);
     }
 
