@@ -77,6 +77,11 @@ final class FakeShards {
     /** All copies of the shard are replaced by images, in which its first object has gone. */
     void replace(int shard, long snapshot) {
         rows.remove(shard);
+        reopen(shard, snapshot);
+    }
+
+    /** The shard keeps its objects, and loses its history. */
+    void reopen(int shard, long snapshot) {
         watchers.forEach(watcher -> watcher.opened(shard, contentsOf(shard), snapshot));
     }
 

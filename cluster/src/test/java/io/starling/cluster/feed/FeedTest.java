@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
@@ -139,6 +140,48 @@ class FeedTest {
         world.network().heal();
         LEDGERS.forEach(ledger -> world.network().capacity(ledger, 1_000));
         cutFor(150);
+
+        assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    /** So sources merge different stretches, and one's contents may be far ahead of another's changes. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void regionsMatchTheLedgerWhileEachCopyLagsByItself(long seed) {
+        Map<String, LaggingCopy> copies = new TreeMap<>();
+        LEDGERS.forEach(ledger -> copies.put(ledger, new LaggingCopy(drawShards(seed))));
+        start(seed, ledger -> copies.get(ledger).shards);
+        shards = drawShards(seed);
+        changesPerCut = 1 + (int) (seed % 5);
+        for (int cut = 0; cut < 1_500; cut++) {
+            String ledger = LEDGERS.get(random.nextInt(LEDGERS.size()));
+            switch (random.nextInt(100)) {
+                case 0, 1, 2, 3, 4 -> onHost(() -> reader.onView(view()));
+                case 5, 6 -> onHost(this::replaceRegion);
+                case 7, 8 -> world.network().capacity(ledger, random.nextInt(3, 100));
+                case 9 -> world.network().lengthen(ledger, "host", World.millis(random.nextInt(200)));
+                case 10 -> world.network().hold(ledger, "host");
+                case 11 -> world.network().hold("host", ledger);
+                case 12 -> world.network().cut(ledger, "host");
+                case 13, 14, 15, 16, 17 -> mendLinks();
+                case 18, 19, 20 -> copies.get(ledger).forgetHistory(random.nextInt(2));
+                case 21, 22, 23, 24, 25 -> copies.get(ledger).stall(random.nextInt(50));
+                case 26 -> onHost(reader::shedRows);
+                case 27, 28 -> loads = random.nextInt(4) > 0;
+                default -> {}
+            }
+            cut();
+            copies.values().forEach(copy -> copy.follow(fed, changesPerCut));
+        }
+        loads = true;
+        mendLinks();
+        LEDGERS.forEach(ledger -> world.network().capacity(ledger, 1_000));
+        for (int cut = 0; cut < 300; cut++) {
+            cut();
+            copies.values().forEach(copy -> copy.follow(fed, changesPerCut));
+        }
+        world.runFor(World.millis(10));
 
         assertThat(regions.values()).isNotEmpty().allMatch(region -> region.ready);
         assertThat(announced).isEqualTo(snapshot);
@@ -625,7 +668,22 @@ class FeedTest {
         assertThat(regions.values()).singleElement().matches(region -> region.ready);
     }
 
+    /** Those of one seed go through the same changes. With an odd one, a shard takes many runs. */
+    private static FakeShards drawShards(long seed) {
+        var drawn = new FakeShards(new SplittableRandom(~seed));
+        drawn.changedShards = 2;
+        drawn.slots = seed % 2 == 0 ? 10 : 100;
+        drawn.changedSlots = drawn.slots;
+        drawn.labelsFiller = seed % 2 == 0 ? ByteString.EMPTY : FILLER;
+        drawn.cut(1, 2_000);
+        return drawn;
+    }
+
     private void start(long seed) {
+        start(seed, ledger -> shards);
+    }
+
+    private void start(long seed, Function<String, FakeShards> byLedger) {
         world = new World(seed);
         random = new SplittableRandom(seed);
         shards = new FakeShards(random);
@@ -633,7 +691,7 @@ class FeedTest {
             world.node(name).heapBytes(ledgerHeapBytes);
             world.node(name).boot().spawn(Address.LEDGER, env -> {
                 FeedPublisher publisher = new FeedPublisher(env);
-                shards.attach(publisher, 0);
+                byLedger.apply(name).attach(publisher, 0);
                 return new FeedActor(publisher);
             });
         }
