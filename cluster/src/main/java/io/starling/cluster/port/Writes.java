@@ -36,6 +36,7 @@ public final class Writes {
     private boolean restricted;
     private Copies copies = Copies.NONE;
     private Stamp stamp = Stamp.NONE;
+    private Turn turn = Turn.first();
     private boolean wantsTime;
     private long heldNanos;
 
@@ -130,6 +131,15 @@ public final class Writes {
     /** Whether its sender says that it is behind, or that it is not. */
     public boolean hasQueue() {
         return hasQueue;
+    }
+
+    public Writes inTurn(Turn place) {
+        turn = place;
+        return this;
+    }
+
+    public Turn turn() {
+        return turn;
     }
 
     public Writes withCopies(Copies possible) {

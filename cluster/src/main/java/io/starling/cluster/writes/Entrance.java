@@ -72,11 +72,16 @@ final class Entrance implements Piece.Listener {
         offered.add(count);
         Optional<String> outage = lease.refusal(now);
         Optional<String> refusal = outage.or(arrival::refusal);
+        Optional<String> behindFailure = request.turn().refusal();
         boolean givenUp = request.stamp().isGivenUp(ageNanos);
-        if (refusal.isEmpty() && !givenUp && admission.hasRoom(arrival.kind() == Arrival.Kind.LIVE)) {
-            letIn(request, new Request(arrival, readyNanos, sentNanos, now, newReply(request), reply));
+        if (refusal.isEmpty()
+                && behindFailure.isEmpty()
+                && !givenUp
+                && admission.hasRoom(arrival.kind() == Arrival.Kind.LIVE)) {
+            letIn(request, new Request(arrival, request.turn(), readyNanos, sentNanos, now, newReply(request), reply));
             return;
         }
+        request.turn().fail();
         refused.accept(count);
         if (arrival.isAwaited()) {
             // Other refusals may follow a pause of this node, after which even a new request seems as old as the pause.
@@ -86,7 +91,7 @@ final class Entrance implements Piece.Listener {
         reply.accept(EncodedReply.refusal(
                 request,
                 stampTime,
-                refusal.orElse(givenUp ? PAST_DEADLINE : OVERLOADED),
+                refusal.orElse(givenUp ? PAST_DEADLINE : behindFailure.orElse(OVERLOADED)),
                 outage.isPresent() ? UNAVAILABLE_RETRY_MS : Piece.RETRY_AFTER_MS));
     }
 

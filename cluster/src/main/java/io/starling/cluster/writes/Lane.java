@@ -7,6 +7,7 @@ import io.starling.api.flow.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A gateway's live writes, or its loads: those that wait for a batch, and the window of those that have gone. A batch keeps
@@ -56,8 +57,11 @@ final class Lane {
         List<Piece> pieces = new ArrayList<>();
         for (int weight = 0, rows = 0; !waiting.isEmpty() && weight < ENOUGH_WEIGHT && rows < ENOUGH_ROWS; ) {
             Piece piece = waiting.removeFirst();
+            Optional<String> behindFailure = piece.request.turn.refusal();
             if (piece.request.hasFailed()) {
                 piece.followFailure();
+            } else if (behindFailure.isPresent()) {
+                piece.refuse(behindFailure.get());
             } else if (live && piece.request.arrival.earliestNanos() - floorNanos < 0) {
                 piece.refuse("The writes waited while this node was out of touch. Send them again.");
             } else {

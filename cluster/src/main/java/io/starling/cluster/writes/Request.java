@@ -2,12 +2,14 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Turn;
 import io.starling.model.Invariant;
 import java.util.function.Consumer;
 
 /** An admitted request. It has one reply, once each of its {@linkplain Piece pieces} has its outcomes. */
 final class Request {
     final Arrival arrival;
+    final Turn turn;
     final long admittedNanos;
 
     /** When it left its sender, if its stamp tells, and else when it was let in. */
@@ -24,12 +26,14 @@ final class Request {
 
     Request(
             Arrival arrival,
+            Turn turn,
             long readyNanos,
             long sentNanos,
             long nowNanos,
             EncodedReply outcomes,
             Consumer<ByteString> reply) {
         this.arrival = arrival;
+        this.turn = turn;
         this.readyNanos = readyNanos;
         this.sentNanos = sentNanos;
         this.admittedNanos = nowNanos;
@@ -54,7 +58,10 @@ final class Request {
 
     void onPieceAnswered(boolean byLedger) {
         Invariant.check(unanswered-- > 0, "A request of %d writes is answered twice", outcomes.count());
-        failed |= !byLedger;
+        if (!byLedger) {
+            failed = true;
+            turn.fail();
+        }
         replyIfAnswered();
     }
 

@@ -99,8 +99,10 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     public void write(Writes request, Arrival arrival, Consumer<ByteString> reply) {
         onArrival.accept(arrival);
         Optional<String> refusal = outage.or(() -> writeRefusal)
+                .or(request.turn()::refusal)
                 .or(() -> arrival.kind() == Arrival.Kind.DELAYED ? arrival.refusal() : Optional.empty());
         if (refusal.isPresent()) {
+            request.turn().fail();
             refusals.add(refusal.get());
             reply.accept(EncodedReply.refusal(request, this::stampTime, refusal.get(), 250));
             return;

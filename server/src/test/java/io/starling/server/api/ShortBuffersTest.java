@@ -53,18 +53,18 @@ class ShortBuffersTest {
         try (var stream = served.watch("")) {
             cluster.subscribers.take().hold(2 << 20);
 
-            String reply = served.post(
-                            "/v1/write",
-                            UPDATE + " ".repeat(200_000) + "\n" + UPDATE,
-                            "Starling-May-Repeat",
-                            String.valueOf(mayRepeat))
+            String body = UPDATE + " ".repeat(200_000) + "\n" + UPDATE;
+            String reply = served.post("/v1/write", body, "Starling-May-Repeat", String.valueOf(mayRepeat))
                     .body();
 
             assertThat(reply.lines().toList())
                     .satisfiesExactly(
                             first -> assertThat(first)
                                     .contains("\"car\"", mayRepeat ? "unknown" : "refused", "retryAfterMs", "limit"),
-                            second -> assertThat(second).contains("applied"));
+                            second -> assertThat(second).contains(mayRepeat ? "unknown" : "refused", "Earlier writes"));
+            String chunked = "POST /v1/write HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n"
+                    + "Starling-May-Repeat: false\r\n\r\n%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
+            assertThat(served.raw(chunked)).containsSubsequence("refused", "limit", "applied");
             assertThat(stream.id).isNotEmpty();
         }
     }

@@ -9,6 +9,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.Stamp;
+import io.starling.cluster.port.Turn;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.model.Limits;
@@ -84,6 +85,9 @@ final class WriteBody implements Body, Lines.Taker {
     private final Copies copies;
     private final Stamp stamp;
 
+    /** A body without a length or a stamp may never end, so it must go on after a failure. */
+    private final boolean endless;
+
     /** Those whose lines have not been written. */
     private final ArrayDeque<Batch> kept = new ArrayDeque<>(2);
 
@@ -93,6 +97,7 @@ final class WriteBody implements Body, Lines.Taker {
     private @Nullable Batch filling;
     private @Nullable Spool spool;
     private Arrival arriving;
+    private Turn turn = Turn.first();
     private int keptLines;
     private long takenLines;
     private long badLines;
@@ -113,6 +118,7 @@ final class WriteBody implements Body, Lines.Taker {
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
+        endless = !held && stamp.equals(Stamp.NONE);
         if (!held && exchange.request.headers().contains(HALF_DUPLEX)) {
             held = true;
             awaitTrickle();
@@ -178,6 +184,10 @@ final class WriteBody implements Body, Lines.Taker {
             long lateNanos = writes.nanos() - MOST_WAIT_BEHIND_BAD_NANOS;
             arriving = exchange.passOver(lateNanos) ? new Arrival(lateNanos, Arrival.Kind.OBSTRUCTED) : arriving;
         }
+        if (line instanceof Line.Bad bad && bad.noRoom()) {
+            submit();
+            takeTurn().fail();
+        }
         lines().add(
                         line instanceof Line.Bad bad
                                 ? bad
@@ -198,6 +208,11 @@ final class WriteBody implements Body, Lines.Taker {
         return filling.lines;
     }
 
+    private Turn takeTurn() {
+        turn = endless ? Turn.first() : turn.next();
+        return turn;
+    }
+
     private void submit() {
         Batch batch = filling;
         if (batch == null) {
@@ -210,7 +225,10 @@ final class WriteBody implements Body, Lines.Taker {
         Window.Ticket ticket = window.take(batch.lines.size(), writes.nanos());
         ByteBuilder request = REQUEST.get();
         writes.write(
-                new Writes(request.array(), request.size()).withCopies(copies).stamped(stamp),
+                new Writes(request.array(), request.size())
+                        .withCopies(copies)
+                        .stamped(stamp)
+                        .inTurn(takeTurn()),
                 batch.oldest,
                 encoded -> {
                     WriteReply reply = Encodings.parse(WriteReply.parser(), encoded);
