@@ -129,13 +129,12 @@ export class Nodes {
   }
 
   async #exchange(visit: Visit, path: string, body: string | undefined, attempt: Attempt): Promise<Reply> {
-    const stamp = path.startsWith('/v1/write')
-      ? { 'starling-dialed': visit.address.dialed, ...this.route.clock.stamp(attempt.validMs) }
-      : {};
+    const stamp = path.startsWith('/v1/write') ? this.route.clock.stamp(attempt.validMs) : {};
+    const headers = { ...this.route.headers, 'starling-dialed': visit.address.dialed, ...stamp };
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), attempt.silenceMs);
     try {
-      return await visit.exchange(path, { ...this.route.headers, ...stamp }, body, abort.signal, () => timer.refresh());
+      return await visit.exchange(path, headers, body, abort.signal, () => timer.refresh());
     } catch (failure) {
       this.leave(visit);
       throw failure;

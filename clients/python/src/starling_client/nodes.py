@@ -113,9 +113,9 @@ class Nodes:
     async def _exchange(self, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
         visit = attempt.visit = await self.route.visit()
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
-        headers = identity.headers
+        headers = identity.headers | {"Starling-Dialed": address.dialed}
         if path.startswith("/v1/write"):
-            headers |= {"Starling-Dialed": address.dialed} | self.route.clock.stamp(attempt.valid_seconds)
+            headers |= self.route.clock.stamp(attempt.valid_seconds)
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(

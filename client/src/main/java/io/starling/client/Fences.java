@@ -113,7 +113,8 @@ public final class Fences {
 
     /** Has the cluster keep a reader's place, and show in its status how far behind that is. */
     public CompletableFuture<FenceResult> save(Forwarder forwarder) {
-        return calls.call(StarlingGrpc.getSaveForwarderMethod(), forwarder, parts -> parts.get(0));
+        return calls.change(StarlingGrpc.getSaveForwarderMethod(), forwarder)
+                .thenApply(last -> doubted(last.reply(), last.wasRepeated()));
     }
 
     public CompletableFuture<List<Forwarder>> forwarders() {
@@ -123,26 +124,31 @@ public final class Fences {
                 parts -> parts.get(0).getForwardersList());
     }
 
+    private static FenceResult doubted(FenceResult last, boolean anotherMayApply) {
+        return anotherMayApply && last.getOutcome() == Outcome.REFUSED
+                ? last.toBuilder().setOutcome(Outcome.UNKNOWN).build()
+                : last;
+    }
+
     /** Gives whether all have a final outcome. */
     private CompletableFuture<Boolean> settle(
             List<FenceOp> ops, List<Integer> places, FenceResult[] results, long untilNanos) {
         var request =
                 FenceOps.newBuilder().addAllOps(places.stream().map(ops::get).toList());
-        return calls.call(StarlingGrpc.getChangeFencesMethod(), request.build(), parts -> parts.get(0))
-                .thenCompose(reply -> {
+        return calls.change(StarlingGrpc.getChangeFencesMethod(), request.build())
+                .thenCompose(last -> {
                     List<Integer> again = new ArrayList<>();
                     long delayNanos = 0;
                     for (int i = 0; i < places.size(); i++) {
-                        FenceResult result = reply.getResults(i);
+                        FenceResult result = last.reply().getResults(i);
                         if (result.getOutcome() == Outcome.REFUSED || result.getOutcome() == Outcome.UNKNOWN) {
                             again.add(places.get(i));
                             delayNanos = Math.max(delayNanos, Math.max(100, result.getRetryAfterMs()) * Loop.MILLI);
-                            // The call may have gone to a silent gateway first.
-                            result = result.toBuilder()
-                                    .setOutcome(Outcome.UNKNOWN)
-                                    .build();
                         }
-                        results[places.get(i)] = result;
+                        FenceResult earlier = results[places.get(i)];
+                        results[places.get(i)] = doubted(
+                                result,
+                                last.wasRepeated() || (earlier != null && earlier.getOutcome() == Outcome.UNKNOWN));
                     }
                     if (again.isEmpty() || loop.now() + delayNanos > untilNanos) {
                         return CompletableFuture.completedFuture(again.isEmpty());

@@ -18,6 +18,8 @@ import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
+import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.FenceResults;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
@@ -81,6 +83,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     volatile UnaryOperator<Answered.Builder> onQuestion =
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
+    volatile Consumer<StreamObserver<FenceResults>> onFences = replies -> {};
     volatile BiConsumer<VouchRequest, StreamObserver<VouchReply>> onVouch = (request, replies) -> {};
 
     /** Each answers one question that waits. */
@@ -156,6 +159,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
         } else {
             answer.run();
         }
+    }
+
+    @Override
+    public void changeFences(FenceOps request, StreamObserver<FenceResults> replies) {
+        onFences.accept(replies);
     }
 
     @Override

@@ -6,9 +6,11 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.starling.api.CallHeaders;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Query;
 import io.starling.client.StarlingException;
+import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
@@ -20,9 +22,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,13 +89,28 @@ public final class Calls {
     /** Any thread may call. The parts of the first whole answer are assembled on the options' executor. */
     public <Q, A, R> CompletableFuture<R> call(
             MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
-        return submit(new Call<>(sender(method, request, loop::headers), Kind.USUAL, assemble));
+        return submit(new Call<>(sender(method, request, gateway -> loop.headers()), Kind.USUAL, assemble));
+    }
+
+    /** A reply, and whether the request was sent more than once. Another attempt may then have applied. */
+    public record Replied<A>(A reply, boolean wasRepeated) {}
+
+    /** The same for a call that changes something, and has one reply. */
+    public <Q, A> CompletableFuture<Replied<A>> change(MethodDescriptor<Q, A> method, Q request) {
+        var attempts = new AtomicInteger();
+        Sender<A> sender = sender(method, request, gateway -> {
+            attempts.incrementAndGet();
+            Metadata headers = loop.headers();
+            headers.put(WriteHeaders.DIALED, Addresses.dialed(gateway.address));
+            return headers;
+        });
+        return submit(new Call<>(sender, Kind.USUAL, parts -> new Replied<>(parts.get(0), attempts.get() > 1)));
     }
 
     /** The same for a call that makes sense while no cluster is known. Once one is, it goes only there. */
     public <Q, A, R> CompletableFuture<R> callEvenWithoutCluster(
             MethodDescriptor<Q, A> method, Q request, Function<List<A>, R> assemble) {
-        Supplier<Metadata> headers = () -> {
+        Function<Gateway, Metadata> headers = gateway -> {
             Metadata usual = loop.headers();
             if (directory.conflict() == null) {
                 usual.remove(CallHeaders.CLUSTER, Identity.UNSETTLED);
@@ -103,10 +120,10 @@ public final class Calls {
         return submit(new Call<>(sender(method, request, headers), Kind.NEEDS_NO_CLUSTER, assemble));
     }
 
-    private <Q, A> Sender<A> sender(MethodDescriptor<Q, A> method, Q request, Supplier<Metadata> headers) {
+    private <Q, A> Sender<A> sender(MethodDescriptor<Q, A> method, Q request, Function<Gateway, Metadata> headers) {
         return (gateway, timeoutNanos, listener) -> {
             var callOptions = CallOptions.DEFAULT.withDeadline(loop.deadlineAfter(timeoutNanos));
-            var call = gateway.call(method, callOptions, headers.get(), request, listener);
+            var call = gateway.call(method, callOptions, headers.apply(gateway), request, listener);
             call.request(Integer.MAX_VALUE);
             return () -> call.cancel("No longer needed", null);
         };

@@ -6,9 +6,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
@@ -339,5 +341,10 @@ public final class Exchange implements Budget.Holder {
         chunks.abandon();
         memory.close();
         over.complete(null);
+    }
+
+    /** Which of its writes a proxy may also have sent to another node. */
+    public Copies copies() {
+        return Repeats.possible(request.headers()::get, channel.localAddress());
     }
 }

@@ -6,9 +6,11 @@ import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     final Budget.Account memory;
     final Workers workers;
     private final ServerCall<?, ByteString> call;
+    private final Metadata headers;
     private final ArrayDeque<ByteString> waiting = new ArrayDeque<>();
     private volatile long waitingBytes;
     private volatile long waitingSince = Budget.NOT_WAITING;
@@ -47,6 +50,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
 
     Call(Start start) {
         call = start.call;
+        headers = start.headers;
         memory = start.budget.open(this);
         workers = start.workers;
         call.setOnReadyThreshold(TRANSPORT_BYTES);
@@ -66,6 +70,13 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
 
     final Connection connection() {
         return GrpcService.connectionOf(call);
+    }
+
+    /** Which of its writes a proxy may also have sent to another node. */
+    final Copies copies() {
+        return Repeats.possible(
+                name -> headers.get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)),
+                connection().localAddress());
     }
 
     final void requestNext() {

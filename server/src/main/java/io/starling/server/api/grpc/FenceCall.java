@@ -52,7 +52,9 @@ final class FenceCall<T> extends SingleCall<T> {
         }
         workers.execute(() -> fences.change(
                 request.getOpsList(),
-                results -> last(FenceResults.newBuilder().addAllResults(results).build())));
+                results -> last(FenceResults.newBuilder()
+                        .addAllResults(results.stream().map(copies()::allowFor).toList())
+                        .build())));
     }
 
     void list(ListFencesRequest request) {

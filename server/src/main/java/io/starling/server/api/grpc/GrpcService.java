@@ -140,7 +140,10 @@ public final class GrpcService {
                 unary(
                         StarlingGrpc.getSaveForwarderMethod(),
                         Role.WRITE,
-                        (request, call) -> ports.fences().save(request, result -> answer(call, result))),
+                        (request, call) -> ports.fences()
+                                .save(
+                                        request,
+                                        result -> answer(call, call.copies().allowFor(result)))),
                 unary(
                         StarlingGrpc.getListForwardersMethod(),
                         Role.READ,

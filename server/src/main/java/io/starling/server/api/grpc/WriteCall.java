@@ -14,7 +14,6 @@ import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
-import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
@@ -49,9 +48,7 @@ final class WriteCall extends RepliedCall<Writes> {
         super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
-        copies = Repeats.possible(
-                name -> start.headers().get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)),
-                connection().localAddress());
+        copies = copies();
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
     }
 

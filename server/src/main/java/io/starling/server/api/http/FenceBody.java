@@ -3,6 +3,7 @@ package io.starling.server.api.http;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.FencePort;
 import io.starling.model.FenceRules;
 import io.starling.model.Limits;
@@ -119,13 +120,16 @@ final class FenceBody implements Body, Lines.Taker {
     }
 
     private void onResults(Iterator<FenceResult> results) throws IOException {
+        Copies copies = exchange.copies();
         for (Line line : batch) {
             if (line instanceof Line.Fencing good) {
-                FenceJson.result(FenceRules.name(good.op()), results.next(), replies);
+                FenceJson.result(FenceRules.name(good.op()), copies.allowFor(results.next()), replies);
             } else if (line instanceof Line.Bad bad) {
                 var result = FenceRules.invalid(bad.error()).toBuilder();
                 FenceJson.result(
-                        bad.query(), (bad.noRoom() ? result.setOutcome(Outcome.REFUSED) : result).build(), replies);
+                        bad.query(),
+                        copies.allowFor((bad.noRoom() ? result.setOutcome(Outcome.REFUSED) : result).build()),
+                        replies);
             }
             if (replies.size() >= LineOutput.PIECE_BYTES) {
                 if (spool == null) {

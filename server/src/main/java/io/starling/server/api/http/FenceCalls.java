@@ -133,7 +133,7 @@ final class FenceCalls {
                 exchange,
                 json -> fences.save(
                         FenceReader.forwarder(json),
-                        result -> exchange.run(
-                                () -> exchange.answer(output -> FenceJson.result(null, result, output.next()))))));
+                        result -> exchange.run(() -> exchange.answer(output ->
+                                FenceJson.result(null, exchange.copies().allowFor(result), output.next()))))));
     }
 }

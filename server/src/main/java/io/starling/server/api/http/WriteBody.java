@@ -20,7 +20,6 @@ import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Budget;
-import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
@@ -114,7 +113,7 @@ final class WriteBody implements Body, Lines.Taker {
         this.writes = writes;
         this.disk = disk;
         stamp = StampHeaders.read(exchange.request.headers());
-        copies = Repeats.possible(exchange.request.headers()::get, exchange.channel.localAddress());
+        copies = exchange.copies();
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
