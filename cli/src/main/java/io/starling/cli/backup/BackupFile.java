@@ -68,13 +68,6 @@ public final class BackupFile {
         return objects;
     }
 
-    void add(List<Fence> fences) throws IOException {
-        write(ExportPart.newBuilder()
-                .setSnapshot(snapshot)
-                .setFences(FenceList.newBuilder().addAllFences(fences).build().toByteString())
-                .build());
-    }
-
     static List<Fence> fences(ExportPart part) throws IOException {
         return FenceList.parseFrom(part.getFences()).getFencesList();
     }

@@ -2,7 +2,6 @@ package io.starling.cli.backup;
 
 import io.grpc.Status;
 import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.Fence;
 import io.starling.client.StarlingClient;
 import io.starling.client.StarlingException;
 import io.starling.model.BadInput;
@@ -13,9 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 
 /** Copies a cluster to a backup file. {@link Restore} is the way back. */
@@ -50,22 +47,6 @@ public final class Backups {
         }
     }
 
-    private static void addFences(StarlingClient client, BackupFile backup) throws IOException {
-        try {
-            for (List<Fence> page = client.fences().list("").join(); !page.isEmpty(); ) {
-                backup.add(page);
-                page = client.fences().list(page.get(page.size() - 1).getName()).join();
-            }
-        } catch (CompletionException failure) {
-            if (!(failure.getCause() instanceof StarlingException cause)) {
-                throw failure;
-            } else if (cause.code()
-                    != Status.Code.UNIMPLEMENTED) { // A cluster that is about to be upgraded has no fences.
-                throw cause;
-            }
-        }
-    }
-
     private static BackupFile.Summary saveOnce(StarlingClient client, Path file, Path folder, Consumer<String> progress)
             throws IOException, InterruptedException {
         Path partial = Files.createTempFile(folder, "starling-backup-", ".partial");
@@ -76,7 +57,6 @@ public final class Backups {
             for (ExportPart part = export.next(); part != null; part = export.next()) {
                 progress.accept("Saved " + backup.add(part) + " objects");
             }
-            addFences(client, backup);
             BackupFile.Summary summary = backup.finish();
             channel.force(true);
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);

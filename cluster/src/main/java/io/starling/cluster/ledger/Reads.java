@@ -1,14 +1,17 @@
 package io.starling.cluster.ledger;
 
+import com.google.protobuf.MessageLite;
+import io.starling.api.v1.FenceList;
 import io.starling.api.v1.GetReply;
-import io.starling.api.v1.StoredObject;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.ledger.catalog.CatalogImage;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
 import io.starling.cluster.wire.ExportSlice;
+import io.starling.cluster.wire.ExportSlice.Stage;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
 import io.starling.cluster.wire.LookupResult;
@@ -16,8 +19,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers lookups, exports and queries by id. They read committed state only, so any copy that is far enough may answer. */
 final class Reads {
@@ -45,6 +51,9 @@ final class Reads {
         final ExportAsk hold;
         /** Several threads may add to it at once, each for its own shards. */
         final Map<Integer, TableImage> images = new ConcurrentSkipListMap<>();
+
+        /** Taken with the image of shard 0. */
+        volatile @Nullable CatalogImage fences;
 
         long askedNanos;
 
@@ -88,6 +97,7 @@ final class Reads {
                 export.ended = true;
                 export.images.values().forEach(TableImage::close);
                 export.images.clear();
+                export.fences = null;
             }
         }
     }
@@ -110,6 +120,9 @@ final class Reads {
             long wanted = export.hold.getSnapshot();
             if (copy.table.snapshot() <= wanted && wanted <= snapshot && export.awaits(copy.shard)) {
                 export.images.put(copy.shard, copy.table.image());
+                if (copy.shard == 0) {
+                    export.fences = copy.table.fences.definitions();
+                }
             }
         }
     }
@@ -170,27 +183,44 @@ final class Reads {
     private void fetch(ExportAsk ask, ExportResult.Builder result) {
         Export export = exports.get(ask.getToken());
         TableImage image = export == null || ask.getShardsCount() != 1 ? null : export.images.get(ask.getShards(0));
-        if (image == null || ask.getSlot() < 0) {
+        if (export == null || image == null || ask.getSlot() < 0) {
             result.setFailure("it no longer holds the export's snapshot");
             return;
         }
         var slice = ExportSlice.newBuilder()
                 .setShard(ask.getShards(0))
                 .setSlot(ask.getSlot())
-                .setKeys(ask.getKeys());
-        int end = ask.getKeys() ? image.keyRuns() : image.slots();
-        int slot = ask.getSlot();
-        for (int bytes = 0;
-                slot < end && slice.getObjectsCount() < SLICE_OBJECTS && bytes < Mail.ENOUGH_BYTES;
-                slot++) {
-            List<StoredObject> found = ask.getKeys()
-                    ? image.keys(slot, ask.getSnapshot())
-                    : image.stored(slot, ask.getSnapshot()).stream().toList();
-            slice.addAllObjects(found);
+                .setStage(ask.getStage());
+        long snapshot = ask.getSnapshot();
+        if (ask.getStage() == Stage.FENCES) {
+            CatalogImage fences = Objects.requireNonNull(export.fences);
+            var found = take(
+                    slice, fences.slots(), slot -> fences.fence(slot).stream().toList());
+            slice.setFences(FenceList.newBuilder().addAllFences(found).build().toByteString());
+        } else if (ask.getStage() == Stage.KEYS) {
+            slice.addAllObjects(take(slice, image.keyRuns(), slot -> image.keys(slot, snapshot)));
+        } else {
+            slice.addAllObjects(take(
+                    slice,
+                    image.slots(),
+                    slot -> image.stored(slot, snapshot).stream().toList()));
+        }
+        result.setSlice(slice);
+    }
+
+    /** Returns what fills the slice, and notes in it where the next begins. */
+    private static <T extends MessageLite> List<T> take(
+            ExportSlice.Builder slice, int end, IntFunction<List<T>> inSlot) {
+        List<T> taken = new ArrayList<>();
+        int slot = slice.getSlot();
+        for (int bytes = 0; slot < end && taken.size() < SLICE_OBJECTS && bytes < Mail.ENOUGH_BYTES; slot++) {
+            List<T> found = inSlot.apply(slot);
+            taken.addAll(found);
             // An empty slot counts a little too, so that a long run of them does not hold up the ledger.
             bytes += EMPTY_SLOT_BYTES
-                    + found.stream().mapToInt(StoredObject::getSerializedSize).sum();
+                    + found.stream().mapToInt(MessageLite::getSerializedSize).sum();
         }
-        result.setSlice(slice.setNextSlot(slot < end ? slot : 0));
+        slice.setNextSlot(slot < end ? slot : 0);
+        return taken;
     }
 }

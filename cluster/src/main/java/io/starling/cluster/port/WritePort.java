@@ -54,7 +54,7 @@ public interface WritePort {
 
     /** An export that is read part by part. */
     interface Export {
-        /** Asks for the next part. One without objects is the last. */
+        /** Asks for the next part. One without objects, keys or fences is the last. */
         void next(Reply<ExportPart> reply);
 
         void close();

@@ -12,6 +12,7 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
 import io.starling.cluster.wire.ExportSlice;
+import io.starling.cluster.wire.ExportSlice.Stage;
 import io.starling.cluster.wire.LedgerMessage;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One export. Tables keep no old versions, so it names a snapshot a little ahead, at which one copy of each shard sets its table aside. Then it reads those copies slice by slice: first every shard's objects, then the keys of marks.
+ * One export. Tables keep no old versions, so it names a snapshot a little ahead, at which one copy of each shard sets its table aside. Then it reads those copies slice by slice: first every shard's objects, then the keys of marks, then the fences.
  */
 final class Exporter {
     private static final long FIRST_LEAD_MICROS = TimeUnit.MILLISECONDS.toMicros(200);
@@ -50,7 +51,7 @@ final class Exporter {
     private long snapshot;
 
     private long clockGapMicros;
-    private boolean atKeys;
+    private Stage stage = Stage.OBJECTS;
     private int shard;
     private int slot;
     private long holdNanos;
@@ -165,27 +166,27 @@ final class Exporter {
     }
 
     private void onSlice(ExportSlice slice) {
-        if (reader == null || slice.getKeys() != atKeys || slice.getShard() != shard || slice.getSlot() != slot) {
+        if (reader == null || slice.getStage() != stage || slice.getShard() != shard || slice.getSlot() != slot) {
             return;
         }
         activeNanos = env.nanos();
         slot = slice.getNextSlot();
-        if (slot == 0 && ++shard == Shards.COUNT) {
-            if (atKeys) {
-                tell(ExportAsk.Action.RELEASE);
-            } else {
-                atKeys = true;
-                shard = 0;
-            }
+        if (slot == 0 && stage == Stage.FENCES) {
+            shard = Shards.COUNT;
+            tell(ExportAsk.Action.RELEASE);
+        } else if (slot == 0 && ++shard == Shards.COUNT) {
+            stage = stage == Stage.OBJECTS ? Stage.KEYS : Stage.FENCES;
+            shard = 0;
         }
-        if (slice.getObjectsCount() == 0) {
+        if (slice.getObjectsCount() == 0 && slice.getFences().isEmpty()) {
             serve();
             return;
         }
         Reply<ExportPart> reply = reader;
         reader = null;
         List<StoredObject> found = slice.getObjectsList();
-        reply.done((slice.getKeys() ? part().addAllKeys(found) : part().addAllObjects(found)).build());
+        ExportPart.Builder part = part().setFences(slice.getFences());
+        reply.done((slice.getStage() == Stage.KEYS ? part.addAllKeys(found) : part.addAllObjects(found)).build());
     }
 
     /** Answers the reader, or asks for what it waits for. */
@@ -208,7 +209,7 @@ final class Exporter {
                             ask(ExportAsk.Action.FETCH)
                                     .addShards(shard)
                                     .setSlot(slot)
-                                    .setKeys(atKeys));
+                                    .setStage(stage));
                     fetchNumber = lastNumber;
                 }
             });

@@ -51,7 +51,7 @@ class ExportRepeatsTest {
 
     private static String name(Envelope message) {
         ExportSlice slice = message.getLedger().getExportResult().getSlice();
-        return slice.getShard() + "/" + slice.getSlot() + "/" + slice.getKeys();
+        return slice.getShard() + "/" + slice.getSlot() + "/" + slice.getStage();
     }
 
     /** Keeps an export's results in order. Each slice takes as long as a full one does at 30 Mbit/s. */

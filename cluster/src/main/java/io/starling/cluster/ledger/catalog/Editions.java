@@ -160,6 +160,11 @@ public final class Editions {
         return all.stream().filter(Objects::nonNull).toList();
     }
 
+    /** Takes a count that is not below the floor. */
+    public CatalogImage imageAt(long count) {
+        return new CatalogImage(all, count);
+    }
+
     private void dropPrevious(Edition edition) {
         if (edition.previous != null) {
             drop(edition.previous);

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
 import io.starling.cluster.ledger.catalog.Catalog;
+import io.starling.cluster.ledger.catalog.CatalogImage;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
@@ -196,6 +197,11 @@ public final class TableFences {
     /** The fence of this name at the table's step. */
     public @Nullable Edition named(String name) {
         return catalog.named(name, judge.seen);
+    }
+
+    /** All fences at the table's step. */
+    public CatalogImage definitions() {
+        return judge.editions.imageAt(judge.seen);
     }
 
     /** Whether all who are inside the fence have entered, and all others have left. */

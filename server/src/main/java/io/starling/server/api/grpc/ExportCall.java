@@ -42,7 +42,8 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     private void sendPart(ExportPart part) {
         send(part);
-        if (part.getObjectsCount() + part.getKeysCount() == 0) {
+        if (part.getObjectsCount() + part.getKeysCount() == 0
+                && part.getFences().isEmpty()) {
             finish();
         } else {
             wantsPart.set(true);
