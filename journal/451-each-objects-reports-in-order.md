@@ -1,0 +1,32 @@
+# Each object's reports in order
+
+## The problem
+
+Versions make the final state right in any order. But a superseded report makes no fence event, so a report that is overtaken now costs an event. Reading the code showed three ways to that.
+
+## Calls that overlap in Python and TypeScript
+
+| Option | Result |
+|---|---|
+| A call waits for the whole calls that hold its objects, and inherits their failures | Tried, and not kept. A thousand calls take a thousand round trips, and one failure passes from call to call for as long as they overlap. |
+| A queue for each object. What has waited goes in one request. | Kept. In the tests, a thousand calls take two requests and the first one's retries. A claim waits only for its own object, also during a load. |
+
+Tests that overlapped writes to one id in order to open many connections now use many ids.
+
+## The batches of an HTTP body
+
+A body is cut into batches, and each failed by itself. So a later report could apply while an earlier one was refused.
+
+| Option | Result |
+|---|---|
+| One report for each object in a request | Not built. One vehicle's backlog would take a round trip for each report. |
+| Refuse only the later writes to the failed objects | Not built. A refusal does not read its writes, so that it stays cheap, and the set of ids would have no bound. |
+| Refuse the rest of the body, as is done with the pieces of a request ([391](391-flow-control-of-writes.md)) | Kept (`Turn`). It costs larger retries. A chunked body without a stamp may never end, and so goes on. |
+
+The Java client and `ingest` needed no change. One batch holds an object through all its retries and gateways, a request's pieces fail from some piece on, and a job sends nothing after a write that it gave up.
+This was checked by reading and by `OrderTest`, and not on real processes under faults.
+
+## What the ledger refuses: open
+
+The ledger refuses single reports for memory, and a shard's part of a batch for a stale handle. Later batches of that request may be in the log by then, and the ledger does not know of requests.
+To tell it would change the format, so this is a known issue.
