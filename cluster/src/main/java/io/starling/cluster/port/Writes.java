@@ -39,6 +39,7 @@ public final class Writes {
     private Turn turn = Turn.first();
     private boolean wantsTime;
     private long heldNanos;
+    private long droppedNanos;
 
     /** Only a packed request has one. Its run lies in the range that follows. */
     private @Nullable Legend legend;
@@ -80,7 +81,10 @@ public final class Writes {
                 runEnd = field.end();
             } else if (field.number() == WriteRequest.HELD_MS_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
-                heldNanos = TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong((int) field.value()));
+                heldNanos = millisAsNanos(field);
+            } else if (field.number() == WriteRequest.DROPPED_MS_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                droppedNanos = millisAsNanos(field);
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
@@ -89,6 +93,10 @@ public final class Writes {
         if (legend != null) {
             countPacked();
         }
+    }
+
+    private static long millisAsNanos(Fields field) {
+        return TimeUnit.MILLISECONDS.toNanos(Integer.toUnsignedLong((int) field.value()));
     }
 
     private void countPacked() {
@@ -169,6 +177,11 @@ public final class Writes {
     /** How long its sender has held it back for want of credit, or the oldest write that it still holds if this has none. */
     public long heldNanos() {
         return heldNanos;
+    }
+
+    /** How long ago its sender began to give up writes that are still missing, or 0 if none is. */
+    public long droppedNanos() {
+        return droppedNanos;
     }
 
     public int count() {

@@ -2,6 +2,7 @@ package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
 import io.starling.cluster.cuts.Lease;
+import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Stamp;
@@ -64,6 +65,11 @@ final class Entrance implements Piece.Listener {
         long readyNanos = heldByCluster ? sentNanos - request.heldNanos() : sentNanos;
         if (readyNanos != sentNanos && arrival.isAwaited()) {
             missing.onHeldBack(readyNanos, now);
+        }
+        if (request.droppedNanos() > 0
+                && arrival.isAwaited()
+                && credit.wasSlowSince(sentNanos - request.droppedNanos() - Stamp.LATE_NANOS)) {
+            missing.onHeldBack(now - Debts.GRACE_NANOS, now);
         }
         if (count == 0) {
             reply.accept(newReply(request).finish());

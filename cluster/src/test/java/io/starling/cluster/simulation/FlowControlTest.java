@@ -43,6 +43,7 @@ class FlowControlTest {
     /** Unless it is 0, the writes are reports of so many cars, whose tags are as long as the ids were. */
     private int cars;
 
+    private boolean sendsTags = true;
     private long seq;
 
     FlowControlTest() {
@@ -74,9 +75,28 @@ class FlowControlTest {
         narrowAll(5);
         write(client, 2);
         write(client, 1);
-        assertCalm();
+        assertWritesFlow();
         assertThat(network.bytes(Traffic.REPEAT).getOrDefault("batches", 0L))
                 .isLessThan(network.bytes(Traffic.LIVE).getOrDefault("batches", 0L) / 10);
+        assertThat(staleCuts).as("without the removals that were refused").containsOnly(true);
+
+        write(client, 8);
+        write(client, 1);
+        assertCalm();
+    }
+
+    @Test
+    void resultsAreSoonFreshIfTheNextReportsMakeUpForThoseThatWereDropped() {
+        StarlingClient client = connect(Duration.ZERO);
+        cars = 5000;
+        narrowAll(NARROW_MBIT);
+        write(client, 5);
+        assertThat(outcomes).containsKey(Outcome.REFUSED);
+
+        narrowAll(5);
+        write(client, 2);
+        write(client, 1);
+        assertCalm();
     }
 
     @Test
@@ -109,6 +129,39 @@ class FlowControlTest {
     }
 
     @Test
+    void resultsStayStaleUntilTheTagsThatTheClientDroppedAreSentAgain() {
+        StarlingClient client = dropTagsInAnOverload();
+        sendsTags = false;
+        write(client, 4);
+        assertThat(staleCuts).containsOnly(true);
+
+        sendsTags = true;
+        write(client, 1);
+        write(client, 1);
+        assertCalm();
+    }
+
+    @Test
+    void orUntilTheTimeForARetryIsOver() {
+        dropTagsInAnOverload();
+        staleCuts.clear();
+        world.runFor(millis(9_500));
+        assertThat(staleCuts).containsOnly(true);
+        world.runFor(millis(2_000));
+        assertThat(staleCuts).endsWith(false);
+    }
+
+    private StarlingClient dropTagsInAnOverload() {
+        StarlingClient client = connect(Duration.ZERO);
+        cars = 5000;
+        narrowAll(NARROW_MBIT);
+        write(client, 4);
+        assertThat(outcomes).containsKey(Outcome.REFUSED);
+        narrowAll(100);
+        return client;
+    }
+
+    @Test
     void pongsWaitForWhatIsHeldBackBeforeThatMakesResultsStale() {
         StarlingClient client = connect(Duration.ZERO);
         narrowAll(3);
@@ -137,8 +190,12 @@ class FlowControlTest {
     }
 
     private void assertCalm() {
-        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED);
+        assertWritesFlow();
         assertThat(staleCuts).containsOnly(false);
+    }
+
+    private void assertWritesFlow() {
+        assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED);
         assertThat(longestNanos).isLessThan(millis(50));
         assertThat(anySealed).isFalse();
     }
@@ -171,8 +228,10 @@ class FlowControlTest {
                 String text = HexFormat.of().formatHex(id);
                 if (cars == 0) {
                     buffer.add(Writes.remove(text, 1).build());
-                } else {
+                } else if (sendsTags) {
                     buffer.update("car-" + ++seq % cars, seq, 13, 52).tags(List.of(text));
+                } else {
+                    buffer.update("car-" + ++seq % cars, seq, 13, 52);
                 }
             }
             long dueNanos = world.nanos();

@@ -132,6 +132,7 @@ final class WriteLinks {
     /** How long the newest request that was carried out took. */
     private long usualNanos;
 
+    private long droppedNanos;
     private long lastNumber;
     private int turn;
     private @Nullable Failure trouble;
@@ -161,11 +162,13 @@ final class WriteLinks {
         return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
-    /** Takes how long the oldest write has been held back, at each tick. */
-    void onHeld(long heldNanos) {
+    /** Takes how long the oldest write has been held back, and {@link DroppedWrites#ageNanos}, at each tick. */
+    void onMissing(long heldNanos, long droppedNanos) {
         long now = loop.now();
+        this.droppedNanos = droppedNanos;
+        boolean worthTelling = heldNanos >= HEARTBEAT_NANOS || droppedNanos > 0;
         for (WriteLink link : links) {
-            if (heldNanos >= HEARTBEAT_NANOS && !link.beating && now - link.toldHeldNanos >= HEARTBEAT_NANOS) {
+            if (worthTelling && !link.beating && now - link.toldHeldNanos >= HEARTBEAT_NANOS) {
                 link.toldHeldNanos = now;
                 link.beat(heldNanos, now);
             }
@@ -291,7 +294,8 @@ final class WriteLinks {
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(now);
             long deadline = sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI;
-            send(packing.encode(batch.head(newestNumber, sent, deadline), batch, packingRead));
+            var head = batch.head(newestNumber, sent, deadline).setDroppedMs(toMillis(droppedNanos));
+            send(packing.encode(head, batch, packingRead));
         }
 
         /** A request may have to wait for the uplink, by its own size or behind a large one. */
@@ -304,7 +308,10 @@ final class WriteLinks {
             expectReply(now);
             beating = true;
             beatNanos = now;
-            var heartbeat = WriteRequest.newBuilder().setSent(0).setHeldMs(toMillis(heldNanos));
+            var heartbeat = WriteRequest.newBuilder()
+                    .setSent(0)
+                    .setHeldMs(toMillis(heldNanos))
+                    .setDroppedMs(toMillis(droppedNanos));
             send(Slices.of(heartbeat.build().toByteArray()));
         }
 

@@ -38,9 +38,6 @@ public final class Writer implements WriteLinks.Listener {
     /** In overload, a write that is not to be retried waits so long for credit. */
     private static final long USUAL_WAIT_NANOS = 150 * Loop.MILLI;
 
-    /** Results are stale without a write that has been held back for so long. */
-    private static final long HELD_LONG_NANOS = 500 * Loop.MILLI;
-
     private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
 
     private final Loop loop;
@@ -65,6 +62,7 @@ public final class Writer implements WriteLinks.Listener {
     private Batch filling = new Batch(0);
 
     private final Overload overload = new Overload(USUAL_WAIT_NANOS);
+    private final DroppedWrites dropped;
 
     /** Since when a slow cluster has held writes back without a break, or never. */
     private long heldSinceNanos = Long.MAX_VALUE;
@@ -93,6 +91,7 @@ public final class Writer implements WriteLinks.Listener {
         this.stopsAtFailure = settings.stopsAtFailure;
         this.maxBytes = settings.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
+        this.dropped = new DroppedWrites(maxBytes, loop.now());
     }
 
     /** Connects now, and not at the first write. */
@@ -251,8 +250,7 @@ public final class Writer implements WriteLinks.Listener {
         boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
-        // Writes that are given up are missing as much as those that are held for long.
-        links.onHeld(overload.lasts(now) ? Math.max(heldNanos, HELD_LONG_NANOS) : heldNanos);
+        links.onMissing(heldNanos, dropped.ageNanos(now));
     }
 
     private void noteWait(long waitNanos, long now) {
@@ -336,6 +334,9 @@ public final class Writer implements WriteLinks.Listener {
                     }
                     default -> {
                         progressNanos = loop.now();
+                        if (outcome != Outcome.INVALID) {
+                            dropped.onSettled(run.submission, index, index + 1);
+                        }
                         settle(run.submission, index, outcome, reply.getSnapshots(position), detail);
                     }
                 }
@@ -349,6 +350,7 @@ public final class Writer implements WriteLinks.Listener {
         progressNanos = loop.now();
         for (Batch.Run run : batch.runs) {
             run.submission.results.setApplied(run.from, run.to, snapshot);
+            dropped.onSettled(run.submission, run.from, run.to);
             onSettled(run.submission, run.to - run.from);
         }
         conclude(batch, new Batch(0));
@@ -412,7 +414,7 @@ public final class Writer implements WriteLinks.Listener {
         WriteDetail cause = error(reason);
         batch.forEach((submission, index) -> {
             if (isOverdue(batch, batch.sinceNanos(submission), now)) {
-                settle(submission, index, Outcome.REFUSED, 0, cause);
+                drop(submission, index, cause);
             } else {
                 rest.add(submission, index);
             }
@@ -439,11 +441,19 @@ public final class Writer implements WriteLinks.Listener {
         WriteDetail cause = !stopsAtFailure && overload.lasts(now) ? error(OVERLOADED) : null;
         waiting.forEach((submission, index) -> {
             if (cause != null && isOverdue(waiting, submission.submittedNanos, now)) {
-                settle(submission, index, Outcome.REFUSED, 0, cause);
+                drop(submission, index, cause);
             } else {
                 admit(submission, index);
             }
         });
+    }
+
+    private void drop(Submission submission, int index, WriteDetail cause) {
+        long now = loop.now();
+        if (live && overload.lasts(now)) {
+            dropped.add(submission, index, now);
+        }
+        settle(submission, index, Outcome.REFUSED, 0, cause);
     }
 
     private void settle(
