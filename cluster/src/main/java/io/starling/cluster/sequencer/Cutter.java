@@ -194,9 +194,9 @@ final class Cutter {
             return;
         }
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
-        long snapshot = clock.plan(commit, nowNanos);
-        logs.plan(commit, snapshot, audit.debtors(), advice.getRoundNanos(), nowNanos);
-        downtime.plan(commit, snapshot);
+        long time = clock.plan(commit, nowNanos);
+        logs.plan(commit, time, audit.debtors(), advice.getRoundNanos(), nowNanos);
+        long snapshot = downtime.plan(commit, time);
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
                 "Cut %d at %d would follow %d and settle %d",

@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.Step;
@@ -10,8 +11,8 @@ import java.util.Iterator;
  * must not. The decision travels in the cut, so that all copies and every replay agree.
  *
  * <p>A cut shows that the cluster serves if it commits a write, or if nobody wants to write and nothing speaks against
- * it. Any other cut puts the time since then in doubt, and nothing ages meanwhile. That time counts after all if the cluster
- * serves again soon. If not, it is downtime, which lasts until the next write.
+ * it. At any other cut the time since then is in doubt, so snapshot time stands still. That time counts after all if the
+ * cluster serves again soon. If not, it is downtime, which lasts until the next write.
  */
 final class DowntimeJudge {
     /** Longer than a usual write takes, and than the time between the cuts of an idle cluster. */
@@ -24,16 +25,19 @@ final class DowntimeJudge {
     /** The last snapshot at which the cluster could not serve, or 0 if a write has applied since. */
     private long unable;
 
+    private long plannedAt;
+
     DowntimeJudge(ClusterState state, GatewayLogs logs) {
         this.state = state;
         this.logs = logs;
         unable = state.snapshot();
+        plannedAt = state.snapshot();
     }
 
-    /** Takes a commit whose logs are planned. */
-    void plan(Commit.Builder commit, long snapshot) {
+    /** Takes a commit whose logs are planned, and the snapshot that the clock gives. Returns the cut's snapshot. */
+    long plan(Commit.Builder commit, long snapshot) {
         long previous = state.snapshot();
-        if (snapshot - previous > BREAK_MICROS
+        if (snapshot - plannedAt > BREAK_MICROS
                 || snapshot - storedUntil(commit) > PATIENCE_MICROS
                 || !state.configuration().outage().isEmpty()
                 || !logs.anyOpen((log, beat) -> !beat.getCutOff())) {
@@ -41,15 +45,17 @@ final class DowntimeJudge {
         } else if (state.hasJustWritten()) {
             unable = 0;
         }
+        plannedAt = snapshot;
         boolean idle = snapshot - unable >= PATIENCE_MICROS
                 && !logs.anyOpen((log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
         boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
-        long unserved = previous == 0 ? 0 : snapshot - previous + state.commit().getDoubtedMicros();
+        long unserved = previous == 0 ? 0 : snapshot - previous;
         if (unserved > BREAK_MICROS || (wasDown && !idle)) {
             commit.setDownMicros(unserved);
-        } else if (!idle && !state.wouldWrite(commit)) {
-            commit.setDoubtedMicros(unserved);
+        } else if (unserved > 0 && !idle && !state.wouldWrite(commit)) {
+            return Snapshots.next(previous, previous);
         }
+        return snapshot;
     }
 
     /** A write needs two copies of every shard, and so does a step to count as stored. */

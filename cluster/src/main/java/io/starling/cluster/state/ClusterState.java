@@ -139,7 +139,6 @@ public final class ClusterState {
                 .setKept(next.getKept())
                 .setStored(next.getStored())
                 .setDownMicros(next.getDownMicros())
-                .setDoubtedMicros(next.getDoubtedMicros())
                 .setClockGapMicros(next.getClockGapMicros());
         for (WriterRecord writer : next.getWritersList()) {
             long before = lengthOf(writer.getId());

@@ -30,14 +30,19 @@ class RepairTest {
         node.heapBytes(32 << 20);
         cluster.writesPerRequest = 50;
         cluster.run(5000);
-        long imageBytes = imageBytes();
+        // Once it has caught up, others take over the copies that its heap is too small for, and those do need images.
+        cluster.tap = (from, to, message) -> {
+            assertThat(to.node().equals(victim) && message.getLedger().hasImageChunk())
+                    .as("it is sent an image")
+                    .isFalse();
+            return message;
+        };
 
         network.capacity(victim, 8);
         cluster.longestAckNanos = 0;
         cluster.boot(victim);
         cluster.awaitHealth();
 
-        assertThat(imageBytes()).isEqualTo(imageBytes);
         assertThat(cluster.longestAckNanos).isLessThan(World.millis(50));
         network.capacity(victim, 1000);
         cluster.finish();

@@ -7,6 +7,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
 import java.util.List;
@@ -56,11 +57,29 @@ class ClaimsInOutagesTest {
         assertThat(marks()).isEmpty();
     }
 
+    /** The wait turns out to be no outage, so no snapshot past the claim's end may have shown it. */
+    @Test
+    void aClaimEndsAtItsExpiresWhileASlowWriteIsAwaited() {
+        long expires = lookUp().getObject().getMarkExpiresOrThrow("claimed");
+        world.runFor(millis(TTL_MILLIS - 60));
+        assertThat(nodes.place("a", 2)).isEqualTo(Outcome.APPLIED);
+        world.network().tap((from, to, message) -> message.getLedger().hasBatches() ? null : message);
+        var request = WriteRequest.newBuilder().addWrites(claim("rival", false));
+        nodes.ports("a").writes().write(request.build(), reply -> {});
+
+        for (long end = world.nanos() + millis(200); world.nanos() < end; world.runFor(millis(10))) {
+            GetReply seen = lookUp();
+            assertThat(seen.getObject().getMarksCount()).isEqualTo(seen.getSnapshot() < expires ? 1 : 0);
+        }
+    }
+
     private List<String> marks() {
+        return lookUp().getObject().getMarksList();
+    }
+
+    private GetReply lookUp() {
         return nodes.<GetReply>ask(reply -> nodes.ports("b").writes().get("car", reply))
-                .orElseThrow()
-                .getObject()
-                .getMarksList();
+                .orElseThrow();
     }
 
     private static Write claim(String holder, boolean renew) {

@@ -84,7 +84,7 @@ public final class FenceOracle {
         snapshot = step.getSnapshot();
         gap = step.getClockGapMicros();
         down += step.getDownMicros();
-        served = snapshot - down - step.getDoubtedMicros();
+        served = snapshot - down;
         upSince = step.getDownMicros() > 0 ? snapshot : upSince;
         for (Tracked object : objects.values()) {
             fire(object);

@@ -19,8 +19,8 @@ final class StepTimes {
     }
 
     /**
-     * Every break in the cuts must count as downtime, and nothing may but a break in the writes. Time is in doubt only
-     * while no write applies, and for no longer than a break. No time that has aged a mark becomes downtime later.
+     * Every break in the cuts must count as downtime, and nothing may but a break in the writes.
+     * No time that has aged a mark becomes downtime later.
      */
     void judge() {
         long written = 0;
@@ -37,10 +37,7 @@ final class StepTimes {
             if (step.getWritersList().stream().anyMatch(run -> run.getThrough() > run.getAfter())) {
                 written = snapshot;
             }
-            long unserved = down + step.getDoubtedMicros();
-            boolean wrongDoubt = step.getDoubtedMicros() > Math.min(BREAK, snapshot - written)
-                    || (pause > 0 && unserved > 0 && unserved != pause + last.getDoubtedMicros());
-            if (tooLittle || tooMuch || wrongDoubt) {
+            if (tooLittle || tooMuch || (pause > 0 && down > 0 && down != pause)) {
                 throw new Violation(Promise.EXACT, "the downtime is wrong in " + step + " after " + last);
             }
             counted = down > 0 ? snapshot : counted;
@@ -76,13 +73,11 @@ final class StepTimes {
     /** When a wait ends that began at this snapshot, and would have ended then if the cluster had always served. */
     private long prolonged(long snapshot, long due) {
         long end = due;
-        boolean doubted = false;
         for (Step step : bySnapshot.tailMap(snapshot, false).values()) {
             end += step.getDownMicros();
-            if (step.getDoubtedMicros() == 0 && end <= step.getSnapshot()) {
-                return doubted ? step.getSnapshot() : end;
+            if (end <= step.getSnapshot()) {
+                return end;
             }
-            doubted = step.getDoubtedMicros() > 0;
         }
         return Math.max(end, bySnapshot.lastKey() + 1);
     }

@@ -79,11 +79,6 @@ final class ClusterClock {
         return write.toBuilder().setTtlSeconds((expiry - snapshot) / 1e6).build();
     }
 
-    /** A mark that expired by the returned time is gone at this snapshot. A later one may last while a write is awaited. */
-    long expiredBy(long snapshot) {
-        return Math.max(snapshot - LEAST_DOWN_MICROS, Objects.requireNonNullElse(written.floor(snapshot), 0L));
-    }
-
     /** What a reply at this snapshot says of an expiry, since it cannot know of later downtime. */
     long foreseen(long expiry, long snapshot) {
         return expiry

@@ -30,11 +30,9 @@ final class Fleet {
     }
 
     private final Findings findings;
-    private final ClusterClock clock;
     private final Map<String, Life> lives = new LinkedHashMap<>();
 
-    Fleet(Findings findings, ClusterClock clock) {
-        this.clock = clock;
+    Fleet(Findings findings) {
         this.findings = findings;
     }
 
@@ -62,7 +60,7 @@ final class Fleet {
         int least = 0;
         int most = 0;
         for (Life life : lives.values()) {
-            List<State> states = life.at(snapshot).possibleAt(clock.expiredBy(snapshot), snapshot);
+            List<State> states = life.at(snapshot).possibleAt(snapshot);
             least += states.stream().allMatch(state -> question.mustHold(life.id, state, snapshot)) ? 1 : 0;
             most += states.stream().anyMatch(state -> question.mayHold(life.id, state, snapshot)) ? 1 : 0;
         }
@@ -156,14 +154,11 @@ final class Fleet {
     }
 
     private boolean isExplained(Event event, Life life, Life.Span span, long snapshot, Predicate<State> fits) {
-        boolean known = fits.test(span.state.at(snapshot))
-                || span.state.at(clock.expiredBy(snapshot), snapshot).anyMatch(fits);
+        boolean known = fits.test(span.state.at(snapshot));
         if (span.doubts.isEmpty()) {
             return known;
         }
-        boolean doubted = span.doubts.stream()
-                .flatMap(state -> state.at(clock.expiredBy(snapshot), snapshot))
-                .anyMatch(fits);
+        boolean doubted = span.doubts.stream().map(state -> state.at(snapshot)).anyMatch(fits);
         if (known != doubted) {
             if (known) {
                 span.stillKnownAt = Math.max(span.stillKnownAt, snapshot);

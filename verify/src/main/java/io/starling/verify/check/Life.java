@@ -34,10 +34,11 @@ final class Life {
             this.state = state;
         }
 
-        List<State> possibleAt(long expiredBy, long snapshot) {
+        List<State> possibleAt(long snapshot) {
             List<State> possible = new ArrayList<>(doubts);
             possible.add(state);
-            return possible.stream().flatMap(one -> one.at(expiredBy, snapshot)).toList();
+            possible.replaceAll(one -> one.at(snapshot));
+            return possible;
         }
     }
 

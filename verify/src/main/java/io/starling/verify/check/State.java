@@ -9,8 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * What the cluster should hold of one object.
@@ -107,13 +105,6 @@ record State(
         var left = new HashMap<>(marks);
         left.values().removeIf(tenure -> tenure.expires <= snapshot);
         return new State(version, report, point, reported, dated, tags, left, ofTags);
-    }
-
-    /** What it may be at this snapshot, if only the marks that expired by an earlier time are sure to be gone. */
-    Stream<State> at(long expiredBy, long snapshot) {
-        LongStream unsure =
-                marks.values().stream().mapToLong(Tenure::expires).filter(end -> end > expiredBy && end <= snapshot);
-        return LongStream.concat(LongStream.of(expiredBy), unsure).mapToObj(this::at);
     }
 
     /** Each mark that has a holder, with that holder. */

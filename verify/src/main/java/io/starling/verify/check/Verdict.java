@@ -16,8 +16,8 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
     /** Has the history play its events twice, so that the answers need not stay in memory. */
     public static Verdict of(Consumer<Consumer<Event>> history, List<Fault> faults) {
         var findings = new Findings();
+        var fleet = new Fleet(findings);
         var times = new Times(findings);
-        var fleet = new Fleet(findings, times.clock);
         var evidence = new Evidence(findings, fleet, times);
         history.accept(evidence);
         if (!evidence.ended) {

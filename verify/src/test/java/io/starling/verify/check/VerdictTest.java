@@ -333,18 +333,17 @@ class VerdictTest {
                         WRONG_OUTCOME,
                         (s, bad) -> held(s).held(renew("1/0").setTtlSeconds(1e-6), 35, bad ? 36 : 40)),
                 new Case(
-                        "a claim outlives its time by more than the wait for a write",
+                        "a claim outlives its time while no write applies",
                         WRONG_MEMBER,
                         (s, bad) -> held(s).query(
                                         nearest(1),
-                                        bad ? 250_040 : 250_039,
+                                        bad ? 40 : 39,
                                         A.toBuilder().addMarks("claimed").build())),
                 new Case(
                         "an unknown renewal revives a claim",
                         WRONG_MEMBER,
                         (s, bad) -> held(s).absent("c", bad ? 40 : 39)
                                 .write(renew("1/0"), UNKNOWN, 0)
-                                .write(update("b", 2, 2), APPLIED, 45)
                                 .query(
                                         nearest(1),
                                         45,

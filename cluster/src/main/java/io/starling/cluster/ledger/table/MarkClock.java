@@ -7,30 +7,24 @@ import io.starling.model.ObjectState;
 /**
  * The time in which a table keeps the expiries of marks and the timers of fences: snapshot time less all downtime so far.
  * So an outage moves them all at once, and rewrites none. It never goes back.
- *
- * @param doubtedFrom the clock stands at this snapshot until the cluster is known to serve, or {@link ObjectState#NEVER}
  */
-record MarkClock(long downMicros, long doubtedFrom) {
-    static final MarkClock START = new MarkClock(0, ObjectState.NEVER);
+record MarkClock(long downMicros) {
+    static final MarkClock START = new MarkClock(0);
 
     static MarkClock of(ImageHead head) {
-        return new MarkClock(head.getDownMicros(), head.hasDoubtedFrom() ? head.getDoubtedFrom() : ObjectState.NEVER);
+        return new MarkClock(head.getDownMicros());
     }
 
     ImageHead.Builder addTo(ImageHead.Builder head) {
-        head.setDownMicros(downMicros);
-        return doubtedFrom == ObjectState.NEVER ? head : head.setDoubtedFrom(doubtedFrom);
+        return head.setDownMicros(downMicros);
     }
 
     MarkClock after(Step step) {
-        long from = step.getDoubtedMicros() == 0 ? ObjectState.NEVER : step.getSnapshot() - step.getDoubtedMicros();
-        return step.getDownMicros() == 0 && from == doubtedFrom
-                ? this
-                : new MarkClock(downMicros + step.getDownMicros(), from);
+        return step.getDownMicros() == 0 ? this : new MarkClock(downMicros + step.getDownMicros());
     }
 
     long timeAt(long snapshot) {
-        return snapshot == ObjectState.NEVER ? snapshot : Math.min(snapshot, doubtedFrom) - downMicros;
+        return snapshot == ObjectState.NEVER ? snapshot : snapshot - downMicros;
     }
 
     /** The snapshot at which this time comes, unless there is more downtime. */

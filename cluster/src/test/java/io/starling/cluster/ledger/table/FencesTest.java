@@ -73,8 +73,8 @@ class FencesTest {
         long start = table.rows.snapshot / 1000;
         write(table, "id:'a' seq:1 ttl_seconds:0.1" + INSIDE, "id:'b' seq:1 ttl_seconds:0.1" + INSIDE);
 
-        table.take(table.after(200_000).setDoubtedMicros(200_000).build(), List.of(), List.of());
-        table.take(table.after(60 * SECOND).setDownMicros(60 * SECOND + 200_000).build(), List.of(), List.of());
+        long outage = 60 * SECOND + 200_000;
+        table.take(table.after(outage).setDownMicros(outage).build(), List.of(), List.of());
         write(table, "id:'a' seq:2 ttl_seconds:0.1 fix_time:" + (start + 5000) + INSIDE, "id:'a' seq:3" + INSIDE);
 
         assertThat(table.events).hasSize(2);

@@ -66,7 +66,6 @@ class RandomFencesTest {
     private void run(long seed, int objects, int steps, int mostWrites, boolean timed) {
         var random = new SplittableRandom(seed);
         var inputs = new FenceInputs(random, timed);
-        long doubted = 0;
         for (int left = steps; left > 0 || steady.rows.table.fences.chores() > 0; left--) {
             List<FenceOp> ops = Stream.generate(() -> inputs.change("f" + random.nextInt(6), "all"))
                     .limit(left > 0 && random.nextInt(8) == 0 ? random.nextInt(1, 4) : 0)
@@ -78,12 +77,11 @@ class RandomFencesTest {
             long micros = random.nextLong(1, timed && random.nextBoolean() ? 200_000 : 5_000);
             Step.Builder next = steady.after(micros);
             if (random.nextInt(30) == 0) {
-                next.setDownMicros(doubted + micros);
+                next.setDownMicros(micros);
             } else if (ops.isEmpty() && writes.isEmpty() && random.nextInt(4) == 0) {
-                next.setDoubtedMicros(doubted + micros);
+                next.setSnapshot(next.getSnapshot() - micros + 1); // Time is in doubt.
             }
             Step step = next.build();
-            doubted = step.getDoubtedMicros();
 
             oracle.step(step);
             oracle.change(ops);
