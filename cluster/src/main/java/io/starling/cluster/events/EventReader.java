@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,8 +85,7 @@ final class EventReader extends Errand implements FencePort.Events {
     void onAnswer(String node, FenceMessage answer, long nowNanos) {
         fetcher.onAnswer(node, answer.getEventsResult(), nowNanos);
         queues.stream()
-                .filter(queue -> isLost(queue, nowNanos))
-                .mapToLong(queue -> Collections.min(queue.keptAfter.values()))
+                .flatMapToLong(queue -> endOfLoss(queue, nowNanos).stream())
                 .max()
                 .ifPresent(this::onKeptOnlyAfter);
     }
@@ -119,11 +119,19 @@ final class EventReader extends Errand implements FencePort.Events {
         return after == null && !fromNow && !begun;
     }
 
-    /** A reader with a place waits for a copy that is down, which may have its events. One without need not. */
-    private boolean isLost(ShardQueue queue, long nowNanos) {
-        return !queue.keptAfter.isEmpty()
-                && (queue.keptAfter.keySet().containsAll(reads.shardMap.copies(queue.shard))
-                        || (seeksOldest() && queue.keptAfter.size() > 1 && nowNanos - arrivedNanos > 4 * HEDGE_NANOS));
+    /** A reader waits for a silent copy that may have its events. One without a place need not, if others have deleted them. */
+    private OptionalLong endOfLoss(ShardQueue queue, long nowNanos) {
+        if (queue.keptAfter.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        long kept = Collections.min(queue.keptAfter.values());
+        if (queue.keptAfter.keySet().containsAll(reads.shardMap.copies(queue.shard))) {
+            return OptionalLong.of(kept);
+        }
+        boolean impatient = seeksOldest() && queue.keptAfter.size() > 1 && nowNanos - arrivedNanos > 4 * HEDGE_NANOS;
+        return impatient && queue.goneThrough > queue.through
+                ? OptionalLong.of(Math.min(kept, queue.goneThrough))
+                : OptionalLong.empty();
     }
 
     private void onKeptOnlyAfter(long snapshot) {

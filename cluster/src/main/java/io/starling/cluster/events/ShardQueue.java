@@ -29,6 +29,9 @@ final class ShardQueue {
     /** The copies that no longer have the next event, with the snapshot after which they have all. */
     final Map<String, Long> keptAfter = new TreeMap<>();
 
+    /** Up to where one of those has let events go for good. It may still be fetching later ones. */
+    long goneThrough;
+
     private final ArrayDeque<EventRun> runs = new ArrayDeque<>(2);
 
     ShardQueue(int shard, Position after) {
@@ -53,6 +56,7 @@ final class ShardQueue {
     boolean add(String node, ShardEvents answer) {
         if (answer.getKeptAfter() > through) {
             keptAfter.put(node, answer.getKeptAfter());
+            goneThrough = Math.max(goneThrough, answer.getGoneThrough());
             return false;
         }
         boolean further = answer.getThrough() > through || !answer.getEvents().isEmpty();

@@ -145,6 +145,7 @@ final class FenceService {
             if (due) {
                 server.read(
                         ask.getEventsAsk(),
+                        repair::goneThrough,
                         result -> send(to, FenceMessage.newBuilder().setEventsResult(result)));
             }
             return due;

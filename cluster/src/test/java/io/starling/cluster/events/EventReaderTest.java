@@ -53,6 +53,8 @@ class EventReaderTest {
     private final List<String> cursors = new ArrayList<>();
     private final List<String> endings = new ArrayList<>();
     private SplittableRandom random = new SplittableRandom(1);
+    private long goneThrough;
+    private long silenceOfCNanos;
     private long nanos;
     private long progress;
     private String frameCursor = "";
@@ -90,6 +92,33 @@ class EventReaderTest {
         endings.clear();
         all.removeIf(event -> event.getSnapshot() <= 3);
         follow("", Integer.MAX_VALUE);
+        assertThat(read).isEqualTo(all);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void aReaderWithoutACursorWaitsForEventsThatTwoCopiesHaveYetToFetch(long deleted) {
+        makeEvents();
+        all.removeIf(event -> event.getSnapshot() <= deleted);
+        goneThrough = deleted;
+        keptAfter.putAll(Map.of("a", 5L, "b", 5L, "c", deleted));
+        silenceOfCNanos = 1_000_000_000;
+
+        follow("", Integer.MAX_VALUE);
+
+        assertThat(read).isEqualTo(all);
+    }
+
+    @Test
+    void aReaderWithoutACursorDoesNotWaitForEventsThatWereDeleted() {
+        makeEvents();
+        all.removeIf(event -> event.getSnapshot() <= 3);
+        goneThrough = 5;
+        keptAfter.putAll(Map.of("a", 3L, "b", 4L));
+        silenceOfCNanos = Long.MAX_VALUE;
+
+        follow("", Integer.MAX_VALUE);
+
         assertThat(read).isEqualTo(all);
     }
 
@@ -150,7 +179,7 @@ class EventReaderTest {
             }
             if (!asks.isEmpty() && random.nextInt(8) == 0) {
                 Sent sent = asks.remove(random.nextInt(asks.size()));
-                if (random.nextInt(10) > 0) {
+                if (random.nextInt(10) > 0 && (nanos > silenceOfCNanos || !sent.node.equals("c"))) {
                     reads.onAnswer(sent.node, answer(sent));
                 } else if (random.nextBoolean()) {
                     reads.onLoss(new Address(sent.node, Address.LEDGER));
@@ -164,7 +193,7 @@ class EventReaderTest {
         for (EventsFrom from : sent.ask.getShardsList()) {
             var answer = result.addShardsBuilder().setFrom(from).setThrough(from.getAfter());
             if (keptAfter.getOrDefault(sent.node, 0L) > from.getAfter()) {
-                answer.setKeptAfter(keptAfter.getOrDefault(sent.node, 0L));
+                answer.setKeptAfter(keptAfter.getOrDefault(sent.node, 0L)).setGoneThrough(goneThrough);
                 continue;
             }
             List<FenceEvent> rest = all.stream()

@@ -121,6 +121,8 @@ class StoredEventsTest {
         cluster.run(5000);
         assertThat(cluster.world.node(node).disk(Address.LEDGER).list()).contains(LedgerFiles.checkpoint(shard));
         assertThat(vouches).isFalse();
+        assertThat(ask(node, shard, 0, 0).getKeptAfter()).isPositive();
+        assertThat(ask(node, shard, 0, 0).getGoneThrough()).isZero();
 
         lost = message -> false;
         cluster.run(2000);
@@ -192,6 +194,7 @@ class StoredEventsTest {
         for (String node : status.getShards(shard).getReplicasList()) {
             ShardEvents gap = ask(node, shard, 0, 0);
             assertThat(gap.getThrough()).isZero();
+            assertThat(gap.getGoneThrough()).isGreaterThanOrEqualTo(gap.getKeptAfter());
             assertThat(ask(node, shard, gap.getKeptAfter(), 0).getThrough()).isGreaterThan(gap.getKeptAfter());
         }
     }

@@ -8,6 +8,7 @@ import io.starling.cluster.wire.RecordsAsk;
 import io.starling.cluster.wire.RecordsChunk;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Reads events for gateways, and for peers that lack some. It never passes over a gap without saying so. */
@@ -23,7 +24,8 @@ public final class EventServer {
         this.copies = copies;
     }
 
-    public void read(EventsAsk ask, Consumer<EventsResult> reply) {
+    /** The supplier is as {@link EventRepair#goneThrough}. */
+    public void read(EventsAsk ask, LongSupplier goneThrough, Consumer<EventsResult> reply) {
         var result = EventsResult.newBuilder().setToken(ask.getToken());
         int[] open = {1};
         Runnable onPart = () -> {
@@ -38,7 +40,9 @@ public final class EventServer {
                 int mostBytes = Math.min(ask.getMostBytes(), MOST_ANSWER_BYTES) / ask.getShardsCount();
                 var reader = new ChannelReader(ask.getChannel(), from, mostBytes);
                 read(from.getShard(), copy, from.getAfter(), reader, keptAfter -> {
-                    result.addShards(reader.result(copy).setKeptAfter(keptAfter));
+                    result.addShards(reader.result(copy)
+                            .setKeptAfter(keptAfter)
+                            .setGoneThrough(keptAfter == 0 ? 0 : goneThrough.getAsLong()));
                     onPart.run();
                 });
             }
