@@ -200,8 +200,11 @@ public final class FenceOracle {
             Fence fence = fences.get(name);
             visit.outsideSince = visit.leave == null ? object.expires - object.downAtReport : visit.outsideSince;
             long end = visit.outsideSince + Math.round(fence.getLeaveAfterSeconds() * 1e6);
-            long lasted = (end <= served ? end + down : snapshot) - visit.snapshot;
-            if (fence.hasDwellSeconds() && !visit.dwelt && lasted >= Math.round(fence.getDwellSeconds() * 1e6)) {
+            long lasted = Math.min(snapshot, object.expires) - visit.snapshot;
+            if (fence.hasDwellSeconds()
+                    && visit.leave == null
+                    && !visit.dwelt
+                    && lasted >= Math.round(fence.getDwellSeconds() * 1e6)) {
                 visit.dwelt = true;
                 events.add(event(object, name, Kind.DWELL, Reason.MOVED)
                         .setEntered(visit.entered)

@@ -145,10 +145,15 @@ final class Judge {
         return LongMath.saturatedAdd(awaySince(visit), edition.leaveAfterMicros);
     }
 
+    /** If the object has gone before that time, its visit may be over, so the dwell waits until it is back. */
     private long dwellDue(int visit, Edition edition) {
-        return edition.dwellMicros == ObjectState.NEVER || visits.has(visit, Visits.DWELT)
-                ? ObjectState.NEVER
-                : visits.snapshot(visit) + edition.dwellMicros;
+        if (edition.dwellMicros == ObjectState.NEVER
+                || visits.has(visit, Visits.DWELT)
+                || visits.has(visit, Visits.LEAVING)) {
+            return ObjectState.NEVER;
+        }
+        long due = visits.snapshot(visit) + edition.dwellMicros;
+        return state.expires < Math.min(due, snapshot) ? ObjectState.NEVER : due;
     }
 
     private long awaySince(int visit) {
@@ -166,7 +171,7 @@ final class Judge {
             next = visits.next(visit);
             Edition edition = editionOf(visit);
             long end = leaveDue(visit, edition);
-            if (dwellDue(visit, edition) <= (end <= served ? Math.min(snapshot, end + downMicros) : snapshot)) {
+            if (dwellDue(visit, edition) <= snapshot) {
                 visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
                 var seenNow = new Sighting(state, snapshot / 1000);
                 events.add(
@@ -207,7 +212,7 @@ final class Judge {
             if (credited && state.reported >= upSince) {
                 visits.setDownMicros(slot, downMicros);
             }
-            unarmed |= credited || state.expires < before.expires;
+            unarmed |= credited || state.expires < before.expires || before.expires < snapshot;
         }
         candidates.clear();
         if (placed) {

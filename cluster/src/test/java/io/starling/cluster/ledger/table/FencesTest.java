@@ -82,6 +82,19 @@ class FencesTest {
     }
 
     @Test
+    void oneWhoGoesBeforeItsDwellGetsItOnlyByComingBack() {
+        change(table, RANK + "dwell_seconds:10 leave_after_seconds:60}");
+        write(table, "id:'passing' seq:1" + INSIDE, "id:'passing' seq:2" + OUTSIDE);
+        write(table, "id:'stray' seq:1" + INSIDE, "id:'stray' seq:2" + OUTSIDE);
+        write(table, "id:'off' seq:1 ttl_seconds:1" + INSIDE, "id:'quiet' seq:1 ttl_seconds:1" + INSIDE);
+
+        assertThat(pass(20 * SECOND)).isEmpty();
+        assertThat(write(table, "id:'stray' seq:3" + INSIDE, "id:'quiet' seq:2" + INSIDE))
+                .containsExactly("stray 3 DWELL MOVED", "quiet 2 DWELL MOVED");
+        assertThat(pass(60 * SECOND)).containsExactly("passing 2 LEAVE MOVED", "off 1 LEAVE EXPIRED");
+    }
+
+    @Test
     void aLineCrossesThe180thMeridianTheShortWay() {
         change(
                 table,
