@@ -2,11 +2,13 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The package's JVM flags follow a container's limits, and give way to the user's. */
 class LauncherIT {
@@ -41,6 +43,26 @@ class LauncherIT {
 
             assertThat(starling.run(command + " --version")).containsPattern(" " + name + " += " + value + " ");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"it's", "a\\b", "a\"b'c'"})
+    void aValueKeepsItsBackslashesAndInnerQuotes(String value) throws Exception {
+        var starling = new Program(folder);
+        starling.environment.put("STARLING_JAVA_OPTS", "-Dsecret=" + value + " -XshowSettings:properties");
+
+        assertThat(starling.run("--version")).contains("secret = " + value + "\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"@", "-XX:VMOptionsFile="})
+    void flagsInAFileCountToo(String prefix) throws Exception {
+        Path file = Files.writeString(folder.resolve("flags"), "-Xmx256m\n-XX:+UseParallelGC\n");
+        var starling = new Program(folder);
+        starling.environment.put("STARLING_NODE_SIZE", "large");
+        starling.environment.put("STARLING_JAVA_OPTS", prefix + file + " -XX:+PrintFlagsFinal");
+
+        assertThat(starling.run("node --version")).containsPattern(" MaxHeapSize += 268435456 ");
     }
 
     @Test
