@@ -1,5 +1,6 @@
 package io.starling.cli.fences;
 
+import io.starling.api.Urls;
 import io.starling.api.v1.FenceEvent;
 import io.starling.model.BadInput;
 import io.starling.server.api.json.ByteBuilder;
@@ -21,14 +22,17 @@ public final class Webhook implements Sink {
 
     private final HttpClient client =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final URI url;
     private final HttpRequest.Builder request;
 
     /** Each header is {@code NAME: VALUE}. */
     public Webhook(URI url, List<String> headers) {
-        if (url.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
-            throw new BadInput("--webhook must be a URL that begins with http:// or https://");
+        if (!Urls.hasUsableHost(url) || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
+            throw new BadInput(
+                    "--webhook must be a URL that begins with http:// or https:// and a host. With https://, its name must have no underscore");
         }
-        request = HttpRequest.newBuilder(url).header("Content-Type", "application/x-ndjson");
+        this.url = url;
+        request = HttpRequest.newBuilder().header("Content-Type", "application/x-ndjson");
         for (String header : headers) {
             String[] parts = header.split(":", 2);
             if (parts.length < 2) {
@@ -43,7 +47,8 @@ public final class Webhook implements Sink {
         var body = new ByteBuilder();
         events.forEach(event -> Sink.addLine(event, body));
         var sent = client.sendAsync(
-                request.POST(HttpRequest.BodyPublishers.ofByteArray(body.array(), 0, body.size()))
+                request.uri(Urls.forClient(url))
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(body.array(), 0, body.size()))
                         .build(),
                 HttpResponse.BodyHandlers.discarding());
         try {

@@ -6,10 +6,14 @@ import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
 import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
+import io.starling.api.Urls;
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.StarlingGrpc;
+import java.net.URI;
+import java.net.UnknownHostException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +35,21 @@ public final class InitCaller {
         if (token != null && !token.isBlank()) {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + token.strip());
         }
+        String target = trust instanceof InsecureChannelCredentials ? usable(server) : server;
         return call(
-                Grpc.newChannelBuilder(server, trust).intercept(MetadataUtils.newAttachHeadersInterceptor(headers)),
+                Grpc.newChannelBuilder(target, trust).intercept(MetadataUtils.newAttachHeadersInterceptor(headers)),
                 request);
+    }
+
+    private static String usable(String server) {
+        try {
+            return Urls.forClient(URI.create("http://" + server)).getRawAuthority();
+        } catch (UnknownHostException unknown) {
+            throw Status.UNAVAILABLE
+                    .withDescription("Unable to resolve " + server)
+                    .withCause(unknown)
+                    .asRuntimeException();
+        }
     }
 
     private static InitReply call(ManagedChannelBuilder<?> builder, InitRequest request) {

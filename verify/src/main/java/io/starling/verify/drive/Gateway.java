@@ -5,6 +5,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
+import io.starling.api.Urls;
 import io.starling.api.WriteHeaders;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.GetReply;
@@ -46,7 +47,8 @@ final class Gateway {
         this.address = address;
         this.target = target;
         this.http = http;
-        channel = Grpc.newChannelBuilder(address, target.credentials())
+        URI origin = Urls.forClient(URI.create((target.tls() ? "https://" : "http://") + address));
+        channel = Grpc.newChannelBuilder(origin.getRawAuthority(), target.credentials())
                 .executor(loop)
                 .disableRetry()
                 .build();
@@ -55,7 +57,7 @@ final class Gateway {
             headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + target.token());
         }
         stub = StarlingGrpc.newStub(channel).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
-        readyz = HttpRequest.newBuilder(URI.create((target.tls() ? "https://" : "http://") + address + "/readyz"))
+        readyz = HttpRequest.newBuilder(origin.resolve("/readyz"))
                 .timeout(Duration.ofSeconds(1))
                 .build();
     }
@@ -104,7 +106,9 @@ final class Gateway {
         if (!target.token().isEmpty()) {
             builder.header("Authorization", "Bearer " + target.token());
         }
-        return builder.buildAsync(URI.create((target.tls() ? "wss://" : "ws://") + address + "/v1/watch"), listener);
+        return builder.buildAsync(
+                URI.create((target.tls() ? "wss://" : "ws://") + readyz.uri().getRawAuthority() + "/v1/watch"),
+                listener);
     }
 
     /** Blocks, so it is not for the loop. */

@@ -1,9 +1,9 @@
 package io.starling.server.api.watch;
 
 import com.google.common.hash.Hashing;
-import com.google.common.net.InetAddresses;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.api.Urls;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.port.AdminPort;
 import io.starling.server.api.exchange.Exchange;
@@ -11,11 +11,9 @@ import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
-import io.starling.server.net.HostPort;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.net.http.HttpClient;
@@ -129,14 +127,10 @@ public final class StreamOwners {
                 }));
     }
 
-    /** May block. The JDK's client refuses a name with an underscore, so it gets a name only if TLS must check it. */
-    private String origin(String address) {
+    /** May block. */
+    private URI origin(String address) {
         try {
-            if (tls != null) {
-                return "https://" + address;
-            }
-            InetSocketAddress found = HostPort.parse(address).resolve();
-            return "http://" + InetAddresses.toUriString(found.getAddress()) + ":" + found.getPort();
+            return Urls.forClient(URI.create((tls == null ? "http://" : "https://") + address));
         } catch (UnknownHostException failure) {
             throw new UncheckedIOException(failure);
         }
