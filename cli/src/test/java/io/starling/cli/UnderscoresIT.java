@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.client.Writes;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,8 @@ class UnderscoresIT extends EndToEnd {
 
     @Test
     void eventsReachSuchAWebhook() throws Exception {
-        HttpServer hook = HttpServer.create(new InetSocketAddress("127.0.0.1", starling.port + 2), 0);
+        HttpServer hook =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), starling.port + 2), 0);
         hook.createContext("/in", post -> {
             post.getRequestBody().readAllBytes();
             post.sendResponseHeaders(204, -1);
