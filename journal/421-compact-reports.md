@@ -44,7 +44,7 @@ Their results were merged, and refused writes added 3 to 51 bytes of debts. The 
 | The same, earlier | 29 | 29 | 294 | 146 | 58 | 99% |
 | `mixed` 90418 at 0.1 | 45 | 32 | 197 | 83 | 70 | 100% |
 
-**In the stale run of `fleets` the oracle counted one wrong answer of 23,585, and its details were not kept.** Six more runs of that build and seed, four of them overloaded, had none.
+**In the stale run of `fleets` the oracle counted one wrong answer of 23,585, and its details were not kept.** Six more runs of that build and seed, four of them overloaded, had none. [470](470-are-late-answers-exact.md) has its likely cause.
 That build had a bug in the feeds which could put an object back to an earlier state, and which 65755fe5 fixed. The oracle also counts it as wrong if the fleet cannot be counted in time.
 Either would fit, but the cause is not known.
 
