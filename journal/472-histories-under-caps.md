@@ -14,7 +14,7 @@ A new client sent requests of 2,500 to 9,000 reports and marks to 1,000 objects,
 | b5b6ed07 | 5, both | Short links, slow disks, a killed leader; on tight links pauses, a power cut, an old disk | 772,685 | 413,978 | 0 | Not noted |
 
 The violations that were read concerned the ends of marks and the list of downtimes, which [473](473-snapshot-time-stands-in-doubt.md) mends. The crowd's checker skipped about as many answers as all runs checked, for lack of time.
-The large requests had 3.2 million more applied writes and 145,000 refused ones. No refused one showed, and none applied out of order. Later writes of an HTTP request do apply after refused or unknown ones, so a failure is not always its tail.
+The large requests had 3.2 million more applied writes and 145,000 refused ones. No refused one showed, and none applied out of order. In two early runs, later writes of an HTTP request applied after failed ones. The last run, whose build refuses the rest of such a body, had none.
 `verify` passed on three nodes under the same kinds of faults. One more run was stopped without a verdict, since its three shared cores could not carry the load. It is the fourth row, repeated on eight.
 
 Most faults left results stale for 10 to 20 s, since these clients give refused writes up. The longest took 50 s, after the last run's power cut, while the lead moved several times. That was not explained.

@@ -15,6 +15,7 @@ and heartbeats carry `dropped_ms`. A gateway counts that if it has been slow its
 
 **Cost.** After an overload, results are fresh only once every such vehicle has reported again. They stay stale for 10 s if tags, marks or removals are not sent again, or if more writes are missing than
 the client has room for. That room is at most `maxPendingBytes`, which by default holds over a million. Without drops it takes no memory.
+In the one real run, results were [fresh after 11.5 s](../472-histories-under-caps.md#dropped-writes), where they had been after 2 or 3.
 A client with a narrow uplink now counts for up to 10 s after a slow moment of a gateway, where it counted for about 1 s.
 
 One test had demanded fresh results 2 s after thousands of removals were dropped for good. It now demands stale ones then. Its limit of 2 s moved to a new case, whose reports are replaced.
