@@ -3,8 +3,10 @@ package io.starling.cluster.manager;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Span;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -48,12 +50,28 @@ final class Stops {
         List<NodeRecord> staying = configuration.members().stream()
                 .filter(node -> planner.membership.drainOf(node) == NodeRecord.Drain.NONE)
                 .toList();
-        if (staying.stream().filter(NodeRecord::getMayKeepCopies).count() >= Replicas.COPIES
+        if (couldKeepAllCopies(staying)
+                && (stopping.size() > 1 || keepEveryPlace(staying))
                 && stopping.stream()
                         .allMatch(node ->
                                 planner.drains.refusal(node, news, staying).isEmpty())) {
             stopping.forEach(planner.membership::crowdOut);
         }
+    }
+
+    /** Only an operator's drain may let one machine or zone acknowledge the writes that have needed two. */
+    private boolean couldKeepAllCopies(List<NodeRecord> staying) {
+        List<NodeRecord> keepers =
+                staying.stream().filter(NodeRecord::getMayKeepCopies).toList();
+        return keepers.size() >= Replicas.COPIES
+                && configuration.shards().stream()
+                        .allMatch(shard -> configuration.places().apart(shard).holdsForTwoOf(keepers));
+    }
+
+    /** One node that stops is most likely restarting, which is no reason to give a machine or zone most of the votes. */
+    private boolean keepEveryPlace(List<NodeRecord> staying) {
+        return Arrays.stream(Span.values())
+                .allMatch(span -> span.bindsFor(staying.stream()) || !span.bindsFor(configuration.members().stream()));
     }
 
     private boolean couldServe(CutNews news, Predicate<NodeRecord> runs, IntFunction<List<NodeRecord>> copies) {

@@ -86,6 +86,22 @@ class StopsTest {
         assertThat(cluster.place(500, 12)).containsOnly(Outcome.APPLIED);
     }
 
+    @Test
+    void theOnlyNodeOfTheSecondMachineDoesNotLeaveTheFirstToAcknowledgeAlone() {
+        var cluster = new TestCluster(3, node -> node == 3 ? "small" : "large", node -> "");
+        cluster.start(3);
+        cluster.world.runFor(millis(20_000));
+        cluster.place(500, 10);
+        cluster.await(status -> copiesOf(status, 3) == status.getShardsCount());
+
+        stop(cluster, 3);
+        cluster.world.runFor(millis(10_000));
+
+        ClusterStatus status = cluster.status(0).orElseThrow();
+        assertThat(copiesOf(status, 3)).isEqualTo(status.getShardsCount());
+        assertThat(status.getNodes(3).getDrainObstacle()).contains("could not serve");
+    }
+
     private static TestCluster loaded(int nodes) {
         var cluster = new TestCluster(nodes);
         cluster.place(500, 10);
