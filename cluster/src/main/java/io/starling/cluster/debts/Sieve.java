@@ -9,8 +9,11 @@ import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +86,12 @@ public final class Sieve {
     // Only the actor's thread uses these.
     private final Map<Long, Asked> asked = new LinkedHashMap<>();
 
+    /** How many of each bundle are among them. Each beat looks at these, since the debts are thousands. */
+    private final Map<Bundle, Integer> askedBundles = new LinkedHashMap<>();
+
+    /** Those whose last question had had time for its answer at the last tick, oldest first. Some are paid by now. */
+    private final ArrayDeque<Long> overdueTokens = new ArrayDeque<>();
+
     /** For each node that has left a debt open, the number of that failure. The oldest is asked first. */
     private final Map<String, Long> failures = new HashMap<>();
 
@@ -137,9 +146,7 @@ public final class Sieve {
         if (!ticking) {
             return held;
         }
-        return Stream.concat(
-                        asked.values().stream().map(each -> each.bundle),
-                        kept.stream().filter(Bundle::hasNext))
+        return Stream.concat(askedBundles.keySet().stream(), kept.stream().filter(Bundle::hasNext))
                 .mapToLong(bundle -> now - bundle.dueNanos + Debts.GRACE_NANOS)
                 .filter(ageNanos -> ageNanos < Debts.GRACE_NANOS + CHECK_NANOS)
                 .reduce(held, Math::max);
@@ -185,9 +192,11 @@ public final class Sieve {
         int before = asked.size();
         for (long token : findings.getPaidList()) {
             Asked paid = asked.remove(token);
-            askedBytes -= paid == null ? 0 : paid.owed.row().size();
+            if (paid != null) {
+                count(paid, -1);
+            }
         }
-        overdue(ASKS_PER_PAYMENT * (before - asked.size())).forEach(each -> ask(each.getKey(), each.getValue()));
+        takeOverdue(ASKS_PER_PAYMENT * (before - asked.size())).forEach(each -> ask(each.getKey(), each.getValue()));
         askAboutMore();
     }
 
@@ -225,9 +234,7 @@ public final class Sieve {
         onTurn();
         long now = env.nanos();
         silentTicks = asked.isEmpty() ? 0 : silentTicks + 1;
-        asked.values().removeIf(each -> now - each.bundle.lapseNanos >= 0 || (++each.ticks > TRIES && handsOn(each)));
-        askedBytes =
-                asked.values().stream().mapToInt(each -> each.owed.row().size()).sum();
+        reviewAsked(now);
         askOtherCopies();
         askAboutMore();
         long behindNanos = behindNanos(now);
@@ -245,37 +252,61 @@ public final class Sieve {
         }
     }
 
-    private boolean handsOn(Asked unpaid) {
-        Bundle bundle = unpaid.bundle;
+    /** Drops those that have lapsed, hands on those that are due while there is room, and lists the overdue. */
+    private void reviewAsked(long nowNanos) {
         // Those that went straight there, and are not due yet, may take up half of the room.
-        boolean goes = !bundle.isHandedOn()
-                && bundle.dueNanos - env.nanos() <= 2 * TICK_NANOS
-                && debts.count() < 2 * FEW_DEBTS;
-        if (goes) {
-            handOn(List.of(unpaid.owed), bundle.dueNanos, bundle.lapseNanos);
+        int room = 2 * FEW_DEBTS - debts.count();
+        overdueTokens.clear();
+        for (Iterator<Map.Entry<Long, Asked>> all = asked.entrySet().iterator(); all.hasNext(); ) {
+            Map.Entry<Long, Asked> entry = all.next();
+            Asked each = entry.getValue();
+            Bundle bundle = each.bundle;
+            boolean lapsed = nowNanos - bundle.lapseNanos >= 0;
+            boolean due = ++each.ticks > TRIES && bundle.dueNanos - nowNanos <= 2 * TICK_NANOS;
+            boolean goes = room > 0 && due && !lapsed && !bundle.isHandedOn();
+            if (goes) {
+                handOn(List.of(each.owed), bundle.dueNanos, bundle.lapseNanos);
+                room--;
+            }
+            if (goes || lapsed) {
+                all.remove();
+                count(each, -1);
+            } else if (each.ticks - each.askedAtTick > 1) {
+                overdueTokens.add(entry.getKey());
+            }
         }
-        return goes;
+    }
+
+    private void count(Asked debt, int more) {
+        askedBytes += more * debt.owed.row().size();
+        askedBundles.merge(debt.bundle, more, Integer::sum);
+        askedBundles.remove(debt.bundle, 0);
     }
 
     /** The copy that was asked may be lost, or behind the others. */
     private void askOtherCopies() {
-        var overdue = overdue(PROBES);
+        var overdue = takeOverdue(PROBES);
         overdue.forEach(each -> failures.put(each.getValue().copy, ++failed));
         overdue.forEach(each -> ask(each.getKey(), each.getValue()));
     }
 
-    /** The oldest of those whose last question has had time for its answer. */
-    private List<Map.Entry<Long, Asked>> overdue(int most) {
-        return asked.entrySet().stream()
-                .filter(each -> each.getValue().ticks - each.getValue().askedAtTick > 1)
-                .limit(most)
-                .toList();
+    /** It follows every answer, and the cuts wait behind those. So it must not pass over all that has been asked. */
+    private List<Map.Entry<Long, Asked>> takeOverdue(int most) {
+        List<Map.Entry<Long, Asked>> taken = new ArrayList<>();
+        while (taken.size() < most && !overdueTokens.isEmpty()) {
+            Long token = overdueTokens.remove();
+            Asked unpaid = asked.get(token);
+            if (unpaid != null) {
+                taken.add(Map.entry(token, unpaid));
+            }
+        }
+        return taken;
     }
 
     private void askAboutMore() {
         for (Asked next = takeNext(); next != null; next = takeNext()) {
             asked.put(++lastToken, next);
-            askedBytes += next.owed.row().size();
+            count(next, 1);
             ask(lastToken, next);
         }
         questions.forEach((node, question) -> env.send(
@@ -310,7 +341,7 @@ public final class Sieve {
 
     /** Negative unless it is behind. */
     private synchronized long behindNanos(long nowNanos) {
-        return Stream.concat(asked.values().stream().map(each -> each.bundle), Stream.ofNullable(kept.peek()))
+        return Stream.concat(askedBundles.keySet().stream(), Stream.ofNullable(kept.peek()))
                 .filter(bundle -> bundle.isLate(nowNanos))
                 .mapToLong(bundle -> nowNanos - bundle.lateNanos)
                 .reduce(-1, Math::max);
