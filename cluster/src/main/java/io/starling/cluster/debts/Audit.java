@@ -56,6 +56,9 @@ public final class Audit {
 
         boolean unpaid;
 
+        /** Whether any copy has answered since it was last asked about. */
+        boolean answered;
+
         Open(Debtor debtor, Debt debt, long floor, long nowNanos) {
             this.floor = floor;
             this.debtor = debtor;
@@ -115,8 +118,11 @@ public final class Audit {
         settle(message.getPaidList());
         for (Unpaid unpaid : message.getUnpaidList()) {
             Open found = open.get(unpaid.getToken());
-            if (found != null && unpaid.getSnapshot() >= found.floor) {
-                onUnpaid(found);
+            if (found != null) {
+                found.answered = true;
+                if (unpaid.getSnapshot() >= found.floor) {
+                    onUnpaid(found);
+                }
             }
         }
     }
@@ -199,7 +205,7 @@ public final class Audit {
         open.values().removeIf(debt -> now - debt.lapseNanos >= 0);
         unasked.removeIf(debt -> now - debt.lapseNanos >= 0);
         askAboutNewOnes();
-        List<Open> inTurn = open.values().stream().limit(rests() ? 0 : perRound).toList();
+        List<Open> inTurn = rests() ? List.of() : nextInTurn();
         for (Open debt : inTurn) {
             open.remove(debt.debt.getToken());
             open.put(debt.debt.getToken(), debt);
@@ -209,11 +215,23 @@ public final class Audit {
         keepGoing();
     }
 
+    /** A question that no copy has answered is most likely still on its way, so only a few of those go again. */
+    private List<Open> nextInTurn() {
+        List<Open> inTurn = new ArrayList<>();
+        for (Open debt : open.values()) {
+            if (inTurn.size() < (debt.answered ? perRound : LEAST_PER_ROUND)) {
+                inTurn.add(debt);
+            }
+        }
+        return inTurn;
+    }
+
     /** Asks all copies of each debt's shard, so that a lost one costs no time. */
     private void ask(List<Open> debts) {
         List<Shard> shards = state.configuration().shards();
         Map<Address, DebtMessage.Builder> questions = new LinkedHashMap<>();
         for (Open each : debts) {
+            each.answered = false;
             if (!each.debt.getRow().isEmpty() && each.debt.getShard() < shards.size()) {
                 for (String node : shards.get(each.debt.getShard()).getReplicasList()) {
                     questions

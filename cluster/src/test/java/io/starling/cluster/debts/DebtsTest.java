@@ -10,6 +10,7 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
 import java.util.List;
@@ -106,6 +107,23 @@ class DebtsTest {
         writes[1234] = report("car", 1);
         senders.refuse(writes);
         assertThat(senders.run(460)).endsWith(true);
+    }
+
+    @Test
+    void theLeaderRepeatsFewQuestionsThatAreStillOnTheirWay() {
+        var senders = new Senders(5);
+        int[] questions = {0};
+        senders.all.forEach(node -> senders.world.network().narrow(senders.leader, node, 2));
+        senders.world.network().tap((from, to, message) -> {
+            questions[0] +=
+                    from.slot() == Address.SEQUENCER ? message.getDebts().getDebtsCount() : 0;
+            return message;
+        });
+        Write[] writes = fleet("car", 1000, 1);
+        senders.refuse(writes);
+        senders.apply(writes);
+        senders.run(2000);
+        assertThat(questions[0]).isBetween(3 * writes.length, 9 * writes.length / 2);
     }
 
     @Test
