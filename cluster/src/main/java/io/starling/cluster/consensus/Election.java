@@ -47,6 +47,7 @@ final class Election {
     private long contact;
     private long dueNanos;
     private long rehearsalNanos;
+    private long tickedNanos;
 
     Election(RaftLink link, Floor floor, Runnable onWon) {
         this.env = link.env();
@@ -56,6 +57,7 @@ final class Election {
         this.floor = floor;
         this.onWon = onWon;
         rehearsalNanos = env.nanos();
+        tickedNanos = env.nanos();
         waitFor(timeout.nanos());
     }
 
@@ -114,6 +116,7 @@ final class Election {
 
     /** The term has changed, or this seat has stopped leading. Any candidate gets a moment to win. */
     void forgetLeader() {
+        tickedNanos = env.nanos(); // A leader has had no ticks.
         leader = null;
         supporters.clear();
         votes.clear();
@@ -131,6 +134,8 @@ final class Election {
 
     void tick() {
         long now = env.nanos();
+        dueNanos += timeout.onHeldStill(now - tickedNanos - RaftConsensus.TICK_NANOS, MOST_QUEUED_NANOS, now);
+        tickedNanos = now;
         long leftNanos = now - dueNanos >= 0 ? timeout.nanos() - nodeSilenceNanos() : 0;
         if (leftNanos > 0) {
             waitFor(leftNanos);

@@ -40,6 +40,20 @@ final class ElectionTimeout {
         startWindow(nowNanos);
     }
 
+    /**
+     * This seat's own timer was so late. If that is for want of CPU, the leader may be as short, and its successor would
+     * be too. Returns by how much the timeout has grown.
+     */
+    long onHeldStill(long lateNanos, long mostNanos, long nowNanos) {
+        long before = nanos;
+        if (lateNanos > ORDINARY_SILENCE_NANOS / 2) {
+            nanos = Math.max(nanos, Math.min(mostNanos, LEAST_NANOS + 4 * lateNanos));
+            excessNanos = Math.max(excessNanos, lateNanos);
+            calmSinceNanos = nowNanos;
+        }
+        return nanos - before;
+    }
+
     void onHeard(long nowNanos) {
         if (silenceNanos(nowNanos) > ORDINARY_SILENCE_NANOS) {
             excessNanos = Math.max(excessNanos, silenceNanos(nowNanos) - ORDINARY_SILENCE_NANOS);

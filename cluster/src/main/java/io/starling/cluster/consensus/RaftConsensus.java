@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * A node starts in the state that its disk shows, and never as {@link Seated}.
  */
 public final class RaftConsensus implements Consensus {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final Env env;
     private final Setup setup;

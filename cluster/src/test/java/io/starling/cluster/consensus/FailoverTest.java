@@ -76,6 +76,33 @@ class FailoverTest {
 
     @ParameterizedTest
     @MethodSource("seeds")
+    void votersThatAreShortOfCpuKeepALeaderThatIsAsShortAndAreSoonQuickAgain(long seed) {
+        Group group = steady(seed);
+        World world = group.world;
+        String leader = group.leader().orElseThrow();
+        List<SimNode> all = world.nodes().stream().filter(SimNode::up).toList();
+
+        for (int hold = 0; hold < 10; hold++) {
+            all.forEach(SimNode::pause);
+            world.runFor(millis(80));
+            boolean leaderRuns = hold % 2 == 0;
+            all.stream()
+                    .filter(node -> leaderRuns || !node.name().equals(leader))
+                    .forEach(SimNode::resume);
+            world.runFor(millis(20));
+        }
+        group.mend();
+        world.runFor(millis(1_200));
+        assertThat(group.elections).isOne();
+
+        group.longestGapMillis();
+        lose(group, leader, Loss.PAUSED);
+        world.runFor(millis(500));
+        assertThat(group.longestGapMillis()).isLessThan(200);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
     void onFullLinksLostHeartbeatsChangeNoLeaderButOneThatIsCutOffIsSoonLeft(long seed) {
         Group group = steady(seed);
         World world = group.world;
