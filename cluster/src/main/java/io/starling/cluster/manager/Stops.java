@@ -51,7 +51,7 @@ final class Stops {
                 .filter(node -> planner.membership.drainOf(node) == NodeRecord.Drain.NONE)
                 .toList();
         if (couldKeepAllCopies(staying)
-                && (stopping.size() > 1 || keepEveryPlace(staying))
+                && keepEveryPlace(staying)
                 && stopping.stream()
                         .allMatch(node ->
                                 planner.drains.refusal(node, news, staying).isEmpty())) {
@@ -68,7 +68,7 @@ final class Stops {
                         .allMatch(shard -> configuration.places().apart(shard).holdsForTwoOf(keepers));
     }
 
-    /** One node that stops is most likely restarting, which is no reason to give a machine or zone most of the votes. */
+    /** Nodes that stop may be restarting, which is no reason to give a machine or zone most of the votes. */
     private boolean keepEveryPlace(List<NodeRecord> staying) {
         return Arrays.stream(Span.values())
                 .allMatch(span -> span.bindsFor(staying.stream()) || !span.bindsFor(configuration.members().stream()));

@@ -55,6 +55,19 @@ class StopsTest {
     }
 
     @Test
+    void aZoneIsNotGivenUpWithoutAnOperator() {
+        var cluster = new TestCluster(6, TestCluster::name, node -> "zone-" + node / 2);
+        cluster.place(500, 10);
+        cluster.await(status -> status.getNodesList().stream().allMatch(NodeStatus::getCaughtUp));
+
+        IntStream.of(3, 4, 5).forEach(node -> stop(cluster, node));
+        cluster.world.runFor(millis(20_000));
+
+        ClusterStatus status = cluster.status(0).orElseThrow();
+        assertThat(copiesOf(status, 4) + copiesOf(status, 5)).isGreaterThanOrEqualTo(status.getShardsCount());
+    }
+
+    @Test
     void oneNodeThatStopsKeepsItsCopies() {
         var cluster = loaded(5);
         long copies = copiesOf(cluster.status(0).orElseThrow(), 4);
