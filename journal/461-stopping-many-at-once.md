@@ -30,3 +30,5 @@ The backup job saved all 300.
 
 **The first run lost the cluster** (4ba41eb7). The leader changed during the handover, and all three pods took 0.9 s without a status for the cluster's end. They left with the only
 copies of five shards. A node now waits a quarter of its time, up to a minute. So a node without a majority takes 3 s longer to stop.
+
+**Stops could also give up a zone** without an operator, which [the sweeps](475-fresh-seeds-after-flow-control.md) found. They now become drains only if three machines and zones stay, where there were three.

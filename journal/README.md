@@ -6,11 +6,11 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Area | Decisions |
 |---|---|
 | The ledger | [No primaries](100-a-ledger-without-primaries.md), [one log for a node](10-shared-log.md), [catching up by image](11-catch-up-by-image.md) or [from logs](381-catching-up-from-logs.md), [logs and images in place](233-logs-and-images-in-place.md), [a ceiling on memory](115-a-ceiling-in-every-row.md), [finding copies that differ](322-copies-that-differ.md), [clones](420-clones-are-compared-at-once.md) |
-| What a write means | [Versions for tags](315-versions-for-tags-and-marks.md), [forgetting](316-the-horizon-of-forgetting.md), [claims](230-claims-with-a-holder.md), [downtime and wrong clocks](320-downtime-and-wrong-clocks.md), [short stalls and marks' versions](377-three-wrong-answers-that-were-left.md), [time in doubt](440-time-in-doubt.md), [late copies](321-late-copies.md), [an unknown write's last snapshot](326-a-last-snapshot-for-unknown-writes.md) |
-| Flow control | [Links](380-backlog-and-precedence.md), [writes](391-flow-control-of-writes.md), [dead or slow](392-dead-or-slow.md), [feeds](401-feeds-that-follow-the-host.md), [results](411-late-results-are-merged.md), [leaving a dead node](413-leaving-a-dead-node.md), [what still feeds a stall](382-what-still-feeds-a-stall.md) |
+| What a write means | [Versions for tags](315-versions-for-tags-and-marks.md), [forgetting](316-the-horizon-of-forgetting.md), [claims](230-claims-with-a-holder.md), [downtime and wrong clocks](320-downtime-and-wrong-clocks.md), [short stalls and marks' versions](377-three-wrong-answers-that-were-left.md), [time in doubt](440-time-in-doubt.md) [stands still](473-snapshot-time-stands-in-doubt.md), [late copies](321-late-copies.md), [an unknown write's last snapshot](326-a-last-snapshot-for-unknown-writes.md) |
+| Flow control | [Links](380-backlog-and-precedence.md), [writes](391-flow-control-of-writes.md), [dead or slow](392-dead-or-slow.md), [feeds](401-feeds-that-follow-the-host.md), [results](411-late-results-are-merged.md), [leaving a dead node](413-leaving-a-dead-node.md), [what still feeds a stall](382-what-still-feeds-a-stall.md), [short CPU](477-what-takes-a-short-cpu.md), [a waking node](478-a-waking-node-on-full-links.md) |
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
 | Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md) |
-| Fences | [In the ledger](441-fences-in-the-ledger.md), [reading events](450-reading-events-at-the-gateway.md) |
+| Fences | [In the ledger](441-fences-in-the-ledger.md), [reading events](450-reading-events-at-the-gateway.md), [the order of reports](451-each-objects-reports-in-order.md), [refusals and backups](452-fences-in-refusals-and-backups.md) |
 | Deployment | [The launcher](460-a-launcher-that-asks-the-jvm.md), [stopping many nodes](461-stopping-many-at-once.md) |
 | The plan for format 5. Fields, spaces and levels are not yet built. | [Measurements and budget](360-layouts-compared.md), [requests and batches](361-requests-batches-and-handles.md), [tables, spaces and fences](362-tables-fences-and-events.md), [feeds and results](363-feeds-and-results.md), [levels and the order of work](364-levels-traps-and-plan.md) |
 | Freshness | [Without clocks](02-freshness-without-clocks.md), [time in sockets](120-time-in-sockets.md), [refused writes](325-debts.md), [checking all of them](390-every-refused-write-is-checked.md), [a node without the leader](400-a-node-that-has-lost-the-leader.md), pongs that wait for [sources](410-pongs-wait-for-sources.md) and [retries](462-pongs-wait-for-retries.md), [stamps](327-stamps.md), [sources](330-sources-with-watermarks.md) |
@@ -21,5 +21,6 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Clients | [Names and addresses](340-a-name-stands-for-its-addresses.md), [one cluster](341-a-client-keeps-to-one-cluster.md), [attempts](342-what-a-client-knows-of-its-attempts.md), [`ingest`](331-ingest-without-reading-ahead.md) |
 | Testing | [The simulation](06-simulation.md), [with costs](156-a-simulation-with-costs.md), [the cost of a seed](374-sweeps-after-the-protocol-changes.md), [the bench's oracle](70-bench-oracle.md), [recorded histories](80-recorded-histories.md), [CI](345-ci-side-by-side.md) |
 | Checks of 0.6.0 | [The full load](350-what-the-fixes-of-0-6-0-cost.md), [a burst](375-stale-after-a-burst.md), [members](370-trying-places-and-founding.md), [data and clocks](371-independent-test-of-data-and-clocks.md), [refusals and clients](372-freshness-and-clients-tried.md), [Kafka](373-an-independent-try-of-sources.md), [seeds](374-sweeps-after-the-protocol-changes.md), [earlier bugs](376-earlier-bugs-tried-again.md), [histories](378-histories-after-the-last-fixes.md) |
+| Checks of flow control and fences | [The full load](464-the-full-load-with-flow-control.md), [late answers](470-are-late-answers-exact.md), [histories under caps](472-histories-under-caps.md), [fences](474-fences-under-faults.md), [seeds](475-fresh-seeds-after-flow-control.md), [upgrades and stops](476-a-check-of-upgrades-and-stops.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
