@@ -100,6 +100,7 @@ public final class FenceOracle {
         ops.stream()
                 .sorted(Comparator.comparingInt(op -> names.indexOf(FenceRules.name(op))))
                 .forEach(this::change);
+        objects.values().forEach(this::fire);
     }
 
     private void change(FenceOp op) {

@@ -105,10 +105,7 @@ public final class TableFences {
 
     /** Follows the expiry of marks. The catalog has applied the step's common rows, if it has any. */
     public void beforeRows(long step, boolean hasCommonRows, OptionalInt growthLimit) {
-        if (hasDueTimers()) {
-            fire(judge.leaves, judge.served);
-            fire(judge.dwells, judge.snapshot);
-        }
+        fireTimers();
         if (hasCommonRows) {
             catalogStep = step;
             judge.seen = judge.editions.countAt(step, judge.seen);
@@ -121,6 +118,7 @@ public final class TableFences {
     public @Nullable EventRecord afterRows() {
         if (scan.met < judge.seen) {
             scan();
+            fireTimers(); // A changed fence may have made some due.
         }
         judge.visits = judge.visits.compacted(fleet.slots());
         return judge.events.take(judge.snapshot);
@@ -263,6 +261,11 @@ public final class TableFences {
                 judge.armEarly();
             }
         }
+    }
+
+    private void fireTimers() {
+        fire(judge.leaves, judge.served);
+        fire(judge.dwells, judge.snapshot);
     }
 
     /** A timer that was early is only set again. That is no chore, since copies differ in which of theirs are early. */

@@ -95,6 +95,23 @@ class FencesTest {
     }
 
     @Test
+    void whatAChangeMakesDueComesInItsStepWithOrWithoutARepeatedWrite() {
+        change(table, RANK + "leave_after_seconds:60}");
+        write(table, numbered(4, "id:'%d' seq:1" + INSIDE));
+        write(table, "id:'2' seq:2" + OUTSIDE, "id:'3' seq:2" + OUTSIDE);
+        pass(20 * SECOND);
+
+        List<FenceEvent> events = table.take(
+                table.after(1000).build(),
+                List.of(parse(RANK.replace("version:1", "version:2") + "dwell_seconds:10 leave_after_seconds:10}")),
+                List.of(TestTable.parse("id:'0' seq:1" + INSIDE), TestTable.parse("id:'2' seq:2" + OUTSIDE)));
+
+        assertThat(table.outcomes).containsOnly(Outcome.DUPLICATE);
+        assertThat(told(events))
+                .containsExactlyInAnyOrder("0 1 DWELL MOVED", "1 1 DWELL MOVED", "2 2 LEAVE MOVED", "3 2 LEAVE MOVED");
+    }
+
+    @Test
     void aLineCrossesThe180thMeridianTheShortWay() {
         change(
                 table,
