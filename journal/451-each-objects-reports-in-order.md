@@ -26,7 +26,12 @@ A body is cut into batches, and each failed by itself. So a later report could a
 The Java client and `ingest` needed no change. One batch holds an object through all its retries and gateways, a request's pieces fail from some piece on, and a job sends nothing after a write that it gave up.
 This was checked by reading and by `OrderTest`, and not on real processes under faults.
 
-## What the ledger refuses: open
+## What the ledger refuses
 
-The ledger refuses single reports for memory, and a shard's part of a batch for a stale handle. Later batches of that request may be in the log by then, and the ledger does not know of requests.
-To tell it would change the format, so this is a known issue.
+The ledger refuses single reports for memory, and a shard's part of a batch for a stale handle. Later reports of that request may be in the log by then, and the ledger does not know of requests.
+
+| Option | Result |
+|---|---|
+| The gateway holds a piece while an earlier one with the same id is unanswered | Not built. A body of a small fleet's tracks would move at one batch for each round trip, about 100,000 reports a second, and either hold up other senders or be overtaken by its own stream. |
+| A table remembers what it has refused until that gateway has heard | Not built. That is more state for images and digests, and the gateway still has to refuse the rest. |
+| A report names the version of the one before it, and is refused until its object has reached that | Kept (`Succession`). Nothing waits, and the table keeps nothing. A request in which no id repeats costs one insertion into a reused set for each row, and no byte. |

@@ -2,6 +2,7 @@ package io.starling.cluster.port;
 
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request's place among those that were cut from one body. Once one has failed, the later ones are refused. Otherwise
@@ -10,18 +11,30 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Turn {
     private final AtomicLong firstFailed;
     private final long number;
+    private final @Nullable OpenReports reports;
 
-    private Turn(AtomicLong firstFailed, long number) {
+    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports) {
+        this.reports = reports;
         this.firstFailed = firstFailed;
         this.number = number;
     }
 
+    /** For a request that is a body by itself. Those that are cut from one take its {@link #next} turns. */
     public static Turn first() {
-        return new Turn(new AtomicLong(Long.MAX_VALUE), 0);
+        return new Turn(new AtomicLong(Long.MAX_VALUE), 0, null);
     }
 
     public Turn next() {
-        return new Turn(firstFailed, number + 1);
+        return new Turn(firstFailed, number + 1, reports());
+    }
+
+    public boolean isWhole() {
+        return reports == null;
+    }
+
+    /** Only for the thread that hands the body's requests over. */
+    public OpenReports reports() {
+        return reports == null ? new OpenReports() : reports;
     }
 
     public void fail() {

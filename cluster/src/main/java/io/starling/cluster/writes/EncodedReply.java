@@ -114,7 +114,9 @@ public final class EncodedReply {
     }
 
     void setFailure(String reason, int retryAfterMs) {
-        rest.setReason(reason).setRetryAfterMs(retryAfterMs);
+        if (retryAfterMs >= rest.getRetryAfterMs()) {
+            rest.setReason(reason).setRetryAfterMs(retryAfterMs);
+        }
     }
 
     /** This node's copy of the writes applies at no later snapshot. */

@@ -107,7 +107,7 @@ final class Entrance implements Piece.Listener {
 
     private void letIn(Writes writes, Request request) {
         List<Piece> pieces = new ArrayList<>(1);
-        for (SortedRows rows : packers.pack(writes, request.isLive(), Piece.BOUNDS, request.outcomes)) {
+        for (SortedRows rows : packers.pack(writes, request)) {
             if (rows.count() == 0) { // None of its writes is valid.
                 answered.accept(rows.writes());
                 packers.recycle(rows, rows.writes());

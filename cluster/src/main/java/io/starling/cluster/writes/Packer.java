@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
 
 /** Checks one request's writes after another's, and turns them into rows. */
 final class Packer {
+    final Succession succession = new Succession();
+
     private final RowWriter rows = new RowWriter();
     private final WriteFields write = new WriteFields();
     private final PackedWrites packed = new PackedWrites();

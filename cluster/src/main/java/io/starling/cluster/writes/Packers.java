@@ -44,13 +44,19 @@ final class Packers {
 
     /** Returns the valid writes, and notes the others in the reply. */
     SortedRows pack(Writes request, boolean live, EncodedReply reply) {
-        return pack(request, live, Bounds.NONE, reply).get(0);
+        Packer packer = packers.take();
+        SortedRows rows = packer.pack(request, live, newestCut, Bounds.NONE, this::blank, reply)
+                .get(0);
+        packers.give(packer);
+        return rows;
     }
 
-    /** The same, cut in order into pieces. A piece of invalid writes has no rows. */
-    List<SortedRows> pack(Writes request, boolean live, Bounds bounds, EncodedReply reply) {
+    /** The same for the ledger, cut in order into pieces. A piece of invalid writes has no rows. */
+    List<SortedRows> pack(Writes writes, Request request) {
         Packer packer = packers.take();
-        List<SortedRows> pieces = packer.pack(request, live, newestCut, bounds, this::blank, reply);
+        List<SortedRows> pieces =
+                packer.pack(writes, request.isLive(), newestCut, Piece.BOUNDS, this::blank, request.outcomes);
+        packer.succession.link(pieces, request.turn, request.ledgerRefusals);
         packers.give(packer);
         return pieces;
     }

@@ -36,7 +36,7 @@ final class Piece {
     @Nullable
     Runnable payDebts;
 
-    /** Those whose rows the ledger has refused for a wrong handle. */
+    /** Those whose rows the ledger has refused for a wrong handle, or behind another refusal. */
     long staleShards;
 
     private final EncodedReply outcomes;
@@ -79,14 +79,19 @@ final class Piece {
     /** Gives another to one of the shard's rows. */
     void except(int shard, int row, RowResult result) {
         int index = rows.write(shard, row);
-        refusedRows += result.outcome == Outcome.REFUSED ? 1 : 0;
-        staleShards |= result.isStale() ? Masks.of(shard) : 0;
+        staleShards |= result.isStale() || result.isOvertaking() ? Masks.of(shard) : 0;
+        if (result.outcome == Outcome.REFUSED) {
+            refusedRows++;
+            request.ledgerRefusals.add(index);
+        }
         newRows -= result.outcome == Outcome.APPLIED && result.snapshot == committedAt ? 0 : 1;
         outcomes.set(index, result.outcome.getNumber(), result.snapshot);
         if (result.hasDetail()) {
             outcomes.add(result.detail().setIndex(index));
         } else if (result.isStale()) {
             outcomes.setFailure(RowResult.WHY_STALE, 1);
+        } else if (result.isOvertaking()) {
+            outcomes.setFailure(RowResult.WHY_OVERTAKING, 1);
         } else if (result.outcome == Outcome.REFUSED) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
         } else if (result.outcome == Outcome.UNKNOWN) {

@@ -19,6 +19,7 @@ final class Request {
     final long readyNanos;
 
     final EncodedReply outcomes;
+    final LedgerRefusals ledgerRefusals = new LedgerRefusals();
 
     private final Consumer<ByteString> reply;
     private int unanswered;
@@ -67,6 +68,7 @@ final class Request {
 
     private void replyIfAnswered() {
         if (unanswered == 0) {
+            ledgerRefusals.onAnswered();
             reply.accept(outcomes.finish());
         }
     }

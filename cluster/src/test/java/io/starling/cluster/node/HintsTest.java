@@ -13,10 +13,14 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.Turn;
+import io.starling.cluster.port.Writes;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.ShardExceptions;
@@ -141,6 +145,29 @@ class HintsTest {
         assertThat(nodes.write("a", report(CAR, 2).build())).isEqualTo(APPLIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLaterPartOfItsBodyDoesNotOvertakeAReportWithAStaleHandle(boolean removes) {
+        world.runFor(millis(65_000));
+        hidesForgetting = true;
+        assertThat(nodes.write("b", forget())).isEqualTo(APPLIED);
+        moveNeighbour("a");
+        Write later = removes
+                ? Write.newBuilder()
+                        .setOp(Write.Op.REMOVE)
+                        .setId(CAR)
+                        .setEpoch(1)
+                        .setSeq(0)
+                        .build()
+                : report(CAR, 3).build();
+        Turn first = Turn.first().next();
+
+        assertThat(inTurn(first, report(CAR, 2).build())).containsExactly(REFUSED);
+        assertThat(inTurn(first.next(), later, report(NEIGHBOUR, 9).build())).containsExactly(REFUSED, APPLIED);
+
+        assertThat(inTurn(Turn.first(), report(CAR, 2).build(), later)).containsExactly(APPLIED, APPLIED);
+    }
+
     @Test
     void aBatchWithHandlesThatIsLostOrVoidStillApplies() {
         List<Outcome> outcomes = new ArrayList<>();
@@ -191,6 +218,21 @@ class HintsTest {
                 WriteRequest.newBuilder().addAllWrites(List.of(writes)).build(),
                 new Arrival(port.nanos(), Arrival.Kind.BULK),
                 reply -> outcomes.addAll(reply.getOutcomesList()));
+    }
+
+    private List<Outcome> inTurn(Turn turn, Write... writes) {
+        List<Outcome> outcomes = new ArrayList<>();
+        var port = nodes.ports("a").writes();
+        port.write(
+                Writes.of(WriteRequest.newBuilder()
+                                .addAllWrites(List.of(writes))
+                                .build())
+                        .inTurn(turn),
+                new Arrival(port.nanos(), Arrival.Kind.LIVE),
+                reply -> outcomes.addAll(
+                        Encodings.parse(WriteReply.parser(), reply).getOutcomesList()));
+        world.runUntil(() -> !outcomes.isEmpty(), millis(1000));
+        return outcomes;
     }
 
     private void moveNeighbour(String gateway) {

@@ -23,7 +23,11 @@ public final class BatchLegend {
     /** The first format whose batches have one. */
     public static final int FIRST_FORMAT = 5;
 
-    private static final long COLUMNS = WriteRows.COLUMNS | Columns.mask(Columns.HANDLE);
+    // A row that has these is refused unless its object has reached this version.
+    public static final int AFTER_EPOCH = Columns.FIRST_OWN;
+    public static final int AFTER_SEQ = AFTER_EPOCH + 1;
+
+    public static final long COLUMNS = WriteRows.COLUMNS | Columns.mask(AFTER_EPOCH, AFTER_SEQ, Columns.HANDLE);
 
     // Far above what a gateway sends, so that its bounds can change without a new format.
     private static final int MOST_ENTRY_ROWS = 1 << 20;

@@ -22,6 +22,9 @@ public final class RowResult {
 
     public static final String WHY_STALE = "The writes met an id that had just been forgotten. Send them again.";
 
+    public static final String WHY_OVERTAKING =
+            "An earlier report of the same object has not applied. Send the refused ones again, in order.";
+
     /** Why a table calls a row invalid. */
     public enum Fault {
         UNREADABLE("the write was damaged on its way to the ledger"),
@@ -40,6 +43,7 @@ public final class RowResult {
     }
 
     private static final int STALE = 1;
+    private static final int OVERTAKING = 2;
     private static final Fault[] FAULTS = Fault.values();
 
     /** Its place among its shard's rows in the batch. */
@@ -91,11 +95,20 @@ public final class RowResult {
         return outcome == Outcome.REFUSED && cause == STALE;
     }
 
+    /** Makes it a refusal since an earlier report of its object and request has not applied. */
+    public void setOvertaking() {
+        set(Outcome.REFUSED, 0).cause = OVERTAKING;
+    }
+
+    public boolean isOvertaking() {
+        return outcome == Outcome.REFUSED && cause == OVERTAKING;
+    }
+
     /** Whether a reply needs a {@link WriteDetail} for it. */
     public boolean hasDetail() {
         return outcome == Outcome.SUPERSEDED
                 || outcome == Outcome.INVALID
-                || (cause != 0 && !isStale())
+                || (cause != 0 && outcome != Outcome.REFUSED)
                 || expires != 0
                 || expired;
     }

@@ -129,6 +129,7 @@ public final class Applier {
             }
             int slot = group.slot(i);
             if (slot == IdIndex.ABSENT
+                    || sheet.has(BatchLegend.AFTER_SEQ, i)
                     || table.pages.shrinks() != shrinks
                     || !effects.applyUsual(table, slot, row, sheet.texts())) {
                 slot = applyUnusual(table, i, i - from);
@@ -149,10 +150,26 @@ public final class Applier {
             row.idOffset = textStart(sheet.get(Columns.ID, i));
             row.idLength = textLength(sheet.get(Columns.ID, i));
         }
-        effects.apply(table, number, row, sheet.texts());
+        if (sheet.has(BatchLegend.AFTER_SEQ, i) && wouldOvertake(table, i)) {
+            effects.exceptions.beginRow(number);
+            effects.exceptions.refuseToOvertake();
+        } else {
+            effects.apply(table, number, row, sheet.texts());
+        }
         return row.byHandle || row.op != Write.Op.UPDATE_VALUE || effects.exceptions.isException()
                 ? IdIndex.ABSENT
                 : table.index.find(sheet.texts(), row.idOffset, row.idLength);
+    }
+
+    /** A report from behind the horizon is invalid whatever came before it, and should not be sent again. */
+    private boolean wouldOvertake(Table table, int i) {
+        Sheet sheet = group.sheet;
+        int slot = table.index.find(sheet.texts(), row.idOffset, row.idLength);
+        if (slot == IdIndex.ABSENT) {
+            return !ReportEffects.isBehindHorizon(table, row, sheet.texts());
+        }
+        long epoch = sheet.get(BatchLegend.AFTER_EPOCH, i, 0);
+        return table.pages.record(slot).compareTo(epoch, sheet.get(BatchLegend.AFTER_SEQ, i)) > 0;
     }
 
     private void endEntry(Table table, Entries entries, int entry) {

@@ -87,6 +87,11 @@ final class Exceptions {
         give(Outcome.REFUSED, 0);
     }
 
+    void refuseToOvertake() {
+        result.setOvertaking();
+        append();
+    }
+
     void invalid(RowResult.Fault fault) {
         result.set(Outcome.INVALID, 0).setFault(fault);
         append();

@@ -6,7 +6,6 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.Legend;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
-import io.starling.api.rows.WriteRows;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Handles;
@@ -101,11 +100,7 @@ final class TestEntries implements Entries {
     private static int legendBytes(byte[] entry) {
         try {
             Cursor in = new Cursor().open(entry, 0, entry.length);
-            in.skip(
-                    Legend.read(in, WriteRows.COLUMNS | Columns.mask(Columns.HANDLE))
-                                    .has(Columns.HANDLE)
-                            ? Long.BYTES
-                            : 0);
+            in.skip(Legend.read(in, BatchLegend.COLUMNS).has(Columns.HANDLE) ? Long.BYTES : 0);
             return in.hasMore() ? in.position() : 0;
         } catch (Cursor.Broken broken) {
             return 0;

@@ -1,0 +1,51 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.api.v1.Outcome.APPLIED;
+import static io.starling.api.v1.Outcome.DUPLICATE;
+import static io.starling.api.v1.Outcome.REFUSED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.rows.Sheet;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.BatchLegend;
+import io.starling.cluster.ledger.rows.GrowthLimit;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OvertakingTest {
+    private static final String TAGGED =
+            "id:'a' seq:2 lon:2 lat:2 tags{values:'%s' values:'%s'}".formatted("x".repeat(60), "y".repeat(60));
+    private static final String PLAIN = "id:'a' seq:3 lon:3 lat:2";
+
+    private final TestTable table = new TestTable();
+
+    @Test
+    void aReportWaitsForAnEarlierOneThatFoundNoMemory() {
+        table.write("id:'a' seq:1 lon:1 lat:2", "id:'b' seq:1 lon:1 lat:2");
+        table.limit = GrowthLimit.of(1024, true);
+        assertThat(writeBoth()).containsExactly(REFUSED, REFUSED);
+
+        table.limit = GrowthLimit.ANY;
+
+        assertThat(writeBoth()).containsExactly(APPLIED, APPLIED);
+    }
+
+    @Test
+    void anEarlierOneThatIsStoredAlreadyHoldsNothingUp() {
+        table.write(TAGGED);
+
+        assertThat(writeBoth()).containsExactly(DUPLICATE, APPLIED);
+    }
+
+    private List<Outcome> writeBoth() {
+        List<Write> writes = List.of(TestTable.parse(TAGGED), TestTable.parse(PLAIN));
+        Sheet sheet = TestTable.rows(writes);
+        sheet.set(BatchLegend.AFTER_EPOCH, 1, 0);
+        sheet.set(BatchLegend.AFTER_SEQ, 1, 2);
+        table.snapshot++;
+        return table.apply(writes, TestEntries.encode(sheet, 0)).stream()
+                .map(Result::outcome)
+                .toList();
+    }
+}
