@@ -78,8 +78,6 @@ public final class Sieve {
     private final PriorityQueue<Bundle> kept =
             new PriorityQueue<>((one, other) -> Long.signum(one.lateNanos - other.lateNanos));
     private long keptBytes;
-    private long heldNanos;
-    private long heldAtNanos;
     private long staleUntilNanos;
     private boolean ticking;
 
@@ -142,23 +140,13 @@ public final class Sieve {
     /** The age of the oldest write in doubt, or 0. Only the actor's thread may ask. */
     public synchronized long doubtNanos() {
         long now = env.nanos();
-        long held = now - heldAtNanos < 2 * CHECK_NANOS ? heldNanos : 0;
         if (!ticking) {
-            return held;
+            return 0;
         }
         return Stream.concat(askedBundles.keySet().stream(), kept.stream().filter(Bundle::hasNext))
                 .mapToLong(bundle -> now - bundle.dueNanos + Debts.GRACE_NANOS)
                 .filter(ageNanos -> ageNanos < Debts.GRACE_NANOS + CHECK_NANOS)
-                .reduce(held, Math::max);
-    }
-
-    /** A sender holds a write of this age back for want of credit, which is a doubt too. Any thread may call it. */
-    public synchronized void onHeldBack(long ageNanos) {
-        long now = env.nanos();
-        if (ageNanos >= heldNanos || now - heldAtNanos > CHECK_NANOS) {
-            heldNanos = Math.min(ageNanos, Debts.GRACE_NANOS);
-            heldAtNanos = now;
-        }
+                .reduce(0, Math::max);
     }
 
     private void handOn(List<Owed> writes, long dueNanos, long lapseNanos) {

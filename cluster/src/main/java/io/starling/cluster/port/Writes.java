@@ -40,6 +40,8 @@ public final class Writes {
     private boolean wantsTime;
     private long heldNanos;
     private long droppedNanos;
+    private long holdingNanos;
+    private long sender;
 
     /** Only a packed request has one. Its run lies in the range that follows. */
     private @Nullable Legend legend;
@@ -85,6 +87,12 @@ public final class Writes {
             } else if (field.number() == WriteRequest.DROPPED_MS_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 droppedNanos = millisAsNanos(field);
+            } else if (field.number() == WriteRequest.HOLDING_MS_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                holdingNanos = millisAsNanos(field);
+            } else if (field.number() == WriteRequest.SENDER_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_FIXED64) {
+                sender = field.value();
             } else {
                 throw new Cursor.Broken(
                         "its field " + field.number() + " is of the wrong type, or one that this server does not know");
@@ -182,6 +190,16 @@ public final class Writes {
     /** How long ago its sender began to give up writes that are still missing, or 0 if none is. */
     public long droppedNanos() {
         return droppedNanos;
+    }
+
+    /** The age of the oldest write that its {@link #sender} still holds back, or 0. */
+    public long holdingNanos() {
+        return holdingNanos;
+    }
+
+    /** 0 if it does not say what its sender holds back. */
+    public long sender() {
+        return sender;
     }
 
     public int count() {

@@ -1,6 +1,5 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
@@ -12,6 +11,7 @@ import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link to the cutter. Each beat sends the batch that has gathered, and says how far the log is complete. */
@@ -24,7 +24,7 @@ final class Beats {
     private final GatewayLog log;
     private final SnapshotTimes times;
     private final SourceDesk sources;
-    private final Sieve sieve;
+    private final LongSupplier doubtNanos;
     private final Rhythm rhythm;
 
     private volatile Intake intake;
@@ -39,8 +39,15 @@ final class Beats {
     private boolean barrierWanted;
     private boolean watched;
 
-    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times, SourceDesk sources, Sieve sieve) {
-        this.sieve = sieve;
+    /** @param doubtNanos gives the age of the oldest write that pongs wait for though it is not in the log */
+    Beats(
+            Env env,
+            RequestQueue requests,
+            GatewayLog log,
+            SnapshotTimes times,
+            SourceDesk sources,
+            LongSupplier doubtNanos) {
+        this.doubtNanos = doubtNanos;
         this.env = env;
         this.requests = requests;
         this.log = log;
@@ -103,6 +110,7 @@ final class Beats {
     private void beat() {
         // Whatever was handed over before this time is in the requests by now.
         long handedNanos = intake.handedNanos();
+        long doubt = doubtNanos.getAsLong(); // So is what a sender has stopped holding back by now.
         requests.drainTo(log);
         log.send();
         long now = env.nanos();
@@ -111,7 +119,7 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setCutOff(times.isCutOff())
-                .setDoubtNanos(sieve.doubtNanos())
+                .setDoubtNanos(doubt)
                 .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);

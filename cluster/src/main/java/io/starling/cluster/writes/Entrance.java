@@ -29,6 +29,7 @@ final class Entrance implements Piece.Listener {
     private final RequestQueue queue;
     private final MissingWrites missing;
     private final Credit credit;
+    private final HeldWrites held;
     private final Admission admission;
     private final StampClock clock = new StampClock();
     private final LongSupplier stampTime = this::stampTime;
@@ -42,6 +43,7 @@ final class Entrance implements Piece.Listener {
 
     Entrance(Env env, Lease lease, Packers packers, RequestQueue queue, MissingWrites missing, Credit credit) {
         this.credit = credit;
+        held = new HeldWrites(credit);
         this.env = env;
         this.lease = lease;
         this.packers = packers;
@@ -71,6 +73,9 @@ final class Entrance implements Piece.Listener {
                 && credit.wasSlowSince(sentNanos - request.droppedNanos() - Stamp.LATE_NANOS)) {
             missing.onHeldBack(now - Debts.GRACE_NANOS, now);
         }
+        if (request.sender() != 0 && arrival.isAwaited()) {
+            held.onWord(request, sentNanos, now);
+        }
         if (count == 0) {
             reply.accept(newReply(request).finish());
             return;
@@ -99,6 +104,11 @@ final class Entrance implements Piece.Listener {
                 stampTime,
                 refusal.orElse(givenUp ? PAST_DEADLINE : behindFailure.orElse(OVERLOADED)),
                 outage.isPresent() ? UNAVAILABLE_RETRY_MS : Piece.RETRY_AFTER_MS));
+    }
+
+    /** See {@link HeldWrites#ageNanos}. */
+    long heldNanos() {
+        return held.ageNanos(env.nanos());
     }
 
     private EncodedReply newReply(Writes request) {

@@ -208,6 +208,7 @@ final class GatewayLog {
                 .setSent(sent)
                 .setNotLive(live.waiting.isEmpty() ? sent - lastLive : 0)
                 .setPacked(times.madeBefore(packedNanos));
+        forEachUnanswered(piece -> beat.setDoubtNanos(Math.max(beat.getDoubtNanos(), piece.request.heldNanos())));
     }
 
     /** Gives the live pieces that have had no answer. */

@@ -43,7 +43,6 @@ final class MissingWrites {
 
     /** Writes that were ready at this time still wait, here or with their sender. That is said several times a second. */
     synchronized void onHeldBack(long readyNanos, long nowNanos) {
-        sieve.onHeldBack(nowNanos - readyNanos);
         if (nowNanos - readyNanos >= Debts.GRACE_NANOS && nowNanos - heldNanos >= HELD_NANOS / 4) {
             heldNanos = nowNanos;
             debts.add(List.of(Owed.UNNAMED), nowNanos, nowNanos + HELD_NANOS);

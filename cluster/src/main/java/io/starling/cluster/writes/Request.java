@@ -42,6 +42,11 @@ final class Request {
         this.reply = reply;
     }
 
+    /** If its sender held it back, the time from then until it was let in. Else 0. */
+    long heldNanos() {
+        return readyNanos == sentNanos ? 0 : admittedNanos - readyNanos;
+    }
+
     boolean isLive() {
         return arrival.kind() == Arrival.Kind.LIVE;
     }

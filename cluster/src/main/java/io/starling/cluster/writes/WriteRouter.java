@@ -82,7 +82,7 @@ public final class WriteRouter implements Actor, WritePort {
         common = new CommonRows(env, lease, this::onArrivals);
         log = new GatewayLog(common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
         sources = new SourceDesk(env, lease, this::wantCut);
-        beats = new Beats(env, requests, log, times, sources, sieve);
+        beats = new Beats(env, requests, log, times, sources, () -> Math.max(sieve.doubtNanos(), entrance.heldNanos()));
         reads = new LedgerReads(env, shardMap, lease);
     }
 

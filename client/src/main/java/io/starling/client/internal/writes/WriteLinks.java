@@ -21,11 +21,14 @@ import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
 import io.starling.client.internal.transport.Slices;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * and grants the stream its credit.
  */
 final class WriteLinks {
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final long HEARTBEAT_NANOS = 100 * Loop.MILLI;
 
     /** A gateway that owes a reply and has been quiet for this long gets no more work. */
@@ -118,6 +123,7 @@ final class WriteLinks {
     private final Probation probation;
     private final Allowance repeats = new Allowance();
     private final ClusterClock clock = new ClusterClock();
+    private final long sender = ThreadLocalRandom.current().nextLong() | 1;
     private final boolean live;
 
     /** The newest request that some gateway has carried out. */
@@ -133,6 +139,7 @@ final class WriteLinks {
     private long usualNanos;
 
     private long droppedNanos;
+    private long holdingSinceNanos = NEVER;
     private long lastNumber;
     private int turn;
     private @Nullable Failure trouble;
@@ -162,17 +169,29 @@ final class WriteLinks {
         return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
-    /** Takes how long the oldest write has been held back, and {@link DroppedWrites#ageNanos}, at each tick. */
-    void onMissing(long heldNanos, long droppedNanos) {
+    /**
+     * Gateways hear at once that writes are held back, or no longer are, and else with each heartbeat.
+     *
+     * @param heldNanos how long writes have been held back of late
+     * @param holdingSinceNanos when the oldest that is still held back was ready, or {@link #NEVER}
+     * @param droppedNanos see {@link DroppedWrites#ageNanos}
+     */
+    void onMissing(long heldNanos, long holdingSinceNanos, long droppedNanos) {
         long now = loop.now();
+        this.holdingSinceNanos = holdingSinceNanos;
         this.droppedNanos = droppedNanos;
-        boolean worthTelling = heldNanos >= HEARTBEAT_NANOS || droppedNanos > 0;
-        for (WriteLink link : links) {
-            if (worthTelling && !link.beating && now - link.toldHeldNanos >= HEARTBEAT_NANOS) {
+        boolean worthTelling = heldNanos >= HEARTBEAT_NANOS || isHolding();
+        for (WriteLink link : List.copyOf(links)) {
+            if ((link.creditNanos > 0 && link.toldHolding != isHolding())
+                    || (worthTelling && link.beats.isEmpty() && now - link.toldHeldNanos >= HEARTBEAT_NANOS)) {
                 link.toldHeldNanos = now;
                 link.beat(heldNanos, now);
             }
         }
+    }
+
+    boolean isHolding() {
+        return holdingSinceNanos != NEVER || droppedNanos > 0;
     }
 
     /** Returns false if no gateway can take the batch now. */
@@ -253,8 +272,10 @@ final class WriteLinks {
         private long settledNanos;
         private long newestNumber;
         private long unansweredBytes;
-        private boolean beating;
-        private long beatNanos;
+        private boolean toldHolding;
+
+        /** When the heartbeats were sent that have had no reply. */
+        private final Queue<Long> beats = new ArrayDeque<>();
 
         /** The highest that its gateway has named. */
         private int packingRead;
@@ -294,7 +315,7 @@ final class WriteLinks {
             repeats.earn(REPEATS_PER_WRITE * batch.size());
             long sent = clock.millisAt(now);
             long deadline = sent == 0 ? 0 : sent + validNanos(batch) / Loop.MILLI;
-            var head = batch.head(newestNumber, sent, deadline).setDroppedMs(toMillis(droppedNanos));
+            var head = tellMissing(batch.head(newestNumber, sent, deadline), now);
             send(packing.encode(head, batch, packingRead));
         }
 
@@ -306,13 +327,19 @@ final class WriteLinks {
 
         void beat(long heldNanos, long now) {
             expectReply(now);
-            beating = true;
-            beatNanos = now;
-            var heartbeat = WriteRequest.newBuilder()
-                    .setSent(0)
-                    .setHeldMs(toMillis(heldNanos))
-                    .setDroppedMs(toMillis(droppedNanos));
-            send(Slices.of(heartbeat.build().toByteArray()));
+            beats.add(now);
+            var heartbeat = WriteRequest.newBuilder().setSent(0).setHeldMs(toMillis(heldNanos));
+            send(Slices.of(tellMissing(heartbeat, now).build().toByteArray()));
+        }
+
+        private WriteRequest.Builder tellMissing(WriteRequest.Builder request, long now) {
+            if (creditNanos > 0 && (toldHolding || isHolding())) {
+                toldHolding = isHolding();
+                request.setSender(sender)
+                        .setHoldingMs(holdingSinceNanos == NEVER ? 0 : toMillis(now - holdingSinceNanos) + 1)
+                        .setDroppedMs(toMillis(droppedNanos));
+            }
+            return request;
         }
 
         /** The link stays, so a false alarm costs one repeated request, whose writes end as duplicates. */
@@ -379,14 +406,15 @@ final class WriteLinks {
             unanswered.remove(reply.getNumber());
             answeredBytes += request == null ? 0 : request.bytes;
             unansweredBytes -= request == null ? 0 : request.bytes;
-            clock.onReply(reply.getTime(), request == null ? beatNanos : request.sentNanos, loop.now());
+            Long sentNanos = request == null ? beats.poll() : Long.valueOf(request.sentNanos);
+            if (sentNanos != null) {
+                clock.onReply(reply.getTime(), sentNanos, loop.now());
+                leastRoundTripNanos = Math.min(leastRoundTripNanos, loop.now() - sentNanos);
+            }
             creditNanos = reply.getCreditMs() == 0 ? creditNanos : reply.getCreditMs() * Loop.MILLI;
-            if (request == null) {
-                leastRoundTripNanos = Math.min(leastRoundTripNanos, loop.now() - beatNanos);
-            } else {
+            if (request != null) {
                 settle(request, reply);
             }
-            beating &= request != null;
             if (batch != null) {
                 onReply(batch, reply);
             }
@@ -419,7 +447,6 @@ final class WriteLinks {
         /** What is on its way to a far gateway or back keeps nobody waiting there. */
         private void settle(Request request, WriteReply reply) {
             long now = loop.now();
-            leastRoundTripNanos = Math.min(leastRoundTripNanos, now - request.sentNanos);
             if (hasFailed(reply)) {
                 window.onFailed(request.ticket, creditNanos + leastRoundTripNanos, now);
                 if (reply.getCreditMs() == 0) {
@@ -473,11 +500,11 @@ final class WriteLinks {
         }
 
         private boolean isHeartbeatDue(long now) {
-            return !unanswered.isEmpty() && !beating && now - quietSinceNanos() >= HEARTBEAT_NANOS;
+            return !unanswered.isEmpty() && beats.isEmpty() && now - quietSinceNanos() >= HEARTBEAT_NANOS;
         }
 
         private boolean owes() {
-            return beating || !unanswered.isEmpty();
+            return !beats.isEmpty() || !unanswered.isEmpty();
         }
 
         private void expectReply(long now) {

@@ -13,12 +13,15 @@ import io.starling.client.internal.transport.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,9 @@ public final class Writer implements WriteLinks.Listener {
     private final ArrayDeque<Batch> ready = new ArrayDeque<>();
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
     private Batch filling = new Batch(0);
+
+    /** The writes that wait for another batch's objects. */
+    private final Set<Batch> blocked = new HashSet<>();
 
     private final Overload overload = new Overload(USUAL_WAIT_NANOS);
     private final DroppedWrites dropped;
@@ -186,6 +192,9 @@ public final class Writer implements WriteLinks.Listener {
         }
         seal();
         onRoom();
+        if (!closed && !links.isHolding() && !(ready.isEmpty() && blocked.isEmpty())) {
+            tellMissing(loop.now());
+        }
     }
 
     private void admit(Submission submission, int from, int to) {
@@ -218,6 +227,7 @@ public final class Writer implements WriteLinks.Listener {
         } else {
             if (holder.waiting == null) {
                 holder.waiting = new Batch(0);
+                blocked.add(holder.waiting);
             }
             holder.waiting.add(submission, index);
         }
@@ -243,6 +253,10 @@ public final class Writer implements WriteLinks.Listener {
         ready.removeIf(batch -> isOverdue(batch, now) && overdue.add(batch));
         overdue.forEach(batch -> giveUp(batch, now));
         seal();
+        tellMissing(now);
+    }
+
+    private void tellMissing(long now) {
         if (!links.areSlow()) {
             noteWait(0, now);
         }
@@ -250,7 +264,15 @@ public final class Writer implements WriteLinks.Listener {
         boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
-        links.onMissing(heldNanos, dropped.ageNanos(now));
+        links.onMissing(heldNanos, live && held ? holdingSinceNanos() : WriteLinks.NEVER, dropped.ageNanos(now));
+    }
+
+    /** A cluster has been slow for a while by the time that it shows. Earlier waits were not its doing. */
+    private long holdingSinceNanos() {
+        long oldestNanos = Stream.concat(ready.stream(), blocked.stream())
+                .mapToLong(Writer::readyNanos)
+                .reduce(WriteLinks.NEVER, Math::min);
+        return Math.max(oldestNanos, heldSinceNanos - USUAL_WAIT_NANOS / 2);
     }
 
     private void noteWait(long waitNanos, long now) {
@@ -261,8 +283,12 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     /** The cluster knows of a retry's earlier time. */
+    private static long readyNanos(Batch batch) {
+        return batch.failures == 0 ? batch.oldestNanos() : batch.notBeforeNanos;
+    }
+
     private long heldNanos(Batch batch, long now) {
-        return heldNanos(batch.failures == 0 ? batch.oldestNanos() : batch.notBeforeNanos, now);
+        return heldNanos(readyNanos(batch), now);
     }
 
     private long heldNanos(long sinceNanos, long now) {
@@ -430,6 +456,7 @@ public final class Writer implements WriteLinks.Listener {
             resting.add(retry);
         }
         if (batch.waiting != null) {
+            blocked.remove(batch.waiting);
             admit(batch.waiting);
         }
         seal();

@@ -1,0 +1,75 @@
+package io.starling.cluster.simulation;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Watch;
+import io.starling.client.ClientOptions;
+import io.starling.client.Queries;
+import io.starling.client.StarlingClient;
+import io.starling.client.WriteBuffer;
+import io.starling.cluster.sim.World;
+import java.util.List;
+import java.util.TreeSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The cluster stands still for a moment, so that a Java client holds writes back, and then catches up at once. */
+class HeldWritesTest {
+    private final World world = new World(1);
+    private final Cluster cluster = new Cluster(world, 3, 1);
+
+    /** When each call was made that has no outcome yet. */
+    private final TreeSet<Long> open = new TreeSet<>();
+
+    private long seq;
+
+    /** With many cars the writes wait for credit. With few they wait for earlier reports of the same cars. */
+    @ParameterizedTest
+    @CsvSource({"100000, 3000, 90", "100000, 1500, 170", "400, 200, 90", "400, 200, 170"})
+    void noPongOvertakesAWriteThatIsHeldBack(int cars, int burst, int stallMillis) {
+        world.runFor(millis(15_000));
+        StarlingClient client = cluster.connect(ClientOptions::servers);
+        var session = new WatchSession(cluster.gatewayAt("n0"), world, new History(world, List.of()));
+        session.watch(Watch.newBuilder()
+                .setName("q")
+                .setQuery(Queries.ids("nobody").build())
+                .build());
+        for (int ms = 0; ms < 2000; ms++) {
+            if (ms == 1000) {
+                cluster.names()
+                        .forEach(from ->
+                                cluster.names().forEach(to -> world.network().hold(from, to)));
+            } else if (ms == 1000 + stallMillis) {
+                world.network().heal();
+            }
+            if (ms % 20 == 0) {
+                session.ping();
+            } else if (ms % 10 == 5) {
+                write(client, cars, ms > 1000 && ms < 1000 + stallMillis ? burst : 200);
+            }
+            world.runFor(millis(1));
+            if (ms > 1000 && !open.isEmpty()) {
+                assertThat(session.freshSince(open.first()))
+                        .as("at %d ms, a pong for a write of %d ms ago", ms, (world.nanos() - open.first()) / millis(1))
+                        .isFalse();
+            }
+            if (ms > 1300 + stallMillis) {
+                assertThat(session.freshSince(world.nanos() - millis(200)))
+                        .as("pongs at %d ms", ms)
+                        .isTrue();
+            }
+        }
+        assertThat(session.staleMarks).isZero();
+    }
+
+    private void write(StarlingClient client, int cars, int count) {
+        var buffer = new WriteBuffer();
+        for (int i = 0; i < count; i++) {
+            buffer.update("car-" + ++seq % cars, seq, 13, 52);
+        }
+        long dueNanos = world.nanos();
+        open.add(dueNanos);
+        client.write(buffer, results -> open.remove(dueNanos));
+    }
+}
