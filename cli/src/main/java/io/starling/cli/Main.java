@@ -16,6 +16,7 @@ import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
 import io.starling.cli.remote.SourcesCommand;
 import io.starling.cli.remote.StatusCommand;
+import io.starling.cli.remote.UpgradeCommand;
 import io.starling.cli.remote.VerifyCommand;
 import io.starling.cli.remote.WatchCommand;
 import io.starling.model.BadInput;
@@ -88,6 +89,7 @@ public final class Main {
                 FencesCommand.class,
                 ForwardCommand.class,
                 DrainCommand.class,
+                UpgradeCommand.class,
                 SourcesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,
@@ -121,10 +123,14 @@ public final class Main {
                 : message;
     }
 
+    static String release() {
+        return String.valueOf(Main.class.getPackage().getImplementationVersion());
+    }
+
     static final class Version implements IVersionProvider {
         @Override
         public String[] getVersion() {
-            return new String[] {"starling " + Main.class.getPackage().getImplementationVersion()};
+            return new String[] {"starling " + release()};
         }
     }
 }

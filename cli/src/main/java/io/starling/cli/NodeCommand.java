@@ -168,7 +168,7 @@ final class NodeCommand implements Callable<Integer> {
         // A node may wait at its start for as long as its cluster is not upgraded, and be stopped meanwhile.
         Runtime.getRuntime().addShutdownHook(hook);
         try {
-            node.set(new NodeProcess(config));
+            node.set(new NodeProcess(config, Main.release()));
         } finally {
             if (node.get() == null) {
                 Runtime.getRuntime().removeShutdownHook(hook);

@@ -8,6 +8,7 @@ import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.UpgradeRequest;
 import io.starling.api.v1.Write;
 import io.starling.client.internal.gateways.AskLink;
 import io.starling.client.internal.gateways.Calls;
@@ -162,6 +163,12 @@ public final class StarlingClient implements AutoCloseable {
     /** Lets a draining or drained node take work again. */
     public CompletableFuture<ClusterStatus> undoDrain(String node) {
         return drain(node, true);
+    }
+
+    /** Commits a level, after which no earlier release can run. If the status has a lower one, it says why. */
+    public CompletableFuture<ClusterStatus> upgrade(int level) {
+        var request = UpgradeRequest.newBuilder().setLevel(level).build();
+        return calls.call(StarlingGrpc.getUpgradeMethod(), request, StarlingClient::only);
     }
 
     /** The stored fences, and their events. */

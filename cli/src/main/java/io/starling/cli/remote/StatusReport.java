@@ -40,9 +40,10 @@ final class StatusReport {
     String text() {
         verdict();
         summary();
+        upgrade();
         table(
                 "nodes",
-                "NODE|ROLES|PLACE|STATE|COPIES|REGIONS|BUSY|BEHIND|MEMORY",
+                "NODE|ROLES|PLACE|STATE|COPIES|REGIONS|BUSY|BEHIND|MEMORY|RELEASE",
                 cluster.getNodesList().stream().sorted(Comparator.comparing(StatusReport::isWell)),
                 this::nodeRow);
         table(
@@ -187,6 +188,16 @@ final class StatusReport {
                 moving ? "the moves in progress head the table" : "none is moving"));
     }
 
+    private void upgrade() {
+        if (cluster.getNodesList().stream().anyMatch(node -> node.getNewestLevel() > cluster.getLevel())) {
+            text.append("Upgrade:     still at level " + cluster.getLevel() + ", so nodes can go back; "
+                    + (cluster.getUpgradeObstacle().isEmpty()
+                            ? "`starling upgrade` commits it"
+                            : cluster.getUpgradeObstacle())
+                    + "\n");
+        }
+    }
+
     private List<String> nodeRow(NodeStatus node) {
         List<String> roles = new ArrayList<>();
         if (node.getVoter()) {
@@ -204,7 +215,8 @@ final class StatusReport {
                 count(regionsOf(cluster, node)),
                 percent(busiest(node)),
                 behindMs(node) + " ms",
-                count(node.getResidentBytes() >> 20) + " MiB");
+                count(node.getResidentBytes() >> 20) + " MiB",
+                node.getRelease());
     }
 
     private static List<String> gatewayRow(NodeStatus node) {

@@ -58,6 +58,11 @@ final class AdminCalls implements AdminPort {
     }
 
     @Override
+    public void upgrade(int level, Reply<ClusterStatus> reply) {
+        env.execute(() -> start(AdminCall.newBuilder().setUpgrade(level), reply));
+    }
+
+    @Override
     public void init(InitRequest request, Reply<InitReply> reply) {
         List<Long> replaced =
                 request.getReplaceList().stream().map(ClusterId::parse).toList();

@@ -21,6 +21,8 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Report;
 import java.util.List;
+import java.util.Map;
+import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ public final class Agent implements Actor {
     private final Founding founding;
     private final AdminCalls admin;
     private final Reach reach;
+    private final DoubleConsumer levelGauge;
 
     private final KeptTime time = new KeptTime();
 
@@ -67,6 +70,8 @@ public final class Agent implements Actor {
         record = NodeRecord.newBuilder()
                 .setPeer(Peer.newBuilder().setNode(settings.name()).setIncarnation(env.incarnation()))
                 .setApi(settings.api())
+                .setRelease(env.level().release())
+                .setNewestLevel(env.level().newest())
                 .setMachine(settings.machine())
                 .setZone(settings.zone())
                 .setHosts(settings.regionHosts())
@@ -90,7 +95,11 @@ public final class Agent implements Actor {
         if (settings.gateway()) {
             reach.start();
         }
-        border.open(affiliation.own());
+        border.open(affiliation.own(), affiliation.stored() != 0);
+        levelGauge = env.meters().gauge("level", "The level at which this node runs. `starling upgrade` raises it.");
+        env.meters()
+                .gauges("release_level", "The newest level that this node's release knows.", "release")
+                .accept(Map.of(record.getRelease(), (double) record.getNewestLevel()));
         keepAliveNanos = env.nanos() + env.random().nextLong(KEEP_ALIVE_NANOS / 4);
         env.execute(() -> tick(env.nanos()));
     }
@@ -151,6 +160,10 @@ public final class Agent implements Actor {
         } else if ((border.cluster() == 0 && next.getOnlyForMembers()) || !leadership.onPoll(from, next)) {
             return;
         }
+        if (affiliation.stored() == 0 && next.getCluster() != 0) {
+            env.level().checkRunsAt(next.getLevel());
+            env.level().raiseTo(next.getLevel());
+        }
         if (next.getTerm() != poll.getTerm()) {
             var report = Report.newBuilder().setLeader(from);
             env.send(
@@ -169,7 +182,7 @@ public final class Agent implements Actor {
         if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view) {
             if (affiliation.stored() == 0) {
                 affiliation.join(next.getCluster());
-                border.open(next.getCluster());
+                border.open(next.getCluster(), true);
             }
             view = next.getView().getVersion();
             admin.onView(next.getView());
@@ -194,6 +207,7 @@ public final class Agent implements Actor {
     }
 
     private void tick(long dueNanos) {
+        levelGauge.accept(env.level().current());
         long now = env.nanos();
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
         if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {

@@ -6,21 +6,29 @@ import java.util.function.Function;
 /**
  * Keeps clusters apart. Whatever a node's actors send to another node names their cluster, and they get only what
  * names the same one. An address proves nothing, since another cluster may run where a member once did.
+ *
+ * <p>Each message also names its sender's {@link Level}, so that no node gets anything of a level before its folder has it.
  */
 public final class Border implements Spawner {
     private final Spawner platform;
+    private final Level level;
 
     /** Nothing crosses until the node has looked for its cluster's id on its disk. */
     private volatile boolean open;
 
     private volatile long cluster;
 
-    public Border(Spawner platform) {
+    /** Until then its level is only that of a new folder, which must raise nobody's. */
+    private volatile boolean joined;
+
+    public Border(Spawner platform, Level level) {
         this.platform = platform;
+        this.level = level;
     }
 
-    /** Takes the id of the node's cluster, or 0 while it has never been a member. */
-    public void open(long id) {
+    /** Takes the id of the node's cluster, or 0 if it may join any, and whether it has ever been a member. */
+    public void open(long id, boolean member) {
+        joined = member;
         cluster = id;
         open = true;
     }
@@ -67,6 +75,7 @@ public final class Border implements Spawner {
                     actor.onMessage(from, message);
                 }
             } else if (message.getCluster() == own) {
+                level.raiseTo(message.getLevel());
                 actor.onMessage(from, message);
             } else {
                 actor.onForeign(from, message);
@@ -95,11 +104,22 @@ public final class Border implements Spawner {
         }
 
         @Override
+        public Level level() {
+            return level;
+        }
+
+        @Override
         public void send(Address to, Envelope message, Traffic traffic) {
             if (to.node().equals(self().node())) {
                 super.send(to, message, traffic);
             } else if (open) {
-                super.send(to, message.toBuilder().setCluster(cluster).build(), traffic);
+                super.send(
+                        to,
+                        message.toBuilder()
+                                .setCluster(cluster)
+                                .setLevel(joined ? level.current() : 0)
+                                .build(),
+                        traffic);
             }
         }
     }

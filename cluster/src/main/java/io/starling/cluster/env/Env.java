@@ -108,6 +108,11 @@ public interface Env {
     /** The same for all the node's actors. */
     NodeRoom room();
 
+    /** The same for all the node's actors. It has risen to the level of a message before that is delivered. */
+    default Level level() {
+        return Level.unstored();
+    }
+
     interface Job {
         void run(int number, int thread);
     }

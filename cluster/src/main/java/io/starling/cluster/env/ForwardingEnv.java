@@ -122,6 +122,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public Level level() {
+        return env.level();
+    }
+
+    @Override
     public Meters meters() {
         return env.meters();
     }

@@ -3,6 +3,7 @@ package io.starling.cluster.manager;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
@@ -32,6 +33,7 @@ final class Planner {
     final Regions regions;
     final Drains drains;
     final Stops stops;
+    final Upgrades upgrades;
     final Pace pace = new Pace();
     Fullness fullness = Fullness.UNKNOWN;
 
@@ -56,6 +58,7 @@ final class Planner {
             Views views,
             String self,
             long incarnation,
+            Level level,
             RandomGenerator random,
             long nowNanos) {
         this.configuration = configuration;
@@ -75,6 +78,7 @@ final class Planner {
         outage = new Outage(configuration, roll);
         drains = new Drains(configuration, roll, this);
         stops = new Stops(configuration, this);
+        upgrades = new Upgrades(configuration, roll, level);
     }
 
     /** Whether each member has been heard from, or found to be silent. */
@@ -87,10 +91,13 @@ final class Planner {
     /** Returns an empty change when all can stay as it is. Who should vote or lead goes into the advice. */
     Reconfiguration plan(CutNews news, Advice.Builder advice, long timeMicros, long nowNanos) {
         Reconfiguration.Builder change = Reconfiguration.newBuilder();
+        upgrades.plan(nowNanos).ifPresent(change::setLevel);
         if (configuration.cluster() == 0) {
             return change.setCluster(random.nextLong() | 1)
                     .setSolo(news.getVotersCount() == 1)
                     .build();
+        } else if (change.getLevel() != 0) {
+            return change.build(); // By itself, so that it admits no node of the earlier release.
         }
         // Rounds come quicker while the cluster does not serve. Nodes that keep coming and going must not hold them up.
         long periodNanos = configuration.outage().isEmpty() ? ROUND_NANOS : ROUND_NANOS / 5;

@@ -34,7 +34,7 @@ final class Regions {
 
     private static final double TWINS_AGAIN_SHARE = 1.3;
 
-    Round round = new Round(Reconfiguration.getDefaultInstance(), true, List.of(), Set.of());
+    Round round = new Round(Reconfiguration.getDefaultInstance(), true, true, List.of(), Set.of());
 
     private static final String NO_TWINS =
             "The nodes have no memory for a second region of each box, so a lost node makes queries stale. Add nodes or memory.";

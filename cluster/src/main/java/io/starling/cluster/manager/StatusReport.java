@@ -53,6 +53,9 @@ final class StatusReport {
         ClusterStatus.Builder status = ClusterStatus.newBuilder()
                 .setClusterId(Long.toHexString(configuration.cluster()))
                 .setLeader(leader)
+                .setLevel(configuration.level())
+                .setUpgradeObstacle(planner.upgrades.obstacle().orElse(""))
+                .setUnsettled(planner.stops.repair().orElse(""))
                 .addAllSources(news.getSourcesList())
                 .setClockGapMicros(news.getClockGapMicros())
                 .addAllDowntimes(news.getDowntimesList())
@@ -138,6 +141,8 @@ final class StatusReport {
         return NodeStatus.newBuilder()
                 .setName(Configuration.name(node))
                 .setApi(node.getApi())
+                .setRelease(node.getRelease())
+                .setNewestLevel(node.getNewestLevel())
                 .setMachine(node.getMachine())
                 .setZone(node.getZone());
     }

@@ -33,6 +33,28 @@ final class Stops {
                 : Optional.of("the nodes that stay could not serve alone. Bring back any that is down, or add one");
     }
 
+    /** The repair that should end before another node stops. What cannot be repaired is not waited for. */
+    Optional<String> repair() {
+        for (NodeRecord member : configuration.members()) {
+            if (member.getHealth() == NodeRecord.Health.SILENT) {
+                return Optional.of(
+                        Configuration.name(member) + " does not answer, and has yet to return or be removed");
+            }
+        }
+        if (IntStream.range(0, Shards.COUNT).anyMatch(this::regainsCopy)) {
+            return Optional.of("some shards are still getting their third copy");
+        }
+        return planner.regions.round.restoring()
+                ? Optional.of("some boxes of the map are still getting their second region")
+                : Optional.empty();
+    }
+
+    private boolean regainsCopy(int shard) {
+        List<String> replicas = configuration.shards().get(shard).getReplicasList();
+        return planner.replicas.sound(shard).size()
+                < Math.min(Replicas.COPIES, configuration.membersAmong(replicas).size());
+    }
+
     /** A cluster of which fewer than three nodes would be left is taken to be shutting down. */
     void crowdOutIfTooMany(CutNews news) {
         List<NodeRecord> stopping = configuration.members().stream()

@@ -103,7 +103,8 @@ final class Term {
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
         // The cuts wait for the first answers, and for nothing else.
         poll();
-        planner = new Planner(configuration, roll, views, settings.name(), env.incarnation(), env.random(), now);
+        planner = new Planner(
+                configuration, roll, views, settings.name(), env.incarnation(), env.level(), env.random(), now);
         env.schedule(TICK_NANOS, this::tick);
     }
 
@@ -173,6 +174,8 @@ final class Term {
         } else if (planner.membership.retires(call.getDrain()) && !configuration.hasTaken(caller.requestId)) {
             planner.membership.retire(call.getDrain(), caller.requestId);
             drainsAsked.add(caller);
+            hurried = true;
+        } else if (planner.upgrades.ask(call.getUpgrade())) {
             hurried = true;
         } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
             answerWithStatus(caller);
@@ -291,6 +294,7 @@ final class Term {
             var poll = Poll.newBuilder()
                     .setCluster(configuration.cluster())
                     .setOnlyForMembers(due.size() > known.size() && !known.contains(node))
+                    .setLevel(env.level().current())
                     .setTerm(id)
                     .setSentNanos(env.nanos())
                     .setStep(news.getStep())

@@ -3,6 +3,7 @@ package io.starling.cluster.node;
 import io.starling.cluster.agent.Agent;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Border;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.events.FenceGateway;
@@ -26,9 +27,13 @@ import java.util.function.Consumer;
  * @param leave ends its voting just before a stop, and runs what it is given once the other voters know
  */
 public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> leave) {
-    /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
     public static Node start(NodeSettings settings, Platform platform) {
-        var border = new Border(platform);
+        return start(settings, platform, Level.unstored());
+    }
+
+    /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
+    public static Node start(NodeSettings settings, Platform platform, Level level) {
+        var border = new Border(platform, level);
         // A role only says what the node may be given. Its disk may hold a vote or copies, which it must hand over.
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));

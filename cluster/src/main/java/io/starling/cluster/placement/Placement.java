@@ -46,6 +46,7 @@ public final class Placement {
         double seconds = Math.min(1, (nowNanos - plannedNanos) / 1e9);
         plannedNanos = nowNanos;
         draft.begin(regions, lastRegion, hosts, nowNanos);
+        boolean whole = true;
         if (!hosts.isEmpty()) {
             lifecycle.advance(seconds);
             costs.measure(seconds);
@@ -56,7 +57,7 @@ public final class Placement {
             }
             redrawing.divideUnfit();
             redundancy.fillHoles();
-            boolean whole = redundancy.restore();
+            whole = redundancy.restore();
             boolean mayLoad = whole && lateness != Lateness.MOST_HOSTS && budget.allowsHotSpot(draft.workers);
             redrawing.divide(seconds, mayLoad);
             crowds.review(seconds, mayLoad);
@@ -73,7 +74,12 @@ public final class Placement {
             budget.end();
             draft.check();
         }
-        return new Round(draft.edits(), lifecycle.hasHoles(), redundancy.problems(), redundancy.undrained());
+        return new Round(
+                draft.edits(),
+                lifecycle.hasHoles(),
+                !whole || redundancy.isRestoring(),
+                redundancy.problems(),
+                redundancy.undrained());
     }
 
     /** It holds from the next round on. */

@@ -125,6 +125,14 @@ final class Redundancy {
         }
     }
 
+    /** Whether a copy is loading for a box that is not safe without it. */
+    boolean isRestoring() {
+        return draft.tiles.values().stream()
+                .anyMatch(tile -> tile.redraws == null
+                        && tile.any(copy -> copy.builds() && !Lifecycle.hasFailed(copy))
+                        && !siting.areSafe(holders(tile, Copy::serves)));
+    }
+
     List<String> problems() {
         int unserved = 0;
         int unfit = 0;

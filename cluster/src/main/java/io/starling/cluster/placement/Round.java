@@ -9,7 +9,9 @@ import java.util.Set;
  *
  * @param edits only regions, dropped regions and the last region's id, to be merged into one entry
  * @param holes whether some place has no serving copy once the edits apply
+ * @param restoring whether some box has too few serving copies, and is going to get another
  * @param problems sentences for the status
  * @param undrained the draining nodes that still have something to hand over
  */
-public record Round(Reconfiguration edits, boolean holes, List<String> problems, Set<String> undrained) {}
+public record Round(
+        Reconfiguration edits, boolean holes, boolean restoring, List<String> problems, Set<String> undrained) {}

@@ -15,6 +15,11 @@ public interface AdminPort {
     /** Starts or ends a drain. The status that comes back does not list an unknown node. */
     void drain(DrainRequest request, Reply<ClusterStatus> reply);
 
+    /** Commits a level. If the status that comes back has a lower one, it says why. */
+    default void upgrade(int level, Reply<ClusterStatus> reply) {
+        status(reply);
+    }
+
     /** Founds a cluster, unless this node has one or something ties the seeds to one. Throws at a malformed id. */
     default void init(InitRequest request, Reply<InitReply> reply) {
         reply.done(

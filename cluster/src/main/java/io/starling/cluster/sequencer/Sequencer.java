@@ -97,7 +97,9 @@ public final class Sequencer implements Actor {
         @Override
         public void apply(ByteString bytes, boolean ofThisTerm) {
             StateEntry entry = parse(StateEntry.parser(), bytes);
-            if (state.apply(entry) && cutter != null) {
+            boolean applied = state.apply(entry);
+            env.level().raiseTo(state.configuration().level());
+            if (applied && cutter != null) {
                 cutter.onApplied(entry);
             }
         }
@@ -111,6 +113,7 @@ public final class Sequencer implements Actor {
         public void restore(ByteString image) {
             onLeading(false);
             state = image.isEmpty() ? new ClusterState() : ClusterState.of(parse(StateImage.parser(), image));
+            env.level().raiseTo(state.configuration().level());
         }
 
         @Override

@@ -136,6 +136,7 @@ public final class ClusterState {
         var step = Step.newBuilder()
                 .setNumber(number)
                 .setSnapshot(snapshot)
+                .setLevel(configuration.level())
                 .setKept(next.getKept())
                 .setStored(next.getStored())
                 .setDownMicros(next.getDownMicros())

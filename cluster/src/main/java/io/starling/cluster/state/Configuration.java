@@ -47,6 +47,7 @@ public final class Configuration {
     private Format1End format1 = Format1End.getDefaultInstance();
     private RelayChoices relays = RelayChoices.getDefaultInstance();
     private long cluster;
+    private int level;
     private long version;
     private long lastRegion;
     private int ledgerNodes;
@@ -89,6 +90,7 @@ public final class Configuration {
     public Reconfiguration whole() {
         Reconfiguration.Builder all = Reconfiguration.newBuilder()
                 .setCluster(cluster)
+                .setLevel(level)
                 .setSolo(solo)
                 .setOutage(outage)
                 .setDiscardedAt(discardedAt)
@@ -109,6 +111,7 @@ public final class Configuration {
 
     public void apply(Reconfiguration change) {
         version++;
+        level = Math.max(level, change.getLevel());
         cluster = change.hasCluster() ? change.getCluster() : cluster;
         solo = change.hasSolo() ? change.getSolo() : solo;
         outage = change.hasOutage() ? change.getOutage() : outage;
@@ -245,6 +248,11 @@ public final class Configuration {
     /** 0 until the cluster is founded. */
     public long cluster() {
         return cluster;
+    }
+
+    /** 0 until a leader with levels has made a change. */
+    public int level() {
+        return level;
     }
 
     /** Rises with every change. */

@@ -1,7 +1,6 @@
 package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.BatchOutcome;
@@ -56,10 +55,7 @@ final class EncodedBatch {
     /** Adds what the node that keeps these shards gets. */
     WriteBatch.Builder addTo(WriteBatch.Builder part, long shards) {
         Masks.forEach(shards, shard -> part.addEntries(entries[shard]));
-        return part.setFormat(DiskFormat.CURRENT)
-                .setLegend(legend)
-                .setDearRows(dearRows)
-                .setShards(shards);
+        return part.setLegend(legend).setDearRows(dearRows).setShards(shards);
     }
 
     /** Learns handles from the first outcome that comes for each shard. */

@@ -152,12 +152,13 @@ final class GatewayLog {
             while (log != null && lane.maySend() && uncommitted.size() < MOST_UNCOMMITTED && links.haveRoom()) {
                 List<Piece> pieces = lane.take(floorNanos);
                 if (!pieces.isEmpty()) {
-                    post(new OpenBatch(log, ++sent, limit, lane, pieces, encoder, env.nanos()));
+                    post(new OpenBatch(log, ++sent, limit, env.level().current(), lane, pieces, encoder, env.nanos()));
                 }
             }
         }
         while (log != null && common.hasBatch() && links.haveRoom()) {
-            var batch = new OpenBatch(log, ++sent, limit, loads, List.of(), encoder, env.nanos());
+            var batch =
+                    new OpenBatch(log, ++sent, limit, env.level().current(), loads, List.of(), encoder, env.nanos());
             batch.common = Optional.of(common.takeBatch());
             post(batch);
         }

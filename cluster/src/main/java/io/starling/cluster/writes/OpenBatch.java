@@ -34,6 +34,7 @@ final class OpenBatch {
 
     private final List<ShardExceptions> exceptions = new ArrayList<>(0);
     private final int limit;
+    private final int level;
     private final EncodedBatch encoded;
     private long answered;
 
@@ -41,6 +42,7 @@ final class OpenBatch {
             WriterRecord writer,
             long number,
             int limit,
+            int level,
             Lane lane,
             List<Piece> pieces,
             BatchEncoder encoder,
@@ -48,6 +50,7 @@ final class OpenBatch {
         this.writer = writer;
         this.number = number;
         this.limit = limit;
+        this.level = level;
         this.lane = lane;
         this.pieces = pieces;
         ticket = lane.onSent(pieces, nowNanos);
@@ -71,6 +74,7 @@ final class OpenBatch {
                 .setOpened(writer.getOpened())
                 .setGateway(writer.getNode())
                 .setNumber(number)
+                .setFormat(level)
                 .setLimit(limit);
         common.ifPresent(rows -> part.addAllCommon(rows.rows()));
         return encoded.addTo(part, shards).build();

@@ -16,6 +16,7 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.agent.Agent;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Border;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.NodeSettings.Role;
 import io.starling.cluster.env.Retention;
@@ -103,7 +104,7 @@ final class LedgerCluster {
     void boot(String name) {
         SimNode node = world.node(name).boot();
         NodeSettings settings = settings(name, "", EnumSet.of(Role.LEDGER, Role.VOTER));
-        var border = new Border(node);
+        var border = new Border(node, Level.unstored());
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), retention, Recorder::new));

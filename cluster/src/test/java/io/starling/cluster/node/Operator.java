@@ -2,6 +2,7 @@ package io.starling.cluster.node;
 
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.port.AdminPort;
@@ -20,7 +21,11 @@ public final class Operator {
 
     /** While there is no cluster, every seed gets its own call, so that the calls race. */
     public Node start(NodeSettings settings, Platform platform) {
-        Node node = Node.start(settings, platform);
+        return start(settings, platform, Level.unstored());
+    }
+
+    public Node start(NodeSettings settings, Platform platform, Level level) {
+        Node node = Node.start(settings, platform, level);
         if (settings.seeds().contains(settings.name())) {
             init(node.admin());
         }

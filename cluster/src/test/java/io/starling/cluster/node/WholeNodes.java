@@ -6,6 +6,7 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Ports;
@@ -31,9 +32,13 @@ public final class WholeNodes {
     }
 
     public void start(String name, List<String> seeds, int hosts) {
+        start(name, seeds, hosts, Level.unstored());
+    }
+
+    public void start(String name, List<String> seeds, int hosts, Level level) {
         var settings =
                 new NodeSettings(name, seeds, name + ":7000", name, "", hosts, EnumSet.allOf(NodeSettings.Role.class));
-        nodes.put(name, operator.start(settings, world.node(name).boot()));
+        nodes.put(name, operator.start(settings, world.node(name).boot(), level));
     }
 
     public Ports ports(String node) {

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.starling.cluster.env.Disk;
-import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.env.Level;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
-    private static final List<String> READABLE_FORMATS = IntStream.rangeClosed(1, DiskFormat.CURRENT)
+    private static final int OLDEST_LEVEL = Level.oldestOf(Level.ofThisRelease());
+    private static final List<String> READABLE_FORMATS = IntStream.rangeClosed(1, Level.ofThisRelease())
             .mapToObj(Integer::toString)
             .toList();
     private static final String IDENTITY_FILE = "identity";
@@ -31,12 +32,13 @@ public final class DataFolder implements AutoCloseable {
 
     private final Path folder;
     private final FileChannel lock;
-    private final String identity;
+    private final String ownerLines;
+    private int format;
 
-    private DataFolder(Path folder, FileChannel lock, String identity) {
+    private DataFolder(Path folder, FileChannel lock, String ownerLines) {
         this.folder = folder;
         this.lock = lock;
-        this.identity = identity;
+        this.ownerLines = ownerLines;
     }
 
     /** Opens the folder, and claims it for this node if it is new. */
@@ -45,28 +47,37 @@ public final class DataFolder implements AutoCloseable {
         FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
         try {
             awaitLock(lock, folder);
-            Path file = folder.resolve(IDENTITY_FILE);
-            String identity = "format=" + DiskFormat.CURRENT + "\ncluster=" + cluster + "\nnode=" + node + "\n";
-            if (Files.exists(file)) {
-                checkIdentity(folder, cluster, node);
+            var opened = new DataFolder(folder, lock, "cluster=" + cluster + "\nnode=" + node + "\n");
+            if (top.list().contains(IDENTITY_FILE)) {
+                opened.format = checkIdentity(folder, cluster, node);
             } else {
-                top.replace(IDENTITY_FILE, identity.getBytes(ISO_8859_1));
+                opened.adoptFormat();
             }
-            return new DataFolder(folder, lock, identity);
+            return opened;
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
         }
     }
 
-    /** Whether an earlier release can still open the folder. No actor may write to it before {@link #adoptFormat}. */
-    public boolean isOfEarlierFormat() throws IOException {
-        return !Files.readString(folder.resolve(IDENTITY_FILE), ISO_8859_1).equals(identity);
+    /** Whether it is older than any level at which this release runs. No actor may write to it before {@link #adoptFormat}. */
+    public boolean isOfEarlierFormat() {
+        return format < OLDEST_LEVEL;
     }
 
-    /** Closes the folder to earlier releases, which would misread what this one adds. */
     public void adoptFormat() {
-        new FileDisk(folder).replace(IDENTITY_FILE, identity.getBytes(ISO_8859_1));
+        raiseTo(OLDEST_LEVEL);
+    }
+
+    /** The node's level, which is the folder's format. A node has one, so call this once. */
+    public Level level(String release) {
+        return new Level(release, Level.ofThisRelease(), format, this::raiseTo);
+    }
+
+    /** Closes the folder to earlier releases, which would misread what is added from now on. */
+    private void raiseTo(int level) {
+        new FileDisk(folder).replace(IDENTITY_FILE, ("format=" + level + "\n" + ownerLines).getBytes(ISO_8859_1));
+        format = level;
     }
 
     public Disk diskOf(String actor) {
@@ -88,14 +99,15 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
-    private static void checkIdentity(Path folder, String cluster, String node) throws IOException {
+    /** Returns the format. */
+    private static int checkIdentity(Path folder, String cluster, String node) throws IOException {
         Path file = folder.resolve(IDENTITY_FILE);
         String text = Files.readString(file, ISO_8859_1);
         Matcher format = FORMAT_LINE.matcher(text);
         boolean hasFormat = format.lookingAt();
         if (hasFormat && !READABLE_FORMATS.contains(format.group(1))) {
             throw new IOException(folder + " has format " + format.group(1) + ", and this release reads up to format "
-                    + DiskFormat.CURRENT + ". Run the release that wrote it.");
+                    + Level.ofThisRelease() + ". Run the release that wrote it.");
         }
         Matcher owner = OWNER_LINES.matcher(hasFormat ? text.substring(format.end()) : "");
         if (!owner.matches()) {
@@ -106,5 +118,6 @@ public final class DataFolder implements AutoCloseable {
             throw new IOException(folder + " belongs to node " + owner.group(2) + " of the cluster '" + owner.group(1)
                     + "', and this is node " + node + " of '" + cluster + "'. Use those names, or another folder.");
         }
+        return Integer.parseInt(format.group(1));
     }
 }

@@ -33,7 +33,7 @@ public final class NodeProcess {
     private final Optional<PublicPorts> publicPorts;
 
     /** Starts the node, which joins its cluster in the background. */
-    public NodeProcess(NodeConfig config) throws IOException {
+    public NodeProcess(NodeConfig config, String release) throws IOException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(thread.getName(), failure));
 
         HeapSizer.start(!config.listeners().nodes().getAddress().isLoopbackAddress());
@@ -65,7 +65,7 @@ public final class NodeProcess {
                     .await();
             folder.adoptFormat();
         }
-        node = Node.start(settings, platform);
+        node = Node.start(settings, platform, folder.level(release));
         if (publicPorts.isPresent()) {
             publicPorts.get().listen(node.ports(), platform.watchdog(), platform.room());
             publicPorts.get().reportTo(node.admin());

@@ -3,11 +3,12 @@ package io.starling.server.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.starling.cluster.env.Level;
 
 /** The first bytes of a connection. Their layout is the same in every version, so that a mismatch can be named. */
 record Preface(int version, boolean tls, int slot) {
-    /** Raise this with any change to the frames or the messages that an older node would misread. */
-    static final int VERSION = 6;
+    /** One more than the newest level of the release. */
+    static final int VERSION = Level.ofThisRelease() + 1;
 
     /** The slot of a caller that only asks for the version. It gets a preface back, from version 3 on. */
     static final int INQUIRY = 0xFFFF;
@@ -21,6 +22,11 @@ record Preface(int version, boolean tls, int slot) {
             throw new CorruptedFrameException("it is not a Starling node. Clients belong on a gateway's --api port");
         }
         return new Preface(in.readUnsignedShort(), in.readBoolean(), in.readUnsignedShort());
+    }
+
+    /** Whether the sender's release can share a cluster with this one. */
+    boolean isOfNeighbour() {
+        return Level.areNeighbours(version - 1, VERSION - 1);
     }
 
     ByteBuf encode() {

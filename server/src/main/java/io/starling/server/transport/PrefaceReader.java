@@ -53,7 +53,7 @@ final class PrefaceReader extends ByteToMessageDecoder {
             return;
         }
         transport.versions.onCall(Transport.hostOf(channel), preface.version());
-        if (preface.version() != Preface.VERSION) {
+        if (!preface.isOfNeighbour()) {
             transport.turnAway(
                     channel,
                     "it speaks wire version " + preface.version() + " and this node " + Preface.VERSION

@@ -203,14 +203,17 @@ class TransportTest {
         assertThat(receiver.next().number()).isEqualTo(5);
     }
 
-    @Test
-    void anotherWireVersionIsTurnedAway() throws Exception {
+    /** The release before levels, and the one after the next. */
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 2})
+    void anotherWireVersionIsTurnedAway(int distance) throws Exception {
+        int version = Preface.VERSION + distance;
         TestNode node = start("test", null);
         try (Socket socket = connect(node)) {
-            write(socket, new Preface(Preface.VERSION + 1, false, Address.AGENT).encode());
+            write(socket, new Preface(version, false, Address.AGENT).encode());
             assertClosed(socket);
         }
-        awaitLog("wire version " + (Preface.VERSION + 1));
+        awaitLog("wire version " + (version));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.files;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.model.Invariant;
 import java.util.Locale;
@@ -33,10 +34,10 @@ public final class LedgerFiles {
 
     public static void checkFormat(String name, int format) {
         Invariant.check(
-                format >= EARLIEST_FORMAT && format <= DiskFormat.CURRENT,
+                format >= EARLIEST_FORMAT && DiskFormat.isKnown(format),
                 "The ledger's file %s has format %d, but this version reads up to format %d. Run the version that wrote it.",
                 name,
                 format,
-                DiskFormat.CURRENT);
+                Level.ofThisRelease());
     }
 }

@@ -1,22 +1,23 @@
 package io.starling.cluster.ledger.rows;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.WriteBatch;
 
-/** The one number that a data folder, its files and each batch of rows carry. {@link RowRule} lists what it decides. */
+/** The number that each file and each batch of rows carries, which is a {@link Level}. {@link RowRule} lists what it decides. */
 public final class DiskFormat {
-    /** What this release writes. It reads every earlier format too. */
+    /** The level that last changed the layout of files. A new level alone leaves it, so that the release before reads on. */
     public static final int CURRENT = 5;
 
     private DiskFormat() {}
 
     /** A copy that guessed what the rows of any other format mean would silently differ from its peers. */
     public static boolean isKnown(int format) {
-        return format >= 0 && format <= CURRENT;
+        return format >= 0 && format <= Level.ofThisRelease();
     }
 
     /** Says in words that this batch is not of a known format. */
     public static String mismatch(WriteBatch batch) {
         return "A batch of writes from %s has format %d, but this release reads up to format %d. Run the release that wrote it."
-                .formatted(batch.getGateway(), batch.getFormat(), CURRENT);
+                .formatted(batch.getGateway(), batch.getFormat(), Level.ofThisRelease());
     }
 }

@@ -3,6 +3,7 @@ package io.starling.cluster.manager.members;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
 import io.starling.cluster.wire.Absence;
@@ -208,7 +209,8 @@ public final class Membership {
             change.setLosses(Losses.newBuilder().addAllLosses(losses));
         }
         for (Contact contact : roll.answering(nowNanos)) {
-            if (!configuration.isMember(contact.node().getPeer())) {
+            if (!configuration.isMember(contact.node().getPeer())
+                    && Level.runsAt(contact.node().getNewestLevel(), configuration.level())) {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
                         .setAdmission(configuration.version() + 1)

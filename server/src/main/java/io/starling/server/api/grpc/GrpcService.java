@@ -30,6 +30,7 @@ import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.UpgradeRequest;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
@@ -151,6 +152,7 @@ public final class GrpcService {
                 unary(StarlingGrpc.getRetireSourceMethod(), Role.ADMIN, this::retireSource),
                 unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
                 unary(StarlingGrpc.getInitMethod(), Role.ADMIN, this::init),
+                unary(StarlingGrpc.getUpgradeMethod(), Role.ADMIN, this::upgrade),
                 unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
                 unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain));
         // Reflection finds the .proto files through the schema.
@@ -184,6 +186,10 @@ public final class GrpcService {
             call.sendHeaders(named);
         }
         ports.admin().status(call.reply(status -> answer(call, status)));
+    }
+
+    private void upgrade(UpgradeRequest request, Call<?> call) {
+        ports.admin().upgrade(request.getLevel(), call.reply(status -> answer(call, status)));
     }
 
     private void drain(DrainRequest request, Call<?> call) {

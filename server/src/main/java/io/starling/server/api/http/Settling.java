@@ -70,6 +70,8 @@ final class Settling {
         int process = ports.admin().process();
         if (status.getNodesList().stream().noneMatch(node -> node.getProcess() == process && node.getCaughtUp())) {
             throw Refusal.unavailable("this node's copies or its vote have not caught up yet");
+        } else if (!status.getUnsettled().isEmpty()) {
+            throw Refusal.unavailable(status.getUnsettled());
         }
     }
 
