@@ -22,7 +22,7 @@ Fault = collections.namedtuple("Fault", "kind roles depth length")
 def fault_of(word: str) -> Fault:
     kind, _, roles = word.partition(":")
     fault = Fault(kind, roles.split("-") if roles else [], None, None)
-    needed = 1 if kind in OF_A_NODE else 2 if kind in OF_A_LINK else 0 if kind in ("join", "squeeze") else None
+    needed = 1 if kind in OF_A_NODE else 2 if kind in OF_A_LINK else 0 if kind in ("join", "roll", "squeeze") else None
     if len(fault.roles) != needed or not set(fault.roles) <= set(ROLES):
         raise argparse.ArgumentTypeError(f"there is no fault '{word}'. Try freeze:leader, cut:gateway-ledger or join.")
     return fault
@@ -71,6 +71,18 @@ def drain(starling: str, node: Node, witness: Node) -> Callable[[], None]:
     return lambda: (waiting.kill(), subprocess.run([*command, "--undo"], stdout=subprocess.DEVNULL))
 
 
+def roll(cluster: Cluster) -> None:
+    for node in cluster.nodes:
+        began = time.monotonic()
+        node.signal(signal.SIGTERM)
+        node.start()
+        stopped = time.monotonic()
+        while not cluster.has_settled(node):
+            time.sleep(0.2)
+        print(f"{node.folder.name} stopped in {stopped - began:.1f} s,",
+              f"and settled in {time.monotonic() - stopped:.1f} s", file=sys.stderr)
+
+
 def cause(fault: Fault, cluster: Cluster, hit: list[Node], witness: Node) -> Callable[[], object]:
     """Returns what ends the fault."""
     match fault.kind:
@@ -87,6 +99,9 @@ def cause(fault: Fault, cluster: Cluster, hit: list[Node], witness: Node) -> Cal
             return slow_down(hit[0], fault.depth)
         case "drain":
             return drain(cluster.launches[0].starling, hit[0], witness)
+        case "roll":
+            threading.Thread(target=roll, args=[cluster], daemon=True).start()
+            return lambda: None
         case "join":
             cluster.add()
             return lambda: None

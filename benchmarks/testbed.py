@@ -172,6 +172,9 @@ class Cluster:
     def gateways(self) -> list[Node]:
         return [node for node in self.nodes if node.api]
 
+    def has_settled(self, node: Node) -> bool:
+        return bool(node.get("/settledz", 3)) if node.api else is_clean(self.nodes[0].status())
+
     def await_health(self) -> None:
         deadline = time.monotonic() + 90
         while not (is_clean(status := self.nodes[0].status()) and len(status["nodes"]) == len(self.nodes)):
