@@ -42,7 +42,7 @@ public final class JsonCost {
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             var setup = new ApiServer.Setup(address, "localhost:1", Access.open(), null, 2, new NoMeters(), () -> "");
             try (gateway;
-                    var server = ApiServer.start(new Ports(gateway, gateway, gateway, null), setup)) {
+                    var server = ApiServer.start(new Ports(gateway, gateway, gateway, null, null), setup)) {
                 int port = server.address().getPort();
                 switch (name) {
                     case "batches" -> writes(name, gateway, port, 1000, 3);

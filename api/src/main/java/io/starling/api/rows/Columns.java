@@ -2,7 +2,7 @@ package io.starling.api.rows;
 
 /**
  * The numbers of the columns that mean the same everywhere. Each kind of message may give those from {@link #FIRST_OWN}
- * to 31 a meaning of its own. 10 and 16 are kept free for spaces, and 14 and those from 32 on for fields.
+ * to 31 a meaning of its own. 14 and those from 32 on are kept free for fields.
  */
 public final class Columns {
     public static final int COUNT = Long.SIZE;
@@ -32,6 +32,9 @@ public final class Columns {
 
     /** Any other text. */
     public static final int PAYLOAD = 15;
+
+    /** In a batch: the row may add an id only while its space has fewer than so many in its shard. */
+    public static final int MOST_IDS = 16;
 
     public static final int FIRST_OWN = 17;
 

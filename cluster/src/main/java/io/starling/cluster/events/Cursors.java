@@ -3,6 +3,7 @@ package io.starling.cluster.events;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
 import io.starling.model.ClusterId;
+import io.starling.model.SpacePrefix;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -53,7 +54,7 @@ final class Cursors {
             throw BadInput.of("%s is no cursor; copy one whole from an event or a progress", BadInput.quote(cursor));
         }
         if (raw.getInt(CHANNEL) != hash(channel)) {
-            throw BadInput.of("the cursor is of another channel than %s", BadInput.quote(channel));
+            throw BadInput.of("the cursor is of another channel than %s", BadInput.quote(SpacePrefix.plain(channel)));
         }
         return new Parsed(
                 raw.getLong(CLUSTER), new Position(raw.getLong(SNAPSHOT), raw.get(SHARD), raw.getInt(ORDINAL)));

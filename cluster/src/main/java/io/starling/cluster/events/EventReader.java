@@ -6,6 +6,7 @@ import io.starling.api.v1.EventsRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FenceMessage;
+import io.starling.model.SpacePrefix;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -171,7 +172,7 @@ final class EventReader extends Errand implements FencePort.Events {
         var cursors = new Cursors(reads.cluster, channel);
         int bytes = runs.stream().mapToInt(EventRun::bytesLeft).sum();
         reads.sentBytes.accept(bytes);
-        boolean stale = reads.timeline.isStale(last.through, nowNanos);
+        boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), last.through, nowNanos);
         reply.batch().done(new MergedEvents(runs, cursors, cursors.text(position), last.through, stale));
     }
 

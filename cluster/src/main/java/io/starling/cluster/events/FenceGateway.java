@@ -15,6 +15,7 @@ import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.writes.CommonRows;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
+import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,11 @@ public final class FenceGateway implements FencePort {
     private final CommonRows log;
     private final FenceReads reads;
 
-    public FenceGateway(CommonRows log, FenceReads reads) {
+    private final int space;
+
+    /** Its callers reach only the space with this number. */
+    public FenceGateway(CommonRows log, FenceReads reads, int space) {
+        this.space = space;
         this.log = log;
         this.reads = reads;
     }
@@ -65,12 +70,14 @@ public final class FenceGateway implements FencePort {
             FenceRules.checkName("fence", only);
         }
         read(
-                CatalogAsk.newBuilder().setAfter(after).setOnly(only),
+                CatalogAsk.newBuilder().setAfter(after).setOnly(only.isEmpty() ? "" : own(only)),
                 reply,
                 result -> new Page(
                         FenceList.newBuilder()
                                 .setSnapshot(result.getSnapshot())
-                                .addAllFences(result.getFencesList())
+                                .addAllFences(result.getFencesList().stream()
+                                        .map(SpacePrefix::plain)
+                                        .toList())
                                 .build(),
                         result.getMore()));
     }
@@ -78,13 +85,14 @@ public final class FenceGateway implements FencePort {
     @Override
     public void members(String fence, Reply<Optional<Visitors>> reply) {
         FenceRules.checkName("fence", fence);
-        reads.start(new MembersRead(reads, fence, reply));
+        reads.start(new MembersRead(reads, own(fence), reply));
     }
 
     @Override
     public Events events(EventsRequest request) {
         FenceRules.checkName("channel", request.getChannel());
-        var reader = new EventReader(reads, request);
+        var reader = new EventReader(
+                reads, request.toBuilder().setChannel(own(request.getChannel())).build());
         reads.start(reader);
         return reader;
     }
@@ -94,7 +102,7 @@ public final class FenceGateway implements FencePort {
         FenceRules.check(forwarder);
         Position position = Position.endOf(0);
         if (!forwarder.getCursor().isEmpty()) {
-            Cursors.Parsed cursor = Cursors.parse(forwarder.getCursor(), forwarder.getChannel());
+            Cursors.Parsed cursor = Cursors.parse(forwarder.getCursor(), own(forwarder.getChannel()));
             // A node that knows no cluster yet refuses the row.
             cursor.foreignTo(reads.cluster == 0 ? cursor.cluster() : reads.cluster)
                     .ifPresent(why -> {
@@ -103,8 +111,8 @@ public final class FenceGateway implements FencePort {
             position = cursor.position();
         }
         var stored = ForwarderCursor.newBuilder()
-                .setName(forwarder.getName())
-                .setChannel(forwarder.getChannel())
+                .setName(own(forwarder.getName()))
+                .setChannel(own(forwarder.getChannel()))
                 .setVersion(forwarder.getVersion())
                 .setRetired(forwarder.getRetired())
                 .setSnapshot(position.snapshot())
@@ -129,8 +137,8 @@ public final class FenceGateway implements FencePort {
     private Forwarder shown(ForwarderCursor stored) {
         var position = new Position(stored.getSnapshot(), stored.getShard(), stored.getOrdinal());
         return Forwarder.newBuilder()
-                .setName(stored.getName())
-                .setChannel(stored.getChannel())
+                .setName(SpacePrefix.plain(stored.getName()))
+                .setChannel(SpacePrefix.plain(stored.getChannel()))
                 .setVersion(stored.getVersion())
                 .setRetired(stored.getRetired())
                 .setCursor(
@@ -138,13 +146,25 @@ public final class FenceGateway implements FencePort {
                 .build();
     }
 
-    private static CommonRow row(FenceOp op) {
+    private String own(String name) {
+        return SpacePrefix.name(space, name);
+    }
+
+    private CommonRow row(FenceOp op) {
         FenceRules.check(op);
         var row = CommonRow.newBuilder();
-        return (op.hasPut() ? row.setPut(op.getPut()) : row.setDelete(op.getDelete())).build();
+        String name = own(FenceRules.name(op));
+        if (op.hasPut()) {
+            row.setPut(op.getPut().toBuilder()
+                    .setName(name)
+                    .setChannel(own(op.getPut().getChannel())));
+        } else {
+            row.setDelete(op.getDelete().toBuilder().setName(name));
+        }
+        return row.build();
     }
 
     private <T> void read(CatalogAsk.Builder ask, Reply<T> reply, Function<CatalogResult, T> answer) {
-        reads.start(new CatalogRead<>(reads, ask, reply, answer));
+        reads.start(new CatalogRead<>(reads, ask.setSpace(space), reply, answer));
     }
 }

@@ -10,6 +10,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.MembersAsk;
 import io.starling.cluster.wire.ShardMembers;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -101,7 +102,7 @@ final class MembersRead extends Errand {
         awaited.remove(node);
         if (awaited.isEmpty()) {
             long cut = answer.getMembersResult().getShards(0).getSnapshot();
-            finish(Optional.of(visitors.at(cut, reads.timeline.isStale(cut, nowNanos))));
+            finish(Optional.of(visitors.at(cut, reads.timeline.isStale(SpacePrefix.spaceOf(fence), cut, nowNanos))));
         }
     }
 

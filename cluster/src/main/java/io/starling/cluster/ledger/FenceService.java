@@ -18,6 +18,7 @@ import io.starling.cluster.wire.FenceReport;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
 import io.starling.cluster.wire.Step;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ final class FenceService {
     final FenceStore store;
     final CatalogRepair catalogRepair;
     final MemberReads members;
+    final SpaceService spaces;
 
     private final Env env;
     private final ShardCopies copies;
@@ -51,6 +53,7 @@ final class FenceService {
         store.events.useLane(lane);
         catalogRepair = new CatalogRepair(env, lane, store);
         members = new MemberReads(env, copies);
+        spaces = new SpaceService(env, store, copies);
         server = new EventServer(store.events, this::eventCopy);
         repair = new EventRepair(
                 store.events,
@@ -177,7 +180,9 @@ final class FenceService {
     private CatalogResult.Builder page(CatalogAsk ask) {
         var result = CatalogResult.newBuilder().setToken(ask.getToken());
         if (ask.getForwarders()) {
-            return result.addAllForwarders(store.catalog.forwarders());
+            return result.addAllForwarders(store.catalog.forwarders().stream()
+                    .filter(each -> SpacePrefix.spaceOf(each.getName()) == ask.getSpace())
+                    .toList());
         } else if (!ask.getOnly().isEmpty()) {
             Edition only = store.catalog.named(ask.getOnly(), Long.MAX_VALUE);
             return only == null
@@ -185,7 +190,7 @@ final class FenceService {
                     : result.addFences(only.stored().getRow().getPut());
         }
         int bytes = 0;
-        for (Edition edition : store.catalog.fencesAfter(ask.getAfter())) {
+        for (Edition edition : store.catalog.fencesAfter(ask.getSpace(), ask.getAfter())) {
             if (bytes >= PAGE_BYTES) {
                 return result.setMore(true);
             }

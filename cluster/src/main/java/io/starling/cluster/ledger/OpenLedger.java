@@ -124,6 +124,7 @@ final class OpenLedger {
             case COMPARISON_ASK -> checks.onAsk(message.getComparisonAsk());
             case FENCES -> fences.onAsk(from, message.getFences());
             case FENCE_REPAIR -> fences.onRepair(from, message.getFenceRepair());
+            case SPACES -> fences.spaces.onAsk(from, message.getSpaces().getAsk());
             case LOOKUP -> reads.onLookup(from, message.getLookup());
             case FOLLOW_ORDERS -> reads.follows.onOrders(from, message.getFollowOrders());
             case EXPORT_ASK -> reads.onExportAsk(from, message.getExportAsk());
@@ -158,6 +159,7 @@ final class OpenLedger {
             log.add(LogFact.newBuilder().setFounded(founded));
         }
         detours.onView(view);
+        fences.spaces.onView(view);
         upgrade.onView(view);
         report();
     }

@@ -1,12 +1,13 @@
 package io.starling.cluster.ledger;
 
-import com.google.protobuf.MessageLite;
+import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.GetReply;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.catalog.CatalogImage;
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.ledger.table.Exported;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.wire.ExportAsk;
 import io.starling.cluster.wire.ExportResult;
@@ -15,6 +16,7 @@ import io.starling.cluster.wire.ExportSlice.Stage;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
 import io.starling.cluster.wire.LookupResult;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lookups, exports and queries by id. They read committed state only, so any copy that is far enough may answer. */
@@ -192,33 +196,55 @@ final class Reads {
                 .setSlot(ask.getSlot())
                 .setStage(ask.getStage());
         long snapshot = ask.getSnapshot();
+        IntPredicate wanted = space -> !ask.hasSpace() || space == ask.getSpace();
         if (ask.getStage() == Stage.FENCES) {
             CatalogImage fences = Objects.requireNonNull(export.fences);
             var found = take(
-                    slice, fences.slots(), slot -> fences.fence(slot).stream().toList());
+                    slice,
+                    fences.slots(),
+                    slot ->
+                            fences
+                                    .fence(slot)
+                                    .filter(fence -> wanted.test(SpacePrefix.spaceOf(fence.getName())))
+                                    .stream()
+                                    .toList(),
+                    Fence::getSerializedSize);
             slice.setFences(FenceList.newBuilder().addAllFences(found).build().toByteString());
         } else if (ask.getStage() == Stage.KEYS) {
-            slice.addAllObjects(take(slice, image.keyRuns(), slot -> image.keys(slot, snapshot)));
+            takeObjects(slice, image.keyRuns(), slot -> image.keys(slot, snapshot), wanted);
         } else {
-            slice.addAllObjects(take(
+            takeObjects(
                     slice,
                     image.slots(),
-                    slot -> image.stored(slot, snapshot).stream().toList()));
+                    slot -> wanted.test(image.space(slot))
+                            ? image
+                                    .stored(slot, snapshot)
+                                    .map(stored -> new Exported(image.space(slot), stored))
+                                    .stream()
+                                    .toList()
+                            : List.of(),
+                    wanted);
         }
         result.setSlice(slice);
     }
 
+    private static void takeObjects(
+            ExportSlice.Builder slice, int end, IntFunction<List<Exported>> inSlot, IntPredicate wanted) {
+        take(slice, end, inSlot, each -> each.stored().getSerializedSize()).stream()
+                .filter(each -> wanted.test(each.space()))
+                .forEach(each -> slice.addObjects(each.stored()).addSpaces(each.space()));
+    }
+
     /** Returns what fills the slice, and notes in it where the next begins. */
-    private static <T extends MessageLite> List<T> take(
-            ExportSlice.Builder slice, int end, IntFunction<List<T>> inSlot) {
+    private static <T> List<T> take(
+            ExportSlice.Builder slice, int end, IntFunction<List<T>> inSlot, ToIntFunction<T> size) {
         List<T> taken = new ArrayList<>();
         int slot = slice.getSlot();
         for (int bytes = 0; slot < end && taken.size() < SLICE_OBJECTS && bytes < Mail.ENOUGH_BYTES; slot++) {
             List<T> found = inSlot.apply(slot);
             taken.addAll(found);
             // An empty slot counts a little too, so that a long run of them does not hold up the ledger.
-            bytes += EMPTY_SLOT_BYTES
-                    + found.stream().mapToInt(MessageLite::getSerializedSize).sum();
+            bytes += EMPTY_SLOT_BYTES + found.stream().mapToInt(size).sum();
         }
         slice.setNextSlot(slot < end ? slot : 0);
         return taken;

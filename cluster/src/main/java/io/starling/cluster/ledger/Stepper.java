@@ -134,6 +134,7 @@ final class Stepper {
         }
         env.inParallel(
                 jobs.size(), threads, (job, thread) -> workers.get(thread).run(jobs.get(job)));
+        fences.spaces.afterSteps();
         workers.forEach(Worker::finish);
         jobs.forEach(job -> fences.store.afterSteps(job.copy));
     }

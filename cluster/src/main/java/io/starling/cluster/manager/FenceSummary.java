@@ -7,6 +7,7 @@ import io.starling.cluster.wire.FenceReport;
 import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.wire.LedgerReport;
 import io.starling.model.BadInput;
+import io.starling.model.SpacePrefix;
 import java.util.Comparator;
 import java.util.List;
 
@@ -44,7 +45,8 @@ final class FenceSummary {
         long keptMicros = reports.stream().mapToLong(this::keptMicros).min().orElse(Long.MAX_VALUE);
         return forwarders().stream()
                 .filter(forwarder -> behindMicros(forwarder) > keptMicros / 2)
-                .map(forwarder -> "The forwarder " + BadInput.quote(forwarder.getName()) + " is "
+                .map(forwarder -> SpacePrefix.line(SpacePrefix.spaceOf(forwarder.getName()), "The forwarder ")
+                        + BadInput.quote(SpacePrefix.plain(forwarder.getName())) + " is "
                         + behindMicros(forwarder) / 1_000_000 + " s behind, and events are kept for about "
                         + keptMicros / 1_000_000 + " s. Run it, or retire it with `starling forward --retire`.")
                 .toList();

@@ -6,7 +6,6 @@ import io.starling.cluster.env.Border;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
-import io.starling.cluster.events.FenceGateway;
 import io.starling.cluster.ledger.Ledger;
 import io.starling.cluster.manager.Manager;
 import io.starling.cluster.port.AdminPort;
@@ -15,6 +14,7 @@ import io.starling.cluster.queries.QueryGateway;
 import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.relay.Forwarder;
 import io.starling.cluster.relay.Relayed;
+import io.starling.cluster.scopes.SpaceGateway;
 import io.starling.cluster.sequencer.Sequencer;
 import io.starling.cluster.writes.WriteRouter;
 import java.util.Optional;
@@ -47,11 +47,13 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
             return new Node(startAgent(settings, platform, border, sequencer), Optional.empty(), sequencer::leave);
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
-        QueryGateway queries =
-                Relayed.spawn(border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes()));
+        QueryGateway queries = Relayed.spawn(
+                border,
+                Address.QUERIES,
+                env -> new QueryGateway(env, platform.heapBytes(), writes.spaces().accounts.ofDefault));
         AdminPort admin = startAgent(settings, platform, border, sequencer);
-        var fences = new FenceGateway(writes.commonRows(), queries.fences());
-        return new Node(admin, Optional.of(new Ports(writes, queries, admin, fences)), sequencer::leave);
+
+        return new Node(admin, Optional.of(new SpaceGateway(writes, queries, admin).ofDefault()), sequencer::leave);
     }
 
     private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border, Sequencer sequencer) {

@@ -1,5 +1,8 @@
 package io.starling.cluster.port;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
+
 /** Where one request's outcome goes. It is called on an actor's thread, so it must not block or work for long. */
 public interface Reply<T> {
     void done(T value);
@@ -10,5 +13,24 @@ public interface Reply<T> {
     /** Whether the caller has gone, so that work for it can be dropped without an outcome. */
     default boolean isAbandoned() {
         return false;
+    }
+
+    static <T> Reply<T> of(Consumer<T> onDone, Consumer<String> onUnavailable) {
+        return new Reply<>() {
+            @Override
+            public void done(T value) {
+                onDone.accept(value);
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                onUnavailable.accept(reason);
+            }
+        };
+    }
+
+    /** A reply whose value is converted on its way to this one. */
+    default <S> Reply<S> after(Function<S, T> conversion) {
+        return of(value -> done(conversion.apply(value)), this::unavailable);
     }
 }

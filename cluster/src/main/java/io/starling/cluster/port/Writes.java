@@ -38,6 +38,9 @@ public final class Writes {
     private Stamp stamp = Stamp.NONE;
     private Turn turn = Turn.first();
     private boolean wantsTime;
+    private int space;
+    private int admitted = Integer.MAX_VALUE;
+    private String whyNotAll = "";
     private long heldNanos;
     private long droppedNanos;
     private long holdingNanos;
@@ -147,6 +150,39 @@ public final class Writes {
     /** Whether its sender says that it is behind, or that it is not. */
     public boolean hasQueue() {
         return hasQueue;
+    }
+
+    /** Takes the space's number. */
+    public Writes inSpace(int own) {
+        space = own;
+        return this;
+    }
+
+    public int space() {
+        return space;
+    }
+
+    /** Has all writes after so many refused, for this reason. */
+    public void admitOnly(int first, String why) {
+        admitted = first;
+        whyNotAll = why;
+    }
+
+    public int admitted() {
+        return Math.min(count, admitted);
+    }
+
+    public String whyNotAll() {
+        return whyNotAll;
+    }
+
+    /** Drops what its sender says of writes that it has held back or given up, and returns the longest such time. */
+    public long forgetHolding() {
+        long longest = droppedNanos > 0 ? Long.MAX_VALUE : Math.max(heldNanos, holdingNanos);
+        heldNanos = 0;
+        holdingNanos = 0;
+        droppedNanos = 0;
+        return longest;
     }
 
     public Writes inTurn(Turn place) {

@@ -26,10 +26,12 @@ import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.streams.Mailbox;
 import io.starling.cluster.queries.streams.Streams;
 import io.starling.cluster.region.Strain;
+import io.starling.cluster.spaces.Account;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
+import io.starling.model.SpacePrefix;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -50,6 +52,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private static final long IDLE_NANOS = 10 * REPORT_NANOS;
 
     private final Env env;
+    private final Account ofDefault;
     private final Timeline timeline;
     private final ReadBarrier barrier;
     private final Mailbox mailbox;
@@ -78,7 +81,8 @@ public final class QueryGateway implements Actor, QueryPort {
     private long reportedNanos;
 
     /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
-    public QueryGateway(Env env, long heapBytes) {
+    public QueryGateway(Env env, long heapBytes, Account ofDefault) {
+        this.ofDefault = ofDefault;
         this.env = env;
         timeline = new Timeline(env);
         barrier = new ReadBarrier(env);
@@ -110,7 +114,11 @@ public final class QueryGateway implements Actor, QueryPort {
 
     @Override
     public Stream open(Subscriber subscriber) {
-        return streams.connect(subscriber);
+        return open(ofDefault, subscriber);
+    }
+
+    public Stream open(Account account, Subscriber subscriber) {
+        return streams.connect(account, subscriber);
     }
 
     @Override
@@ -257,7 +265,8 @@ public final class QueryGateway implements Actor, QueryPort {
         plans.describe(status);
         long snapshot = streams.describe(status);
         status.setAgeMs((int) NANOSECONDS.toMillis(Math.max(0, timeline.ageNanos(snapshot, now))));
-        meters.record(status.build(), timeline.isStale(snapshot, now), (now - reportedNanos) / 1e9);
+        meters.record(
+                status.build(), timeline.isStale(SpacePrefix.DEFAULT, snapshot, now), (now - reportedNanos) / 1e9);
         reportedNanos = now;
         status.setStreams(status.getStreams() + fences.readers());
         env.send(

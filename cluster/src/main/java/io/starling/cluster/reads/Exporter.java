@@ -1,7 +1,6 @@
 package io.starling.cluster.reads;
 
 import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.StoredObject;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
@@ -38,6 +37,7 @@ final class Exporter {
     private final Env env;
     private final ShardMap shardMap;
     private final ReadBarrier barrier;
+    private final ExportParts parts;
     private final long startNanos;
     private final Map<String, List<Integer>> shardsByNode = new TreeMap<>();
     private final BitSet held = new BitSet();
@@ -59,7 +59,8 @@ final class Exporter {
     private @Nullable Reply<ExportPart> reader;
     private @Nullable String failure;
 
-    Exporter(Env env, ShardMap shardMap, ReadBarrier barrier) {
+    Exporter(Env env, ShardMap shardMap, ReadBarrier barrier, ExportParts parts) {
+        this.parts = parts;
         this.env = env;
         this.shardMap = shardMap;
         this.barrier = barrier;
@@ -68,7 +69,7 @@ final class Exporter {
     }
 
     boolean isOver() {
-        return failure != null || shard == Shards.COUNT;
+        return failure != null || (shard == Shards.COUNT && parts.isEmpty());
     }
 
     void next(Reply<ExportPart> reply) {
@@ -178,15 +179,8 @@ final class Exporter {
             stage = stage == Stage.OBJECTS ? Stage.KEYS : Stage.FENCES;
             shard = 0;
         }
-        if (slice.getObjectsCount() == 0 && slice.getFences().isEmpty()) {
-            serve();
-            return;
-        }
-        Reply<ExportPart> reply = reader;
-        reader = null;
-        List<StoredObject> found = slice.getObjectsList();
-        ExportPart.Builder part = part().setFences(slice.getFences());
-        reply.done((slice.getStage() == Stage.KEYS ? part.addAllKeys(found) : part.addAllObjects(found)).build());
+        parts.add(slice);
+        serve();
     }
 
     /** Answers the reader, or asks for what it waits for. */
@@ -195,13 +189,17 @@ final class Exporter {
         if (reply == null) {
             return;
         }
+        ExportPart.Builder next = parts.poll();
         if (failure != null) {
             reader = null;
             reply.unavailable(failure);
+        } else if (next != null) {
+            reader = null;
+            reply.done(dated(next));
         } else if (shard == Shards.COUNT) {
             reader = null;
-            reply.done(part().build());
-        } else if (allHeld()) {
+            reply.done(dated(ExportPart.newBuilder()));
+        } else if (allHeld() && parts.knowsSpaces(this::serve, this::fail)) {
             shardsByNode.forEach((node, shards) -> {
                 if (shards.contains(shard)) {
                     send(
@@ -220,8 +218,8 @@ final class Exporter {
         return held.cardinality() == Shards.COUNT;
     }
 
-    private ExportPart.Builder part() {
-        return ExportPart.newBuilder().setSnapshot(snapshot).setClockGapMicros(clockGapMicros);
+    private ExportPart dated(ExportPart.Builder part) {
+        return part.setSnapshot(snapshot).setClockGapMicros(clockGapMicros).build();
     }
 
     private void tell(ExportAsk.Action action) {
@@ -234,6 +232,7 @@ final class Exporter {
     }
 
     private void send(String node, ExportAsk.Builder ask) {
+        parts.space.ifPresent(ask::setSpace);
         Mail.toLedger(env, node, LedgerMessage.newBuilder().setExportAsk(ask.setNumber(++lastNumber)));
     }
 }

@@ -2,6 +2,7 @@ package io.starling.cluster.reads;
 
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Space;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
@@ -11,9 +12,12 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.LedgerMessage;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Drives a gateway's lookups and exports. */
@@ -39,15 +43,25 @@ public final class LedgerReads {
     }
 
     /** Any thread may call it. */
-    public void get(String id, Reply<GetReply> reply) {
+    public void get(int space, String id, Reply<GetReply> reply) {
         env.execute(() -> {
-            lease.refusal(env.nanos()).ifPresentOrElse(reply::unavailable, () -> lookups.add(id, reply));
+            lease.refusal(env.nanos())
+                    .ifPresentOrElse(reply::unavailable, () -> lookups.add(SpacePrefix.id(space, id), reply));
             keepTicking();
         });
     }
 
-    /** Any thread may call it, and use the result. */
-    public WritePort.Export export() {
+    /** Any thread may call this and the next, and use the result. */
+    public WritePort.Export export(int space) {
+        return export(new ExportParts(space));
+    }
+
+    /** @param names gives every space by its number, as they are after the call */
+    public WritePort.Export exportAll(Consumer<Reply<Map<Integer, Space>>> names) {
+        return export(new ExportParts(names));
+    }
+
+    private WritePort.Export export(ExportParts parts) {
         return new WritePort.Export() {
             private @Nullable Exporter exporter;
 
@@ -63,7 +77,7 @@ public final class LedgerReads {
 
             private Exporter started() {
                 if (exporter == null) {
-                    exporter = new Exporter(env, shardMap, barrier);
+                    exporter = new Exporter(env, shardMap, barrier, parts);
                     exporters.add(exporter);
                     keepTicking();
                 }

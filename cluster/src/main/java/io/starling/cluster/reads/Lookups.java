@@ -54,12 +54,12 @@ final class Lookups {
         return byToken.isEmpty();
     }
 
-    void add(String id, Reply<GetReply> reply) {
+    void add(ByteString id, Reply<GetReply> reply) {
         if (byToken.size() >= MOST_OPEN) {
             reply.unavailable("The node already has " + MOST_OPEN + " lookups open. Try again shortly.");
             return;
         }
-        byToken.put(env.random().nextLong(), new Open(ByteString.copyFromUtf8(id), env.nanos(), reply));
+        byToken.put(env.random().nextLong(), new Open(id, env.nanos(), reply));
         barrier.want();
     }
 

@@ -9,6 +9,7 @@ import io.starling.cluster.wire.SourceRecord.Phase;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.model.BadInput;
 import io.starling.model.SourceRules;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,7 +44,7 @@ final class Registrar {
         if (late && phase != before.getPhase()) {
             throw BadInput.of(
                     "the snapshot is too old to %s the source %s; send that of a new reply",
-                    word.getEnd() ? "end" : "register again", BadInput.quote(word.getSource()));
+                    word.getEnd() ? "end" : "register again", BadInput.quote(SpacePrefix.plain(word.getSource())));
         }
         boolean begins = phase != before.getPhase() || (word.getEnd() && !late);
         int parts = word.getSnapshot() == 0 ? 0 : Math.max(1, word.getParts());
@@ -77,11 +78,21 @@ final class Registrar {
             if (forgotten == others.size() || others.get(forgotten).getPhase() == Phase.REGISTERED) {
                 throw BadInput.of(
                         "%s would exceed the limit of %d sources with %d parts in all; retire others first",
-                        BadInput.quote(name), SourceRules.SOURCES, SourceRules.PARTS);
+                        BadInput.quote(SpacePrefix.plain(name)), SourceRules.SOURCES, SourceRules.PARTS);
             }
             parts -= sizeOf(others.get(forgotten++));
         }
-        for (SourceRecord other : others.subList(0, forgotten)) {
+        forget(others.subList(0, forgotten));
+    }
+
+    void forgetSpace(int space) {
+        forget(registry.all().stream()
+                .filter(each -> SpacePrefix.spaceOf(each.getName()) == space)
+                .toList());
+    }
+
+    private void forget(List<SourceRecord> sources) {
+        for (SourceRecord other : sources) {
             add(SourceRecord.newBuilder()
                     .setName(other.getName())
                     .setPhase(Phase.FORGOTTEN)

@@ -13,6 +13,7 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.SourceWord;
 import java.util.ArrayDeque;
+import java.util.function.IntPredicate;
 
 /**
  * A gateway's side of the sources. It passes their words to the cutter, and answers each only once a cut has taken it into
@@ -26,6 +27,7 @@ public final class SourceDesk {
     private final Env env;
     private final Lease lease;
     private final Runnable wantCut;
+    private final IntPredicate isDeletedSpace;
     private final Timer timer;
     private final WatermarkTimes times = new WatermarkTimes();
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
@@ -51,7 +53,8 @@ public final class SourceDesk {
     }
 
     /** {@code wantCut} runs on the actor's thread, and must bring about a beat and a cut. */
-    public SourceDesk(Env env, Lease lease, Runnable wantCut) {
+    public SourceDesk(Env env, Lease lease, Runnable wantCut, IntPredicate isDeletedSpace) {
+        this.isDeletedSpace = isDeletedSpace;
         this.env = env;
         this.lease = lease;
         this.wantCut = wantCut;
@@ -67,17 +70,13 @@ public final class SourceDesk {
     }
 
     /** Takes the word of a sender without a name, on any thread. It may come with each request, so repeats are dropped. */
-    public void sayBehind(boolean behind) {
-        env.execute(() -> {
-            if (waiting.stream().noneMatch(each -> each.word.hasBehind() && each.word.getBehind() == behind)) {
-                add(SourceWord.newBuilder().setBehind(behind), new Regardless(() -> {}));
-            }
-        });
+    public void sayBehind(int space, boolean behind) {
+        env.execute(() -> addOnce(SourceWord.newBuilder().setSpace(space).setBehind(behind)));
     }
 
     /** Says that such a sender is behind, and runs {@code then} once that is passed on or given up. */
-    public void sayBehindAndWait(Runnable then) {
-        env.execute(() -> add(SourceWord.newBuilder().setBehind(true), new Regardless(then)));
+    public void sayBehindAndWait(int space, Runnable then) {
+        env.execute(() -> add(SourceWord.newBuilder().setSpace(space).setBehind(true), new Regardless(then)));
     }
 
     public void describe(Beat.Builder beat) {
@@ -99,7 +98,21 @@ public final class SourceDesk {
                 }
             }
         }
+        for (int space : notice.getSources().getWatermarksMap().keySet()) {
+            if (isDeletedSpace.test(space)) {
+                addOnce(SourceWord.newBuilder().setSpace(space).setDeleted(true));
+            }
+        }
         return times.addTo(cut, notice, env.nanos());
+    }
+
+    private void addOnce(SourceWord.Builder word) {
+        if (waiting.stream()
+                .noneMatch(each -> each.word.getSpace() == word.getSpace()
+                        && each.word.getOfCase() == word.getOfCase()
+                        && each.word.getBehind() == word.getBehind())) {
+            add(word, new Regardless(() -> {}));
+        }
     }
 
     private void add(SourceWord.Builder word, Reply<VouchReply> reply) {

@@ -6,9 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Commit.Senders;
 import io.starling.cluster.wire.StateEntry;
+import io.starling.model.SpacePrefix;
 
 /**
- * Stands for all senders that only say whether they are {@code behind}. While one is, this source has no watermark.
+ * Stands for all of one space's senders that only say whether they are {@code behind}. While one is, this source has no watermark.
  * Nobody could retire it by name, so each of its phases ends by itself.
  */
 final class UnnamedSource {
@@ -25,12 +26,14 @@ final class UnnamedSource {
     private static final long OTHERS_NANOS = MILLISECONDS.toNanos(1500);
 
     private final ClusterState state;
+    private final int space;
     private Senders phase = Senders.NONE;
     private long untilNanos;
     private long resumedStep;
     private boolean inherited;
 
-    UnnamedSource(ClusterState state) {
+    UnnamedSource(ClusterState state, int space) {
+        this.space = space;
         this.state = state;
     }
 
@@ -59,18 +62,32 @@ final class UnnamedSource {
         } else if (nowNanos - untilNanos > 0) {
             enter(phase == Senders.HEARD ? Senders.NONE : Senders.HEARD, nowNanos);
         }
-        entry.getCommitBuilder().setSenders(phase);
+        if (space == SpacePrefix.DEFAULT) {
+            entry.getCommitBuilder().setSenders(phase);
+        } else if (phase != Senders.NONE) {
+            entry.getCommitBuilder().putSendersOfSpaces(space, phase);
+        }
+    }
+
+    boolean isIdle() {
+        return phase == Senders.NONE && committed() == Senders.NONE;
     }
 
     /** By the last cut. */
     boolean makesStale() {
-        return state.commit().getSenders() == Senders.BEHIND || state.commit().getSenders() == Senders.AWAITED;
+        return committed() == Senders.BEHIND || committed() == Senders.AWAITED;
+    }
+
+    private Senders committed() {
+        return space == SpacePrefix.DEFAULT
+                ? state.commit().getSenders()
+                : state.commit().getSendersOfSpacesOrDefault(space, Senders.NONE);
     }
 
     private void inherit(long nowNanos) {
         if (!inherited) {
             inherited = true;
-            enter(state.commit().getSenders(), nowNanos);
+            enter(committed(), nowNanos);
         }
     }
 

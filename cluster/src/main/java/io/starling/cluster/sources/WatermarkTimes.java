@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Puts the oldest watermark on a gateway's own clock, where it goes on ageing if no further cut comes. */
+/** Puts each space's oldest watermark on a gateway's own clock, where it goes on ageing if no further cut comes. */
 public final class WatermarkTimes {
     /** A result is stale once a watermark is older than this. */
     public static final long STALE_NANOS = MILLISECONDS.toNanos(500);
@@ -29,17 +29,20 @@ public final class WatermarkTimes {
                 madeNanos.pollFirstEntry();
             }
         }
-        if (!notice.getSources().hasWatermark()) {
+        if (notice.getSources().getWatermarksCount() == 0) {
             return cut;
         }
-        long watermark = notice.getSources().getWatermark();
+        Cut.Builder timed = cut.toBuilder().setWatermarkFrom(notice.getPrevious());
+        notice.getSources()
+                .getWatermarksMap()
+                .forEach((space, watermark) -> timed.putWatermarkNanos(space, nanosOf(watermark, notice, nowNanos)));
+        return timed.build();
+    }
+
+    private long nanosOf(long watermark, CutNotice notice, long nowNanos) {
         // A reader that counts back from a snapshot may name a time that a jump has skipped, between two recent cuts.
         long leastNanos = MICROSECONDS.toNanos(Snapshots.atLeast(notice.getSnapshot() - watermark));
-        return cut.toBuilder()
-                .setWatermarkNanos(
-                        nowNanos - Math.max(Math.min(leastNanos, UNKNOWN_AGE_NANOS), ageNanos(watermark, nowNanos)))
-                .setWatermarkFrom(notice.getPrevious())
-                .build();
+        return nowNanos - Math.max(Math.min(leastNanos, UNKNOWN_AGE_NANOS), ageNanos(watermark, nowNanos));
     }
 
     /** Snapshot time may have jumped on either side of the watermark, so the side by which it is older counts. */

@@ -7,28 +7,34 @@ import io.starling.api.v1.Watermark;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.SourceNotice;
 import io.starling.cluster.wire.SourceRecord;
 import io.starling.cluster.wire.SourceRecord.Phase;
 import io.starling.cluster.wire.SourceWord;
+import io.starling.cluster.wire.SourcesCommit;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.model.BadInput;
 import io.starling.model.SourceRules;
+import io.starling.model.SpacePrefix;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The cutter's side of the sources, for one spell of leadership. Only the leader knows each part's watermark. A cut
- * stores just the oldest, from which the next leader starts for all, so its size does not grow with the parts.
+ * stores just each space's oldest, from which the next leader starts for all, so its size does not grow with the parts.
  */
 public final class Watermarks {
     /** Of words and their answers. The rest come again with the next beats. */
     private static final int MOST_BYTES_PER_CUT = 512 << 10;
 
     private final ClusterState state;
-    private final UnnamedSource unnamed;
+    private final Map<Integer, UnnamedSource> unnamed = new TreeMap<>();
     private final Map<String, Parts> sources = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
 
@@ -47,7 +53,6 @@ public final class Watermarks {
 
     public Watermarks(ClusterState state) {
         this.state = state;
-        unnamed = new UnnamedSource(state);
     }
 
     public void onBeat(String node, Beat beat, long nowNanos) {
@@ -82,17 +87,40 @@ public final class Watermarks {
             }
             gateway.notice = notice.build();
         }
-        long oldest = Long.MAX_VALUE;
+        Map<Integer, Long> oldest = new TreeMap<>();
         for (SourceRecord record : registrar.registry().all()) {
             if (record.getPhase() == Phase.REGISTERED) {
-                oldest = Math.min(oldest, partsOf(record).oldest());
+                oldest.merge(
+                        SpacePrefix.spaceOf(record.getName()), partsOf(record).oldest(), Math::min);
             }
         }
         sources.keySet().removeIf(name -> registrar.registry().named(name).getPhase() != Phase.REGISTERED);
-        if (oldest != Long.MAX_VALUE) {
-            entry.getCommitBuilder().getSourcesBuilder().setWatermark(oldest).setTermStart(termStart);
+        if (!oldest.isEmpty()) {
+            long ofDefault = Objects.requireNonNullElse(oldest.remove(SpacePrefix.DEFAULT), Long.MAX_VALUE);
+            entry.getCommitBuilder()
+                    .getSourcesBuilder()
+                    .setWatermark(ofDefault)
+                    .putAllOfSpaces(oldest)
+                    .setTermStart(termStart);
         }
-        unnamed.plan(entry, nowNanos);
+        unnamed.values().removeIf(UnnamedSource::isIdle);
+        state.commit().getSendersOfSpacesMap().keySet().forEach(this::unnamedOf);
+        if (state.commit().getSenders() != Commit.Senders.NONE) {
+            unnamedOf(SpacePrefix.DEFAULT);
+        }
+        unnamed.values().forEach(source -> source.plan(entry, nowNanos));
+    }
+
+    private UnnamedSource unnamedOf(int space) {
+        return unnamed.computeIfAbsent(space, same -> new UnnamedSource(state, space));
+    }
+
+    private List<Integer> spacesWithSenderBehind() {
+        return unnamed.isEmpty()
+                ? List.of()
+                : unnamed.keySet().stream()
+                        .filter(space -> unnamedOf(space).makesStale())
+                        .toList();
     }
 
     /** Adds to a gateway's notice of the cut that was planned last, and is now committed. */
@@ -105,11 +133,14 @@ public final class Watermarks {
         if (gateway != null && gateway.beat.getSentNanos() == gateway.askedNanos) {
             gateway.beat = Beat.newBuilder().setSentNanos(gateway.askedNanos).build();
         }
-        if (unnamed.makesStale()) {
-            notice.getSourcesBuilder().setWatermark(0);
-        } else if (state.commit().hasSources()) {
-            notice.getSourcesBuilder().setWatermark(state.commit().getSources().getWatermark());
+        if (state.commit().hasSources()) {
+            SourcesCommit oldest = state.commit().getSources();
+            notice.getSourcesBuilder().putAllWatermarks(oldest.getOfSpacesMap());
+            if (oldest.getWatermark() != Long.MAX_VALUE) {
+                notice.getSourcesBuilder().putWatermarks(SpacePrefix.DEFAULT, oldest.getWatermark());
+            }
         }
+        spacesWithSenderBehind().forEach(space -> notice.getSourcesBuilder().putWatermarks(space, 0));
     }
 
     public void describe(CutNews.Builder news) {
@@ -119,12 +150,14 @@ public final class Watermarks {
                 news.addSources((parts != null ? parts : inherit(record)).describe(record.getName(), state.snapshot()));
             }
         }
-        news.setSenderBehind(unnamed.makesStale());
+        news.addAllSendersBehind(spacesWithSenderBehind());
     }
 
     private VouchReply take(SourceWord word, Registrar registrar, long snapshot, long arrivedNanos) {
         if (word.hasBehind()) {
-            unnamed.onWord(word.getBehind(), arrivedNanos);
+            unnamedOf(word.getSpace()).onWord(word.getBehind(), arrivedNanos);
+        } else if (word.getDeleted()) {
+            registrar.forgetSpace(word.getSpace());
         }
         VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot);
         for (Watermark watermark : word.getNamed().getWatermarksList()) {
@@ -176,9 +209,9 @@ public final class Watermarks {
     }
 
     private Parts inherit(SourceRecord committed) {
-        return new Parts(
-                committed.getSince(),
-                committed.getParts(),
-                state.commit().getSources().getWatermark());
+        int space = SpacePrefix.spaceOf(committed.getName());
+        SourcesCommit oldest = state.commit().getSources();
+        long watermark = space == SpacePrefix.DEFAULT ? oldest.getWatermark() : oldest.getOfSpacesOrDefault(space, 0);
+        return new Parts(committed.getSince(), committed.getParts(), watermark == Long.MAX_VALUE ? 0 : watermark);
     }
 }

@@ -66,6 +66,7 @@ final class BatchEncoder {
         long forgetting = 0;
         int dearRows = 0;
         for (SortedRows piece : pieces) {
+            piece.releasePlaces(); // It may have been in a batch that is void.
             sheet.addAll(piece.sheet());
             forgetting |= piece.forgettingShards();
             dearRows += piece.dearRows();
@@ -133,8 +134,14 @@ final class BatchEncoder {
                     if (table.period(hint) <= renewedThrough) {
                         awaited.add(key, end - starts[shard], HintTable.slot(hint));
                     }
-                } else if (key != SortedRows.NO_KEY) {
+                    continue;
+                }
+                if (key != SortedRows.NO_KEY) {
                     awaited.add(key, end - starts[shard], AwaitedHints.TO_BE_TOLD);
+                }
+                long mostIds = piece.holdPlace(shard, place);
+                if (mostIds != Sheet.ABSENT) {
+                    sheet.set(Columns.MOST_IDS, first + place, mostIds);
                 }
             }
         }

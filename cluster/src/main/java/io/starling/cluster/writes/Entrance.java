@@ -7,6 +7,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.spaces.Account;
 import io.starling.cluster.wire.CutNotice;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Entrance implements Piece.Listener {
             "The writes came after the deadline that their sender gave. Send them again, with a later one.";
 
     private final Env env;
+    private final SpaceLimits limits;
     private final Lease lease;
     private final Packers packers;
     private final RequestQueue queue;
@@ -41,10 +43,18 @@ final class Entrance implements Piece.Listener {
     private final DoubleConsumer ackSeconds;
     private final DoubleConsumer openRows;
 
-    Entrance(Env env, Lease lease, Packers packers, RequestQueue queue, MissingWrites missing, Credit credit) {
+    Entrance(
+            Env env,
+            SpaceLimits limits,
+            Lease lease,
+            Packers packers,
+            RequestQueue queue,
+            MissingWrites missing,
+            Credit credit) {
         this.credit = credit;
         held = new HeldWrites(credit);
         this.env = env;
+        this.limits = limits;
         this.lease = lease;
         this.packers = packers;
         this.queue = queue;
@@ -59,6 +69,14 @@ final class Entrance implements Piece.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
+        limits.admit(request, arrival)
+                .ifPresentOrElse(
+                        account -> offer(account, request, arrival, reply),
+                        () -> reply.accept(
+                                EncodedReply.refusal(request, stampTime, request.whyNotAll(), Piece.RETRY_AFTER_MS)));
+    }
+
+    private void offer(Account account, Writes request, Arrival arrival, Consumer<ByteString> reply) {
         int count = request.count();
         long now = env.nanos();
         long ageNanos = clock.ageNanos(request.stamp(), now);
@@ -89,7 +107,10 @@ final class Entrance implements Piece.Listener {
                 && behindFailure.isEmpty()
                 && !givenUp
                 && admission.hasRoom(arrival.kind() == Arrival.Kind.LIVE)) {
-            letIn(request, new Request(arrival, request.turn(), readyNanos, sentNanos, now, newReply(request), reply));
+            letIn(
+                    request,
+                    new Request(
+                            account, arrival, request.turn(), readyNanos, sentNanos, now, newReply(request), reply));
             return;
         }
         request.turn().fail();
@@ -137,6 +158,7 @@ final class Entrance implements Piece.Listener {
         long now = env.nanos();
         int writes = piece.rows.writes();
         long tookNanos = now - piece.request.admittedNanos;
+        limits.onAnswered(piece, now);
         admission.charge(-writes, -piece.memoryBytes);
         answered.accept(writes);
         ackSeconds.accept(tookNanos / 1e9);

@@ -15,9 +15,11 @@ import io.starling.cluster.wire.CutNotice;
 import io.starling.model.BadInput;
 import io.starling.model.ClockGap;
 import io.starling.model.PackedWrites;
+import io.starling.model.SpacePrefix;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -77,7 +79,37 @@ final class Packer {
             sheet.add(request.count());
             request.forEach(spelled);
         }
+        refuseBeyondLimit(request, reply);
+        if (request.space() != SpacePrefix.DEFAULT) {
+            prefixIds(SpacePrefix.bytes(request.space()));
+        }
         return cut(bounds, blank);
+    }
+
+    private void refuseBeyondLimit(Writes request, EncodedReply reply) {
+        for (int index = request.admitted(); index < request.count(); index++) {
+            if (isValid(index)) {
+                reply.set(index, Outcome.REFUSED_VALUE, 0);
+                reply.setFailure(request.whyNotAll(), Piece.RETRY_AFTER_MS);
+            }
+        }
+        sheet.erase(request.admitted(), request.count());
+    }
+
+    /** A forget has no id, and gets the prefix alone. */
+    private void prefixIds(byte[] prefix) {
+        byte[] id = Arrays.copyOf(prefix, SpacePrefix.ID_BYTES);
+        for (int index = 0; index < sheet.rows(); index++) {
+            if (isValid(index)) {
+                long plain = sheet.get(Columns.ID, index, 0);
+                System.arraycopy(sheet.texts(), Sheet.textStart(plain), id, prefix.length, Sheet.textLength(plain));
+                sheet.setText(Columns.ID, index, id, 0, prefix.length + Sheet.textLength(plain));
+            }
+        }
+    }
+
+    private boolean isValid(int index) {
+        return sheet.has(Columns.ID, index) || sheet.has(Columns.PAYLOAD, index);
     }
 
     private void readPacked(Writes request, boolean live, CutNotice cut, Writes.Reader spelled, EncodedReply reply) {

@@ -39,6 +39,9 @@ final class Piece {
     /** Those whose rows the ledger has refused for a wrong handle, or behind another refusal. */
     long staleShards;
 
+    /** How many rows the ledger has refused because their space is full or deleted. */
+    int refusedForSpace;
+
     private final EncodedReply outcomes;
     private final Listener listener;
     private int refusedRows;
@@ -53,6 +56,7 @@ final class Piece {
     Piece(Request request, SortedRows rows, Listener listener) {
         this.request = request;
         this.rows = rows;
+        rows.chargeTo(request.account);
         this.listener = listener;
         outcomes = request.outcomes;
         weight = rows.bytes() + WEIGHT_PER_REPORT * (rows.count() + rows.dearRows() * (Row.REPORTS_PER_DEAR_ROW - 1));
@@ -82,6 +86,7 @@ final class Piece {
         staleShards |= result.isStale() || result.isOvertaking() ? Masks.of(shard) : 0;
         if (result.outcome == Outcome.REFUSED) {
             refusedRows++;
+            refusedForSpace += result.isRefusedForSpace() ? 1 : 0;
             request.ledgerRefusals.add(index);
         }
         newRows -= result.outcome == Outcome.APPLIED && result.snapshot == committedAt ? 0 : 1;

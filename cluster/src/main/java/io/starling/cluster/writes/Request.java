@@ -3,11 +3,13 @@ package io.starling.cluster.writes;
 import com.google.protobuf.ByteString;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Turn;
+import io.starling.cluster.spaces.Account;
 import io.starling.model.Invariant;
 import java.util.function.Consumer;
 
 /** An admitted request. It has one reply, once each of its {@linkplain Piece pieces} has its outcomes. */
 final class Request {
+    final Account account;
     final Arrival arrival;
     final Turn turn;
     final long admittedNanos;
@@ -26,6 +28,7 @@ final class Request {
     private boolean failed;
 
     Request(
+            Account account,
             Arrival arrival,
             Turn turn,
             long readyNanos,
@@ -33,6 +36,7 @@ final class Request {
             long nowNanos,
             EncodedReply outcomes,
             Consumer<ByteString> reply) {
+        this.account = account;
         this.arrival = arrival;
         this.turn = turn;
         this.readyNanos = readyNanos;

@@ -3,7 +3,9 @@ package io.starling.cluster.writes;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Forget;
+import io.starling.api.v1.Write;
 import io.starling.cluster.debts.Debts.Owed;
+import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
@@ -11,9 +13,11 @@ import io.starling.cluster.ledger.rows.RowWriter;
 import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.spaces.Account;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of one piece of a request, and their order by shard. It is filled again for a later request. */
 final class SortedRows {
@@ -37,6 +41,12 @@ final class SortedRows {
     private long[] prints = {};
 
     private int[] order = {};
+    /** By shard, how many places of its space it holds. */
+    private final int[] heldPlaces = new int[Shards.COUNT];
+
+    /** Its space, if that has {@code maxIds}. */
+    private @Nullable Account limited;
+
     private long forgettingShards;
     private int dearRows;
     private int firstWrite;
@@ -124,6 +134,31 @@ final class SortedRows {
         return sheet;
     }
 
+    void chargeTo(Account account) {
+        limited = account.hasMaxIds() ? account : null;
+    }
+
+    /** For the row in this place, which goes with its id. Returns its {@link Columns#MOST_IDS}, or {@link Sheet#ABSENT}. */
+    long holdPlace(int shard, int place) {
+        // One that follows another report of its object never adds the id.
+        if (limited == null
+                || !limited.hasMaxIds()
+                || sheet.has(BatchLegend.AFTER_SEQ, place)
+                || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE) {
+            return Sheet.ABSENT;
+        }
+        long ceiling = limited.ids.hold(shard, limited.maxIds());
+        heldPlaces[shard] += ceiling > 0 ? 1 : 0;
+        return ceiling;
+    }
+
+    void releasePlaces() {
+        for (int shard = 0; limited != null && shard < Shards.COUNT; shard++) {
+            limited.ids.release(shard, heldPlaces[shard]);
+            heldPlaces[shard] = 0;
+        }
+    }
+
     /** The shards for which it has a forget. */
     long forgettingShards() {
         return forgettingShards;
@@ -162,7 +197,8 @@ final class SortedRows {
         bytes = 0;
         Arrays.fill(starts, 0);
         for (int row = 0; row < count; row++) {
-            int shard = sheet.has(Columns.ID, row) ? hashId(row, secret) : noteForget(row);
+            boolean named = sheet.has(Columns.ID, row) && sheet.get(Columns.KIND, row) != Write.Op.FORGET_VALUE;
+            int shard = named ? hashId(row, secret) : noteForget(row);
             shards[row] = (byte) shard;
             if (shard != INVALID) {
                 starts[shard]++;

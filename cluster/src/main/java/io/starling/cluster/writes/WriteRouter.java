@@ -20,6 +20,7 @@ import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.reads.LedgerReads;
 import io.starling.cluster.sources.SourceDesk;
+import io.starling.cluster.spaces.SpaceDesk;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
@@ -28,6 +29,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
+import io.starling.model.SpacePrefix;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -51,6 +53,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final CopyLinks links;
     private final CommonRows common;
     private final GatewayLog log;
+    private final SpaceDesk spaces;
     private final SourceDesk sources;
     private final Beats beats;
     private final LedgerReads reads;
@@ -77,13 +80,24 @@ public final class WriteRouter implements Actor, WritePort {
         missing = new MissingWrites(debts, sieve, packers, env.nanos());
         credit = new Credit(env.nanos());
         requests = new RequestQueue(env, this::onArrivals);
-        entrance = new Entrance(env, lease, packers, requests, missing, credit);
+        spaces = new SpaceDesk(env, shardMap);
+        sources = new SourceDesk(env, lease, this::wantCut, spaces.accounts::isDeleted);
+        entrance = new Entrance(
+                env, new SpaceLimits(env, spaces.accounts, sources), lease, packers, requests, missing, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
         log = new GatewayLog(common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
-        sources = new SourceDesk(env, lease, this::wantCut);
+
         beats = new Beats(env, requests, log, times, sources, () -> Math.max(sieve.doubtNanos(), entrance.heldNanos()));
         reads = new LedgerReads(env, shardMap, lease);
+    }
+
+    public SpaceDesk spaces() {
+        return spaces;
+    }
+
+    public LedgerReads reads() {
+        return reads;
     }
 
     public CommonRows commonRows() {
@@ -115,10 +129,10 @@ public final class WriteRouter implements Actor, WritePort {
         if (request.hasQueue() && arrival.kind() != Arrival.Kind.BULK) {
             if (request.isBehind() && request.count() == 0) {
                 ByteString empty = new EncodedReply(request, this::stampTime).finish();
-                sources.sayBehindAndWait(() -> reply.accept(empty));
+                sources.sayBehindAndWait(request.space(), () -> reply.accept(empty));
                 return;
             }
-            sources.sayBehind(request.isBehind());
+            sources.sayBehind(request.space(), request.isBehind());
         }
         entrance.offer(request, arrival, reply);
     }
@@ -130,12 +144,12 @@ public final class WriteRouter implements Actor, WritePort {
 
     @Override
     public void get(String id, Reply<GetReply> reply) {
-        reads.get(id, reply);
+        reads.get(SpacePrefix.DEFAULT, id, reply);
     }
 
     @Override
     public Export export() {
-        return reads.export();
+        return reads.export(SpacePrefix.DEFAULT);
     }
 
     @Override
@@ -194,6 +208,7 @@ public final class WriteRouter implements Actor, WritePort {
     private void onView(View view) {
         beats.onView(view);
         lease.onView(view);
+        spaces.onView(view);
         boolean moved = shardMap.onShards(view.getShardsList());
         links.onView(view, shardMap);
         if (moved) {
@@ -225,6 +240,7 @@ public final class WriteRouter implements Actor, WritePort {
         lease.onCut(cut);
         sieve.onTurn();
         reads.onCut(cut);
+        spaces.onCut(cut);
         beats.onNotice(from, notice);
         if (log.awaitsCut()) {
             beats.wantBarrier();
@@ -245,6 +261,8 @@ public final class WriteRouter implements Actor, WritePort {
         } else if (message.hasReceipt()) {
             log.onReceipt(from.node(), message.getReceipt());
             sendHeld();
+        } else if (message.hasSpaces()) {
+            spaces.onMessage(from, message.getSpaces());
         } else {
             reads.onMessage(from, message);
         }

@@ -13,6 +13,7 @@ import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.sim.World;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,7 +58,7 @@ final class Senders {
     /** How long ago the newest ping came that the bystander would answer. */
     long pongAgeNanos() {
         long now = nodes.ports(bystander).writes().nanos();
-        return now - timeline.answersPingsThrough(timeline.newest(), now);
+        return now - timeline.answersPingsThrough(SpacePrefix.DEFAULT, timeline.newest(), now);
     }
 
     static Write report(String id, long seq) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.sim.World;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,7 +31,7 @@ class SenderBehindTest {
         sayBehind(1000);
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && !to.node().equals(leader)) {
-                staleCuts.add(message.getCut().hasWatermarkNanos());
+                staleCuts.add(message.getCut().containsWatermarkNanos(SpacePrefix.DEFAULT));
             }
             return message;
         });

@@ -15,6 +15,7 @@ import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.spaces.Account;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
@@ -23,6 +24,7 @@ import io.starling.cluster.wire.Region.Phase;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
+import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,7 +99,7 @@ final class Rig {
             return new FeedActor(publisher[0]);
         });
         town.open(publisher[0], snapshot);
-        gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes));
+        gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes, new Account()));
         int middle = Town.STEP_E7 * Town.STEPS / 2;
         for (int i = 0; i < HOSTS.size(); i++) {
             bootHost(HOSTS.get(i));
@@ -336,7 +338,7 @@ final class Rig {
                     .setFloor(snapshot)
                     .setShedding(shedding)
                     .setAskedNanos(agent.nanos())
-                    .setWatermarkNanos(watermarkNanos.applyAsLong(agent.nanos()))
+                    .putWatermarkNanos(SpacePrefix.DEFAULT, watermarkNanos.applyAsLong(agent.nanos()))
                     .setCoveredNanos(coveredNanos);
             Envelope message = Envelope.newBuilder().setCut(cut).build();
             world.after(cutDelayNanos, () -> agent.send(new Address(GATEWAY, Address.QUERIES), message));

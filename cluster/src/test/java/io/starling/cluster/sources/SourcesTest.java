@@ -19,6 +19,7 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.World;
 import io.starling.model.SourceRules;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,8 @@ class SourcesTest {
         world.runFor(millis(15_000));
 
         assertFreshOnlyNear(reader);
-        assertThat(status().getProblemsList()).anyMatch(problem -> problem.startsWith("The source fixes is 15."));
+        assertThat(status().getProblemsList())
+                .anyMatch(problem -> SpacePrefix.plain(problem).startsWith("The source fixes is 15."));
     }
 
     @ParameterizedTest(name = "the leader: {0}, paused: {1}")

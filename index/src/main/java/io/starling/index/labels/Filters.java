@@ -3,6 +3,7 @@ package io.starling.index.labels;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Filter;
 import io.starling.index.store.Numbers;
+import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -69,6 +70,10 @@ public final class Filters {
 
     private LabelFilter compile(ByteString key, Filter source) {
         IntArrayList required = new IntArrayList(source.getAllCount() + source.getNoneCount());
+        int space = SpacePrefix.spaceOf(source);
+        if (space != SpacePrefix.DEFAULT) {
+            required.add(Condition.having(sets.acquireTag(ByteString.copyFrom(SpacePrefix.bytes(space)))));
+        }
         for (int i = 0; i < source.getAllCount(); i++) {
             addOnce(required, Condition.having(sets.acquireTag(source.getAllBytes(i))));
         }
@@ -80,7 +85,11 @@ public final class Filters {
             addOnce(alternatives, Condition.having(sets.acquireTag(source.getAnyBytes(i))));
         }
         return new LabelFilter(
-                numbers.take(), key, required.toIntArray(), alternatives.isEmpty() ? NONE : alternatives.toIntArray());
+                numbers.take(),
+                key,
+                space != SpacePrefix.DEFAULT,
+                required.toIntArray(),
+                alternatives.isEmpty() ? NONE : alternatives.toIntArray());
     }
 
     private void addOnce(IntArrayList conditions, int condition) {

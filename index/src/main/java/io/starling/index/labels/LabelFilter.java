@@ -10,15 +10,19 @@ public final class LabelFilter {
     /** Unless there are none, one of these must hold too. Each is the having of a tag. */
     public final int[] alternatives;
 
+    /** Its first required condition is the hidden tag of its space. Otherwise it takes only objects without such a tag. */
+    public final boolean hasSpaceTag;
+
     public final int hash;
     public final int number;
 
     final ByteString source;
     int users;
 
-    LabelFilter(int number, ByteString source, int[] required, int[] alternatives) {
+    LabelFilter(int number, ByteString source, boolean hasSpaceTag, int[] required, int[] alternatives) {
         this.number = number;
         this.source = source;
+        this.hasSpaceTag = hasSpaceTag;
         hash = source.hashCode();
         this.required = required;
         this.alternatives = alternatives;
@@ -26,7 +30,7 @@ public final class LabelFilter {
 
     /** The set may be {@link LabelTable#ABSENT}, which matches nothing. */
     public boolean accepts(int set, LabelTable sets) {
-        if (set == LabelTable.ABSENT) {
+        if (set == LabelTable.ABSENT || (!hasSpaceTag && sets.hasSpaceTag(set))) {
             return false;
         }
         for (int condition : required) {

@@ -5,6 +5,7 @@ import io.starling.api.Fields;
 import io.starling.index.store.ByteStrings;
 import io.starling.index.store.Hashes;
 import io.starling.model.IndexBytes;
+import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
@@ -29,6 +30,10 @@ public final class LabelTable {
 
     private int[] generations = {};
     private long labels;
+
+    /** How many sets are of other spaces than {@code default}. */
+    private int prefixedSets;
+
     private final Int2IntAVLTreeMap setsByLength = new Int2IntAVLTreeMap();
 
     private final Fields fields = new Fields();
@@ -53,7 +58,8 @@ public final class LabelTable {
         }
         generations[set]++;
         labels += parsed.size();
-        setsByLength.addTo(length, 1);
+        prefixedSets += SpacePrefix.isInLabels(encoded, from, from + length) ? 1 : 0;
+        setsByLength.addTo(encodedBytes(set), 1);
         return set;
     }
 
@@ -66,6 +72,7 @@ public final class LabelTable {
             if (setsByLength.addTo(encodedBytes(set), -1) == 1) {
                 setsByLength.remove(encodedBytes(set));
             }
+            prefixedSets -= hasSpaceTag(set) ? 1 : 0;
         }
         sets.release(set);
     }
@@ -101,14 +108,21 @@ public final class LabelTable {
         return set != ABSENT && sets.hasNote(set, tag);
     }
 
+    /** Whether its first tag is the hidden one of a space. The sets of {@code default} have none. */
+    public boolean hasSpaceTag(int set) {
+        return prefixedSets > 0
+                && set != ABSENT
+                && SpacePrefix.isInLabels(sets.page(set), sets.start(set), sets.end(set));
+    }
+
     public int encodedBytes(int set) {
-        return sets.end(set) - sets.start(set);
+        return sets.end(set) - sets.start(set) - (hasSpaceTag(set) ? SpacePrefix.LABEL_BYTES : 0);
     }
 
     /** Writes the set as the fields of a {@code Member}, and returns where they end. */
     public int encode(int set, byte[] target, int at) {
         int length = encodedBytes(set);
-        System.arraycopy(sets.page(set), sets.start(set), target, at, length);
+        System.arraycopy(sets.page(set), sets.end(set) - length, target, at, length);
         return at + length;
     }
 

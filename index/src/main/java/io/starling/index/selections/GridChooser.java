@@ -36,7 +36,7 @@ public final class GridChooser {
         looksAhead = aheadSeconds > 0;
         exact = true;
         chosen.clear();
-        descend(tree.everything, filter, filter.alternatives.length == 0);
+        descend(tree.rootOf(filter, snapshot), filter, filter.alternatives.length == 0);
         planned.clear();
         for (int i = 0; i < chosen.size(); i++) {
             if (aheadSeconds == 0) {

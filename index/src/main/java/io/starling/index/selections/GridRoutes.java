@@ -152,7 +152,12 @@ public final class GridRoutes {
 
     private int find(int set) {
         found.clear();
-        addRoutes(tree.everything, set);
+        Selection root = sets.hasSpaceTag(set)
+                ? tree.child(tree.everything, Condition.having(sets.tag(set, 0)))
+                : tree.everything;
+        if (root != null) {
+            addRoutes(root, set);
+        }
         bySet[set + 1] = keepFound();
         return bySet[set + 1];
     }

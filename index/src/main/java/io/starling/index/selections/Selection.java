@@ -14,6 +14,9 @@ final class Selection {
     final @Nullable Selection parent;
     final int[] conditions;
 
+    /** Its first condition is the hidden tag of a space. Otherwise it has only objects of {@code default}. */
+    final boolean hasSpaceTag;
+
     /** At most one for the present, and any number that look ahead. */
     final List<Grid> grids = new ArrayList<>(1);
 
@@ -23,14 +26,16 @@ final class Selection {
     int childrenHaving;
     long wantedAt;
 
-    /** All objects. */
+    /** All objects of {@code default}. */
     Selection(int number) {
         this.number = number;
         parent = null;
+        hasSpaceTag = false;
         conditions = new int[0];
     }
 
-    Selection(int number, Selection parent, int condition) {
+    Selection(int number, Selection parent, int condition, boolean hasSpaceTag) {
+        this.hasSpaceTag = hasSpaceTag;
         this.number = number;
         this.parent = parent;
         conditions = Arrays.copyOf(parent.conditions, parent.conditions.length + 1);
@@ -56,7 +61,12 @@ final class Selection {
                 return false;
             }
         }
-        return true;
+        return hasSpaceTag || !sets.hasSpaceTag(set);
+    }
+
+    /** It has all objects of its space. It hangs from the root, but has none of that one's objects. */
+    boolean isOtherSpace() {
+        return hasSpaceTag && conditions.length == 1;
     }
 
     boolean hasGrid(boolean lookingAhead) {

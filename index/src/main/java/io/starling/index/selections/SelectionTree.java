@@ -2,6 +2,7 @@ package io.starling.index.selections;
 
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
+import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Packed;
@@ -10,7 +11,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A region's selections. The root has every object, and each step down adds one condition. */
+/** A region's selections. The root has every object of {@code default}, and each step down adds one condition. */
 public final class SelectionTree {
     final Selection everything;
 
@@ -55,8 +56,18 @@ public final class SelectionTree {
         return children.get(Packed.of(parent.number, condition));
     }
 
+    /** All objects of the filter's space. */
+    Selection rootOf(LabelFilter filter, long snapshot) {
+        Selection root = filter.hasSpaceTag ? child(everything, filter.required[0]) : everything;
+        return root != null ? root : add(everything, filter.required[0], true, snapshot);
+    }
+
     Selection add(Selection parent, int condition, long snapshot) {
-        Selection child = new Selection(numbers.take(), parent, condition);
+        return add(parent, condition, parent.hasSpaceTag, snapshot);
+    }
+
+    private Selection add(Selection parent, int condition, boolean hasSpaceTag, long snapshot) {
+        Selection child = new Selection(numbers.take(), parent, condition, hasSpaceTag);
         child.wantedAt = snapshot;
         additions++;
         if (child.number == byNumber.length) {
@@ -95,17 +106,25 @@ public final class SelectionTree {
                 return selection.grids.get(i).objects;
             }
         }
+        if (selection.isOtherSpace()) {
+            return fleet.tagLists.count(Condition.tag(selection.lastCondition()));
+        }
         return selection.parent == null ? fleet.size() : mostObjects(selection.parent, selection.lastCondition());
     }
 
     /** How many objects such a child would have, if its condition has nothing to do with its parent's. */
     int likelyObjects(Selection parent, int condition) {
-        return (int) ((long) objects(parent) * mostObjects(everything, condition) / Math.max(1, fleet.size()));
+        return (int) ((long) objects(parent) * Math.min(fleet.size(), meeting(condition)) / Math.max(1, fleet.size()));
     }
 
     /** Returns at least the number of objects that such a child would have. */
     int mostObjects(Selection parent, int condition) {
+        return Math.min(objects(parent), meeting(condition));
+    }
+
+    /** In all spaces. */
+    private int meeting(int condition) {
         int having = fleet.tagLists.count(Condition.tag(condition));
-        return Math.min(objects(parent), Condition.isHaving(condition) ? having : Math.max(0, fleet.size() - having));
+        return Condition.isHaving(condition) ? having : Math.max(0, fleet.size() - having);
     }
 }

@@ -12,7 +12,6 @@ import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.cluster.port.FencePort;
-import io.starling.cluster.port.Ports;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Timeout;
@@ -31,7 +30,7 @@ class FenceRefusalsTest {
     })
     void refusedIsSaidOnlyIfNoOtherCopyCanExist(String header, String pattern, Outcome expected) throws Exception {
         var cluster = new ScriptedPorts();
-        try (var served = new Served(new Ports(cluster, cluster, cluster, refusing()))) {
+        try (var served = new Served(OnlyDefault.of(cluster, refusing()))) {
             String value = pattern.replace("PORT", String.valueOf(served.port));
             var headers = new Metadata();
             headers.put(Metadata.Key.of(header, Metadata.ASCII_STRING_MARSHALLER), value);

@@ -72,7 +72,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile Optional<String> writeRefusal = Optional.empty();
 
     Ports ports() {
-        return new Ports(this, this, this, null);
+        return OnlyDefault.of(this, null);
     }
 
     @Override

@@ -1,7 +1,9 @@
 package io.starling.cluster.ledger.catalog;
 
+import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Space;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Malformed;
@@ -12,19 +14,23 @@ import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.StoredEdition;
 import io.starling.model.FenceRules;
+import io.starling.model.SpacePrefix;
+import io.starling.model.SpaceRules;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's fences and forwarders, which the common rows of batches change. The highest version wins, so a repeat or a late
+ * A node's spaces, fences and forwarders, which the common rows of batches change. The highest version wins, so a repeat or a late
  * copy changes nothing. The outcome of a row follows from the log alone.
  *
  * <p>It has no step of its own. The first table that comes to a step with common rows applies them here, and each table
@@ -32,10 +38,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Catalog {
     private static final long DELETION_MICROS = TimeUnit.DAYS.toMicros(30);
+    private static final String DELETED_SPACE = "The space has been deleted.";
     /** The fences may weigh as much as so many tables may. */
     private static final int TABLES_OF_WEIGHT = Shards.COUNT / 2;
 
     public final Editions editions;
+    public final Spaces spaces = new Spaces();
 
     private final NavigableMap<String, Edition> fences = new TreeMap<>(Catalog::byUtf8);
     /** Oldest first. */
@@ -83,9 +91,10 @@ public final class Catalog {
         return edition == null || edition.shape == null ? null : edition;
     }
 
-    /** By name. */
-    public Collection<Edition> fencesAfter(String name) {
-        return fences.tailMap(name, false).values();
+    /** One space's, by name. Takes a name without its prefix. */
+    public Collection<Edition> fencesAfter(int space, String name) {
+        NavigableMap<String, Edition> later = fences.tailMap(SpacePrefix.before(space, name), false);
+        return (space == SpacePrefix.DEFAULT ? later : later.headMap(SpacePrefix.beyond(space))).values();
     }
 
     public Collection<ForwarderCursor> forwarders() {
@@ -100,6 +109,7 @@ public final class Catalog {
                 .setEditions(editions.count())
                 .setFloor(editions.floor())
                 .addAllForwarders(forwarders.values())
+                .setSpaces(spaces.stored())
                 .build();
     }
 
@@ -118,6 +128,7 @@ public final class Catalog {
     private void reach(CatalogHead head) {
         step = head.getStep();
         snapshot = head.getSnapshot();
+        spaces.reach(head.getSpaces());
         forwarders.clear();
         head.getForwardersList().forEach(cursor -> forwarders.put(cursor.getName(), cursor));
         lapse();
@@ -135,12 +146,47 @@ public final class Catalog {
         return switch (row.getOfCase()) {
             case PUT, DELETE -> edit(row, limit).build();
             case FORWARDER -> move(row.getForwarder()).build();
+            case PUT_SPACE -> put(row.getPutSpace()).build();
+            case DELETE_SPACE -> deleteSpace(row.getDeleteSpace()).build();
             case OF_NOT_SET -> invalid("The cluster cannot read this write.").build();
         };
     }
 
+    private FenceResult.Builder put(Space space) {
+        return spaces.put(space, snapshot)
+                ? outcome(Outcome.APPLIED, snapshot)
+                : invalid("A cluster has at most " + SpaceRules.SPACES + " spaces. Delete some first.");
+    }
+
+    /** Its fences and forwarders go with it. The outcome is DUPLICATE if there is no such space. */
+    private FenceResult.Builder deleteSpace(String name) {
+        OptionalInt deleted = spaces.delete(name, step, snapshot);
+        deleted.ifPresent(space -> {
+            forwarders.keySet().removeIf(forwarder -> SpacePrefix.spaceOf(forwarder) == space);
+            for (Edition fence : List.copyOf(fencesAfter(space, ""))) {
+                var delete = FenceDelete.newBuilder().setName(fence.name).setVersion(fence.version);
+                add(nextEdition(fence, CommonRow.newBuilder().setDelete(delete).build()));
+            }
+        });
+        return outcome(deleted.isPresent() ? Outcome.APPLIED : Outcome.DUPLICATE, spaces.version());
+    }
+
+    private Edition nextEdition(@Nullable Edition known, CommonRow row) {
+        long next = editions.count() + 1;
+        return new Edition(StoredEdition.newBuilder()
+                .setSerial(next)
+                .setFence(known == null ? next : known.fence)
+                .setStep(step)
+                .setSnapshot(snapshot)
+                .setRow(row)
+                .build());
+    }
+
     private FenceResult.Builder edit(CommonRow row, int limit) {
         String name = Edition.nameOf(row);
+        if (spaces.isDeletedBy(SpacePrefix.spaceOf(name), step)) {
+            return invalid(DELETED_SPACE);
+        }
         Edition known = fences.getOrDefault(name, deletions.get(name));
         if (known != null && Long.compareUnsigned(Edition.versionOf(row), known.version) <= 0) {
             return known.stored().getRow().equals(row)
@@ -150,14 +196,7 @@ public final class Catalog {
         if (row.hasPut() && fences.size() >= FenceRules.FENCES && !fences.containsKey(name)) {
             return invalid("A cluster has at most " + FenceRules.FENCES + " fences. Delete some first.");
         }
-        long serial = editions.count() + 1;
-        var edition = new Edition(StoredEdition.newBuilder()
-                .setSerial(serial)
-                .setFence(known == null ? serial : known.fence)
-                .setStep(step)
-                .setSnapshot(snapshot)
-                .setRow(row)
-                .build());
+        Edition edition = nextEdition(known, row);
         long added = edition.weight() - (known == null ? 0 : known.weight());
         if (added > 0
                 && (!GrowthLimit.allowsNewIds(limit)
@@ -171,6 +210,9 @@ public final class Catalog {
     }
 
     private FenceResult.Builder move(ForwarderCursor cursor) {
+        if (spaces.isDeletedBy(SpacePrefix.spaceOf(cursor.getName()), step)) {
+            return invalid(DELETED_SPACE);
+        }
         ForwarderCursor known = forwarders.get(cursor.getName());
         if (known == null
                 && forwarders.size() >= FenceRules.FORWARDERS
@@ -195,6 +237,8 @@ public final class Catalog {
         Edition known = fences.containsKey(edition.name) ? fences.remove(edition.name) : deletions.remove(edition.name);
         (edition.shape == null ? deletions : fences).put(edition.name, edition);
         weight += edition.weight() - (known == null ? 0 : known.weight());
+        spaces.countFences(
+                edition.space, (edition.shape == null ? 0 : 1) - (known == null || known.shape == null ? 0 : 1));
         editions.add(edition);
         if (known != null && known.fence != edition.fence) {
             lapsed.add(known);

@@ -5,6 +5,7 @@ import io.starling.api.v1.Fence;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.StoredEdition;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Effort;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Edition {
 
     public final long snapshot;
     public final String name;
+    public final int space;
     /** Null if the fence is deleted. */
     public final @Nullable Shape shape;
 
@@ -52,6 +54,7 @@ public final class Edition {
         snapshot = stored.getSnapshot();
         row = stored.getRow().toByteArray();
         name = nameOf(stored.getRow());
+        space = SpacePrefix.spaceOf(name);
         version = versionOf(stored.getRow());
         Fence put = stored.getRow().getPut();
         shape = stored.getRow().hasPut() ? Shape.of(put) : null;

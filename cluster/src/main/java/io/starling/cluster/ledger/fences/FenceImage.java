@@ -7,6 +7,7 @@ import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.FenceHead;
 import io.starling.cluster.wire.FencePage;
+import io.starling.model.SpacePrefix;
 import java.util.NoSuchElementException;
 import java.util.PrimitiveIterator;
 import java.util.stream.IntStream;
@@ -106,7 +107,7 @@ public final class FenceImage {
             Edition fence = editions.of(visits.fence(visit), Long.MAX_VALUE);
             if (fence != null) {
                 stored.addVisits(StoredVisit.newBuilder()
-                        .setFence(fence.name)
+                        .setFence(SpacePrefix.plain(fence.name))
                         .setEntered(visits.enteredMillis(visit))
                         .setSnapshot(visits.snapshot(visit))
                         .setOrdinal(visits.ordinal(visit))

@@ -14,7 +14,10 @@ public interface Fleet {
     /** Whether the slot has had a report or a removal. */
     boolean hasReported(int slot);
 
+    /** As its caller knows it. */
     ByteString id(int slot);
+
+    int space(int slot);
 
     boolean matches(int slot, LabelFilter filter);
 

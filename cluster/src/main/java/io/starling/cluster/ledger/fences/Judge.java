@@ -369,7 +369,9 @@ final class Judge {
         lookahead.find(editions, lonE7, latE7, found);
         for (int i = 0; i < found.size(); i++) {
             Edition edition = found.get(i, editions);
-            if (edition.holdsAt(seen) && contains(edition, lonE7, latE7) && (unfiltered || matches(edition))) {
+            if (edition.holdsAt(seen)
+                    && contains(edition, lonE7, latE7)
+                    && (unfiltered ? sharesSpace(edition) : matches(edition))) {
                 candidates.add(edition);
             }
         }
@@ -389,6 +391,10 @@ final class Judge {
     }
 
     private boolean matches(Edition edition) {
-        return edition.filter == null || fleet.matches(slot, edition.filter);
+        return sharesSpace(edition) && (edition.filter == null || fleet.matches(slot, edition.filter));
+    }
+
+    private boolean sharesSpace(Edition edition) {
+        return edition.space == fleet.space(slot);
     }
 }

@@ -10,6 +10,7 @@ import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.wire.EventList;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
+import io.starling.model.SpacePrefix;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class StepEvents {
             long snapshot, Edition fence, ByteString id, Kind kind, Reason reason, Sighting seen) {
         return FenceEvent.newBuilder()
                 .setSnapshot(snapshot)
-                .setFence(fence.name)
+                .setFence(SpacePrefix.plain(fence.name))
                 .setIdBytes(id)
                 .setKind(kind)
                 .setReason(reason)

@@ -11,6 +11,7 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceHead;
 import io.starling.cluster.wire.FencePage;
+import io.starling.model.SpacePrefix;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
@@ -182,7 +183,7 @@ public final class TableFences {
             noteMet(slot);
             boolean restored = judge.reread(slot);
             for (StoredVisit visit : stored.getVisitsList()) {
-                Edition edition = catalog.named(visit.getFence(), judge.seen);
+                Edition edition = catalog.named(SpacePrefix.name(fleet.space(slot), visit.getFence()), judge.seen);
                 if (edition != null) {
                     judge.restore(edition, visit, restored, Math.max(stored.getExported(), stored.getReported()));
                 }

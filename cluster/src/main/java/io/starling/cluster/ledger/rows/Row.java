@@ -9,6 +9,7 @@ import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -65,6 +66,9 @@ public final class Row {
     /** A {@link GrowthLimit}. */
     public int limit;
 
+    /** See {@link Columns#MOST_IDS}. */
+    public long mostIds = Long.MAX_VALUE;
+
     /** The number of a {@link Write.Op}. */
     public int op;
 
@@ -105,7 +109,7 @@ public final class Row {
             return -1;
         }
         int idLength = idLength(bytes, row);
-        if (idLength < 1 || idLength > Limits.ID_BYTES) {
+        if (idLength < 1 || idLength > SpacePrefix.ID_BYTES) {
             return -1;
         }
         int end = row + ID + idLength;
@@ -158,6 +162,7 @@ public final class Row {
     public void read(Sheet sheet, int row) {
         op = (int) Math.max(-1, Math.min(OP, sheet.get(Columns.KIND, row, Write.Op.UPDATE_VALUE)));
         byHandle = sheet.has(Columns.HANDLE, row);
+        mostIds = sheet.get(Columns.MOST_IDS, row, Long.MAX_VALUE);
         long id = sheet.get(Columns.ID, row, 0);
         idOffset = Sheet.textStart(id);
         idLength = Sheet.textLength(id);

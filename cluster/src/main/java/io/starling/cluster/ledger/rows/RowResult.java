@@ -43,6 +43,7 @@ public final class RowResult {
     }
 
     private static final int STALE = 1;
+    private static final int FOR_SPACE = 9;
     private static final int OVERTAKING = 2;
     private static final Fault[] FAULTS = Fault.values();
 
@@ -102,6 +103,15 @@ public final class RowResult {
 
     public boolean isOvertaking() {
         return outcome == Outcome.REFUSED && cause == OVERTAKING;
+    }
+
+    /** Makes it a refusal because the row's space is full or deleted. */
+    public void setRefusedForSpace() {
+        set(Outcome.REFUSED, 0).cause = FOR_SPACE;
+    }
+
+    public boolean isRefusedForSpace() {
+        return outcome == Outcome.REFUSED && cause == FOR_SPACE;
     }
 
     /** Whether a reply needs a {@link WriteDetail} for it. */

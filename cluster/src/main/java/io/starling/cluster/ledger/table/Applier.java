@@ -81,6 +81,10 @@ public final class Applier {
         return applied;
     }
 
+    void erase(Table table, int slot) {
+        effects.erase(table, slot);
+    }
+
     /** Adds the entry to the group, and returns whether it could be read. */
     private boolean join(Entries entries, int entry) {
         try {

@@ -9,7 +9,7 @@ import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
-import io.starling.model.Limits;
+import io.starling.model.SpacePrefix;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +39,15 @@ final class Effects {
         try {
             Malformed.unless(row.isInRange(), "a field is out of range");
             Malformed.unless(
-                    row.idLength <= Limits.ID_BYTES && (row.idLength > 0 || row.op == Write.Op.FORGET_VALUE),
+                    row.idLength <= SpacePrefix.ID_BYTES && (row.idLength > 0 || row.op == Write.Op.FORGET_VALUE),
                     "the id is out of range");
             if (row.follows(RowRule.KEYS_SKIP_OUTAGES)
                     && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
                 table.keys.clock.skipOutages();
+            }
+            if (table.spaces.refuses(slot, row, bytes)) {
+                exceptions.refuseForSpace();
+                return;
             }
             if (table.fences.isCrowded() && mayAddVisits(table, slot, row, bytes)) {
                 exceptions.refuse();
@@ -55,7 +59,11 @@ final class Effects {
                 case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
                 case Write.Op.MARK_VALUE -> marks.mark(table, slot, row, bytes);
                 case Write.Op.RESTORE_VALUE -> restores.restore(table, slot, row, bytes);
-                case Write.Op.FORGET_VALUE -> forget(table, row.payload(bytes, Forget.parser()));
+                case Write.Op.FORGET_VALUE ->
+                    forget(
+                            table,
+                            SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength),
+                            row.payload(bytes, Forget.parser()));
                 default -> throw new Malformed("the op is unknown");
             }
             if (table.fences.isActive()) {
@@ -89,9 +97,20 @@ final class Effects {
         }
     }
 
-    private void forget(Table table, Forget forget) {
+    /** Removes an object of a deleted space, whatever its version. */
+    void erase(Table table, int slot) {
+        var removal = new Row();
+        removal.epoch = table.pages.record(slot).epoch();
+        removal.seq = table.pages.record(slot).seq();
+        table.fences.beforeChange(slot);
+        table.setLabels(slot, LabelSet.EMPTY);
+        reports.unplace(table, slot, removal, table.snapshot);
+        table.fences.afterChange(slot, Row.NO_FIX_TIME);
+    }
+
+    private void forget(Table table, int space, Forget forget) {
         long goneBefore = table.snapshot - TimeUnit.SECONDS.toMicros(forget.getGoneSeconds());
-        if (!table.forget(Integer.toUnsignedLong(forget.getPart()), goneBefore)) {
+        if (!table.forget(space, Integer.toUnsignedLong(forget.getPart()), goneBefore)) {
             exceptions.give(Outcome.CONFLICT, table.snapshot);
         }
     }

@@ -92,6 +92,11 @@ final class Exceptions {
         append();
     }
 
+    void refuseForSpace() {
+        result.setRefusedForSpace();
+        append();
+    }
+
     void invalid(RowResult.Fault fault) {
         result.set(Outcome.INVALID, 0).setFault(fault);
         append();

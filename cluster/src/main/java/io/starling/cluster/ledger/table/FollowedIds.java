@@ -140,6 +140,8 @@ public final class FollowedIds {
 
     private ByteString idOf(int slot) {
         table.readIdAndLabels(slot, state);
+        state.labels = table.labelSets.shown(table.labelsNumber(slot)); // Without the hidden tag of its space.
+
         return ByteString.copyFrom(state.idBytes, state.idOffset, state.idLength);
     }
 }

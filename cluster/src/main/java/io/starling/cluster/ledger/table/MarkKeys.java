@@ -10,6 +10,7 @@ import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.ImageClaims;
 import io.starling.model.Limits;
+import io.starling.model.SpacePrefix;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,8 +153,8 @@ final class MarkKeys implements IdIndex.Names {
     }
 
     /** The claims of a run from this snapshot on, as an export gives them. */
-    static List<StoredObject> export(ByteString run, long oldestHeld) {
-        List<StoredObject> keys = new ArrayList<>();
+    static List<Exported> export(ByteString run, long oldestHeld) {
+        List<Exported> keys = new ArrayList<>();
         for (ClaimRecord claim : decode(run).getClaimsList()) {
             if (claim.getSnapshot() >= oldestHeld) {
                 ByteString name = claim.getName();
@@ -164,10 +165,11 @@ final class MarkKeys implements IdIndex.Names {
                         .setOperation(claim.getOperation())
                         .setOutcome(claim.getOutcome())
                         .setReason(claim.getReason());
-                keys.add(StoredObject.newBuilder()
-                        .setIdBytes(name.substring(1, idEnd))
-                        .setKey(key)
-                        .build());
+                byte[] id = name.substring(1, idEnd).toByteArray();
+                var stored = StoredObject.newBuilder()
+                        .setIdBytes(SpacePrefix.plain(id, 0, id.length))
+                        .setKey(key);
+                keys.add(new Exported(SpacePrefix.spaceOf(id, 0, id.length), stored.build()));
             }
         }
         return keys;
@@ -175,7 +177,7 @@ final class MarkKeys implements IdIndex.Names {
 
     void load(ClaimRecord claim) {
         Malformed.unless(
-                claim.getName().size() <= 1 + Limits.ID_BYTES + Limits.KEY_BYTES
+                claim.getName().size() <= 1 + SpacePrefix.ID_BYTES + Limits.KEY_BYTES
                         && claim.getOutcome() != Outcome.UNRECOGNIZED
                         && claim.getReason() != WriteDetail.Reason.UNRECOGNIZED,
                 "a claim is out of range");

@@ -9,10 +9,10 @@ import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** A view of one slot's bytes, valid until the table next gets an id. The checkpoints of formats 2 to 4 have this layout.
@@ -292,7 +292,8 @@ final class ObjectRecord {
 
     /** All but the labels. */
     StoredObject.Builder stored() {
-        var stored = StoredObject.newBuilder().setId(new String(page, at + ID, idLength(), StandardCharsets.UTF_8));
+        var stored = StoredObject.newBuilder()
+                .setId(SpacePrefix.plain(page, at + ID, idLength()).toStringUtf8());
         if (state() >= REMOVED) {
             stored.setSeq(seq()).setEpoch(epoch()).setReported(applied());
         }

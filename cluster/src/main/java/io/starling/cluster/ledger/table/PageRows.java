@@ -10,7 +10,7 @@ import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.model.Limits;
+import io.starling.model.SpacePrefix;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +32,7 @@ final class PageRows {
 
     private final Sheet sheet = new Sheet();
     private final RunWriter writer = new RunWriter();
-    private final RunReader reader = new RunReader(Pages.PAGE_SLOTS, Pages.PAGE_SLOTS * Limits.ID_BYTES);
+    private final RunReader reader = new RunReader(Pages.PAGE_SLOTS, Pages.PAGE_SLOTS * SpacePrefix.ID_BYTES);
 
     ByteString save(int page, int slots, KeptRecords records, Versions versions) {
         sheet.clear();
@@ -62,7 +62,7 @@ final class PageRows {
             if (id != Sheet.ABSENT) {
                 int slot = page * Pages.PAGE_SLOTS + row;
                 int length = Sheet.textLength(id);
-                Malformed.unless(length >= 1 && length <= Limits.ID_BYTES, "an id is out of range");
+                Malformed.unless(length >= 1 && length <= SpacePrefix.ID_BYTES, "an id is out of range");
                 table.pages.occupy(slot, sheet.texts(), Sheet.textStart(id), length);
                 table.pages.record(slot).load(sheet, row);
                 table.versions.load(slot, sheet, row);

@@ -3,7 +3,7 @@ package io.starling.cluster.ledger.table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.ledger.rows.Malformed;
-import io.starling.model.Limits;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -16,7 +16,7 @@ import java.util.List;
  */
 final class Pages implements IdIndex.Names {
     static final int PAGE_SLOTS = 256;
-    static final int MOST_RECORD_BYTES = ObjectRecord.ID + Limits.ID_BYTES;
+    static final int MOST_RECORD_BYTES = ObjectRecord.ID + SpacePrefix.ID_BYTES;
 
     private static final int CHUNK_BITS = 12;
     private static final int CHUNK_SLOTS = 1 << CHUNK_BITS;

@@ -10,6 +10,7 @@ import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.TableSize;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +33,7 @@ public final class Table implements ShardWatcher.Contents {
 
     public final FollowedIds followed = new FollowedIds(this);
     public final TableFences fences = new TableFences(new TableFleet(this));
+    public final TableSpaces spaces = new TableSpaces(this);
 
     /** The node whose copy this one stems from, until a comparison has confirmed it. No row depends on it. */
     public String clonedFrom = "";
@@ -178,6 +180,12 @@ public final class Table implements ShardWatcher.Contents {
         into.idOffset = pages.idOffset(slot);
         into.idLength = pages.idLength(slot);
         into.labels = labelSets.shown(labelsNumber(slot));
+        if (SpacePrefix.length(into.idBytes, into.idOffset, into.idLength) > 0) {
+            // Regions get the id as callers know it, and the space as a hidden tag.
+            into.labels = SpacePrefix.labels(into.idBytes, into.idOffset, into.labels);
+            into.idOffset += SpacePrefix.BYTES;
+            into.idLength -= SpacePrefix.BYTES;
+        }
     }
 
     int key(int slot) {
@@ -207,6 +215,7 @@ public final class Table implements ShardWatcher.Contents {
         pages.occupy(slot, bytes, row.idOffset, row.idLength);
         index.add(slot);
         ids++;
+        spaces.count(slot, 1);
         followed.onNewId(slot);
         return slot;
     }
@@ -280,10 +289,12 @@ public final class Table implements ShardWatcher.Contents {
         }
     }
 
-    /** Frees the slots of one part whose object has been gone since before that time. Returns whether it exists. */
-    boolean forget(long part, long goneBefore) {
+    /** Frees a space's slots in one part whose object has been gone since before that time. Returns whether the part exists. */
+    boolean forget(int space, long part, long goneBefore) {
         for (long slot = part * PART_SLOTS; slot < Math.min(slots, (part + 1) * PART_SLOTS); slot++) {
-            freeIfGone((int) slot, goneBefore);
+            if (spaces.of((int) slot) == space) {
+                freeIfGone((int) slot, goneBefore);
+            }
         }
         return part * PART_SLOTS < slots;
     }
@@ -302,8 +313,13 @@ public final class Table implements ShardWatcher.Contents {
             return;
         }
         horizon.add(record, Math.max(record.goneSince(), labels(slot).keptFrom()), slots);
+        free(slot);
+    }
+
+    void free(int slot) {
+        spaces.count(slot, -1);
         versions.free(slot);
-        labelSets.release(record.labels());
+        labelSets.release(labelsNumber(slot));
         index.remove(slot);
         pages.free(slot);
         freeSlots.set(slot);

@@ -5,6 +5,7 @@ import io.starling.api.Fields;
 import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.fences.Fleet;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 
 /** A table's objects, as its fences see them. */
 final class TableFleet implements Fleet {
@@ -36,7 +37,12 @@ final class TableFleet implements Fleet {
 
     @Override
     public ByteString id(int slot) {
-        return ByteString.copyFrom(table.pages.idBytes(slot), table.pages.idOffset(slot), table.pages.idLength(slot));
+        return SpacePrefix.plain(table.pages.idBytes(slot), table.pages.idOffset(slot), table.pages.idLength(slot));
+    }
+
+    @Override
+    public int space(int slot) {
+        return table.spaces.of(slot);
     }
 
     @Override

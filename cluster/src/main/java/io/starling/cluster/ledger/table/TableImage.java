@@ -9,6 +9,7 @@ import io.starling.cluster.wire.ImageForgotten;
 import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -85,6 +86,11 @@ public final class TableImage implements AutoCloseable {
         return Optional.of(new LabelDraft(set).addTo(fences.addTo(versions.stored(slot, set.hasMarks()), slot), clock));
     }
 
+    public int space(int slot) {
+        ObjectRecord record = records.record(slot);
+        return SpacePrefix.spaceOf(record.page, record.at + ObjectRecord.ID, record.idLength());
+    }
+
     ObjectRecord record(int slot) {
         return records.record(slot);
     }
@@ -98,7 +104,7 @@ public final class TableImage implements AutoCloseable {
     }
 
     /** One run of the keys of marks, without those that have expired by this snapshot. */
-    public List<StoredObject> keys(int run, long snapshot) {
+    public List<Exported> keys(int run, long snapshot) {
         return MarkKeys.export(
                 keys.get(run), new KeyClock().load(head.getKeyTime()).oldestHeld(snapshot));
     }
@@ -173,6 +179,7 @@ public final class TableImage implements AutoCloseable {
         table.keys.clock.load(head.getKeyTime());
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
+        table.spaces.onChanged();
         table.markClock = MarkClock.of(head);
         table.clonedFrom = head.getClonedFrom();
         table.slots = head.getSlots();
@@ -211,5 +218,6 @@ public final class TableImage implements AutoCloseable {
         table.setLabels(slot, labels.get(number));
         table.index.add(slot);
         table.ids++;
+        table.spaces.count(slot, 1);
     }
 }

@@ -1,6 +1,5 @@
 package io.starling.cluster.queries.follows;
 
-import com.google.protobuf.ByteString;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.wire.FollowOrders;
@@ -49,7 +48,7 @@ final class FollowSession {
         object.answered = false;
         unanswered++;
         objects.put(object.key, object);
-        orders.addFollow(FollowedId.newBuilder().setKey(object.key).setId(ByteString.copyFromUtf8(object.id)));
+        orders.addFollow(FollowedId.newBuilder().setKey(object.key).setId(object.storedId));
         sendIfAtLeast(MOST_IDS_IN_ORDERS);
     }
 

@@ -1,6 +1,8 @@
 package io.starling.cluster.queries.follows;
 
+import com.google.protobuf.ByteString;
 import io.starling.api.v1.Member;
+import io.starling.cluster.ledger.rows.IdBytes;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,10 @@ public final class Followed {
     }
 
     final String id;
+
+    /** With the prefix of its space. */
+    final ByteString storedId;
+
     final int shard;
     final Set<Listener> listeners = new LinkedHashSet<>(2);
 
@@ -37,9 +43,10 @@ public final class Followed {
     @Nullable
     Member member;
 
-    Followed(String id, int shard) {
+    Followed(String id, ByteString storedId) {
         this.id = id;
-        this.shard = shard;
+        this.storedId = storedId;
+        shard = IdBytes.shard(storedId.toByteArray());
     }
 
     public boolean isKnown() {

@@ -1,12 +1,11 @@
 package io.starling.cluster.queries.follows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Member;
 import io.starling.cluster.env.Env;
-import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.shards.Shards;
@@ -14,6 +13,7 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.Sighting;
 import io.starling.cluster.wire.View;
+import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -55,7 +55,7 @@ public final class Follows {
 
     private final Env env;
     private final Timeline timeline;
-    private final Map<String, Followed> byId = new HashMap<>();
+    private final Map<ByteString, Followed> byId = new HashMap<>();
     private final ObjectLinkedOpenHashSet<Followed> unplaced = new ObjectLinkedOpenHashSet<>();
     private final List<Refusal> refusals = new ArrayList<>();
     private final long mostUnpublishedBytes;
@@ -77,8 +77,8 @@ public final class Follows {
         this.timeline = timeline;
     }
 
-    public Followed follow(String id, Followed.Listener listener) {
-        Followed object = byId.computeIfAbsent(id, same -> new Followed(id, IdBytes.shard(id.getBytes(UTF_8))));
+    public Followed follow(int space, String id, Followed.Listener listener) {
+        Followed object = byId.computeIfAbsent(SpacePrefix.id(space, id), stored -> new Followed(id, stored));
         object.listeners.add(listener);
         if (object.session == null) {
             unplaced.add(object);
@@ -89,7 +89,7 @@ public final class Follows {
     public void drop(Followed object, Followed.Listener listener) {
         object.listeners.remove(listener);
         if (object.listeners.isEmpty()) {
-            byId.remove(object.id);
+            byId.remove(object.storedId);
             unplaced.remove(object);
             FollowSession session = object.session;
             if (session != null) {

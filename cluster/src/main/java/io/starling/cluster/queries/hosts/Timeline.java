@@ -7,6 +7,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.sources.WatermarkTimes;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.concurrent.TimeUnit;
 
 /** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
@@ -26,7 +27,7 @@ public final class Timeline {
     private final LongArrayList snapshots = new LongArrayList();
     private final LongArrayList arrivedNanos = new LongArrayList();
     private final LongArrayList coveredNanos = new LongArrayList();
-    private final LongArrayList watermarkNanos = new LongArrayList();
+    private final ObjectArrayList<Cut> watermarks = new ObjectArrayList<>();
 
     private final LongArrayList doubtNanos = new LongArrayList();
 
@@ -55,7 +56,7 @@ public final class Timeline {
             snapshots.removeElements(0, KEPT_CUTS / 2);
             arrivedNanos.removeElements(0, KEPT_CUTS / 2);
             coveredNanos.removeElements(0, KEPT_CUTS / 2);
-            watermarkNanos.removeElements(0, KEPT_CUTS / 2);
+            watermarks.removeElements(0, KEPT_CUTS / 2);
             doubtNanos.removeElements(0, KEPT_CUTS / 2);
         }
         if (!snapshots.isEmpty()) {
@@ -65,12 +66,8 @@ public final class Timeline {
         snapshots.add(cut.getSnapshot());
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
-        watermarkNanos.add(cut.hasWatermarkNanos() ? cut.getWatermarkNanos() : env.nanos());
+        watermarks.add(cut);
         doubtNanos.add(cut.getDoubtNanos());
-        int before = snapshots.size() - 2;
-        if (before >= 0 && snapshots.getLong(before) == cut.getWatermarkFrom()) {
-            watermarkNanos.set(before, cut.getWatermarkNanos());
-        }
     }
 
     void onReported(long snapshot) {
@@ -108,26 +105,28 @@ public final class Timeline {
      * Pings that had arrived by this time get their pong with the snapshot. A subscriber counts freshness from its ping, so
      * the pong also waits for the sources and for the retries of failed writes, unless the ping is so old that it can make nothing fresh.
      */
-    public long answersPingsThrough(long snapshot, long nowNanos) {
+    public long answersPingsThrough(int space, long snapshot, long nowNanos) {
         int cut = cutsThrough(snapshot) - 1;
-        long sourcesNanos =
-                cut < 0 ? 0 : Math.max(nowNanos - watermarkNanos.getLong(cut), nowNanos - watermarkNanos.topLong());
+        long sourcesNanos = cut < 0
+                ? 0
+                : Math.max(
+                        nowNanos - watermarkNanos(space, cut), nowNanos - watermarkNanos(space, snapshots.size() - 1));
         long ageNanos = ageNanos(snapshot, nowNanos);
         long awaitedNanos = Math.max(sourcesNanos, cut < 0 ? 0 : ageNanos + doubtNanos.getLong(cut));
         return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, WatermarkTimes.STALE_NANOS));
     }
 
-    public boolean isStale(long snapshot, long nowNanos) {
+    public boolean isStale(int space, long snapshot, long nowNanos) {
         return shedding
-                || !isFresh(cutsThrough(snapshot) - 1, nowNanos)
+                || !isFresh(space, cutsThrough(snapshot) - 1, nowNanos)
                 || lease.refusal(nowNanos).isPresent();
     }
 
     /** Whether cuts come in time, and say that even their own snapshot is stale. All gateways get the same cuts. */
-    public boolean isStaleEverywhere(long nowNanos) {
+    public boolean isStaleEverywhere(int space, long nowNanos) {
         return !snapshots.isEmpty()
                 && nowNanos - askedNanos < STALE_NANOS
-                && (shedding || !isFresh(snapshots.size() - 1, askedNanos))
+                && (shedding || !isFresh(space, snapshots.size() - 1, askedNanos))
                 && lease.refusal(nowNanos).isEmpty();
     }
 
@@ -137,9 +136,9 @@ public final class Timeline {
     }
 
     /** Snapshots before this one are too old to be fresh. */
-    public long freshFrom(long nowNanos) {
+    public long freshFrom(int space, long nowNanos) {
         int cut = snapshots.size();
-        while (isFresh(cut - 1, nowNanos)) {
+        while (isFresh(space, cut - 1, nowNanos)) {
             cut--;
         }
         return cut == snapshots.size() ? Long.MAX_VALUE : snapshots.getLong(cut);
@@ -151,12 +150,24 @@ public final class Timeline {
     }
 
     /** The newest watermark counts too, since a source that was registered later may have been behind already. */
-    private boolean isFresh(int cut, long nowNanos) {
+    private boolean isFresh(int space, int cut, long nowNanos) {
         return cut >= 0
                 && snapshots.getLong(cut) >= lastShedding
                 && nowNanos - coveredNanos.getLong(cut) <= STALE_NANOS
-                && nowNanos - watermarkNanos.getLong(cut) <= WatermarkTimes.STALE_NANOS
-                && nowNanos - watermarkNanos.topLong() <= WatermarkTimes.STALE_NANOS;
+                && nowNanos - watermarkNanos(space, cut) <= WatermarkTimes.STALE_NANOS
+                && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= WatermarkTimes.STALE_NANOS;
+    }
+
+    /** A cut's watermark holds for the snapshot before it too. A space without sources is as fresh as the cut. */
+    private long watermarkNanos(int space, int cut) {
+        long own = watermarkOr(watermarks.get(cut), space, arrivedNanos.getLong(cut));
+        boolean followed =
+                cut + 1 < watermarks.size() && watermarks.get(cut + 1).getWatermarkFrom() == snapshots.getLong(cut);
+        return followed ? watermarkOr(watermarks.get(cut + 1), space, own) : own;
+    }
+
+    private static long watermarkOr(Cut cut, int space, long otherwise) {
+        return cut.getWatermarkNanosCount() == 0 ? otherwise : cut.getWatermarkNanosOrDefault(space, otherwise);
     }
 
     private int cutsThrough(long snapshot) {

@@ -113,7 +113,7 @@ public final class OneShots implements Audience {
             } else if (shot.snapshot != 0 && shot.floor != 0 && finish(shot)) {
                 long now = env.nanos();
                 seconds.accept((now - shot.arrivedNanos) / 1e9);
-                boolean stale = timeline.isStale(shot.snapshot, now);
+                boolean stale = timeline.isStale(shot.request.search().space, shot.snapshot, now);
                 shot.reply.done(new AnswerParts(shot.changes, shot.request.search(), shot.snapshot, stale));
             }
         }

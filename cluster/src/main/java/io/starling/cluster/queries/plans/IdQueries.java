@@ -52,7 +52,9 @@ final class IdQueries {
             this.floor = floor;
             filter = query.getFilter();
             excluded = Set.copyOf(query.getExcludeList());
-            query.getIds().getValuesList().stream().distinct().forEach(id -> objects.add(follows.follow(id, this)));
+            query.getIds().getValuesList().stream()
+                    .distinct()
+                    .forEach(id -> objects.add(follows.follow(plan.search.space, id, this)));
             charge(plan.search.heapBytes());
             objects.forEach(object -> charge(bytesOf(object.member())));
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Query;
+import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import io.starling.model.geo.Polygons;
@@ -49,6 +50,7 @@ public final class Search {
     /** The whole query, if it is one by id. That has no parts. */
     final @Nullable Query byIds;
 
+    public final int space;
     final double aheadSeconds;
     final boolean moves;
     final boolean counts;
@@ -66,6 +68,7 @@ public final class Search {
 
     Search(Query query, boolean moves) {
         this.moves = moves;
+        space = SpacePrefix.spaceOf(query.getFilter());
         counts = query.getCount();
         byIds = query.hasIds() ? query : null;
         footprint = query.hasIds() || query.hasNearest() ? null : Footprint.of(query);

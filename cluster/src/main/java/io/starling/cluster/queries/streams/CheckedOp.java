@@ -6,6 +6,7 @@ import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
+import io.starling.model.SpacePrefix;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,7 @@ record CheckedOp(
         long arrivedNanos) {
 
     /** Runs on the subscriber's thread. */
-    static CheckedOp of(WatchOp op, Searches searches, long nowNanos) {
+    static CheckedOp of(int space, WatchOp op, Searches searches, long nowNanos) {
         if (!op.hasWatch()) {
             return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), 0, null, "", nowNanos);
         }
@@ -32,7 +33,7 @@ record CheckedOp(
         String error = "";
         try {
             QueryRules.check(watch);
-            request = searches.of(watch.getQuery(), watch.getMoves());
+            request = searches.of(SpacePrefix.query(space, watch.getQuery()), watch.getMoves());
         } catch (BadInput e) {
             error = e.getMessage();
         }

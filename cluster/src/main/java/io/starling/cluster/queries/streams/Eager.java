@@ -39,7 +39,7 @@ final class Eager implements Progression {
     @Override
     public boolean send(boolean overdue, int queries, long nowNanos) {
         long lead = coverage.lead(timeline.newest());
-        boolean allStale = timeline.isStale(lead, nowNanos);
+        boolean allStale = timeline.isStale(outlet.space, lead, nowNanos);
         BitSet stale = allStale ? toldStale : findStale(nowNanos);
         BitSet newlyStale = (BitSet) stale.clone();
         newlyStale.andNot(toldStale);
@@ -53,7 +53,7 @@ final class Eager implements Progression {
         boolean sent = false;
         for (long each : reached) {
             // A progress that is stale itself would say so of all queries.
-            if (!allStale && timeline.isStale(each, nowNanos)) {
+            if (!allStale && timeline.isStale(outlet.space, each, nowNanos)) {
                 outlet.sendThrough(each, null, nowNanos);
             } else {
                 sendProgress(each, newlyStale, nowNanos);
@@ -108,7 +108,7 @@ final class Eager implements Progression {
 
     private BitSet findStale(long nowNanos) {
         BitSet stale = new BitSet(0);
-        long freshFrom = timeline.freshFrom(nowNanos);
+        long freshFrom = timeline.freshFrom(outlet.space, nowNanos);
         for (Coverage.Tie tie : coverage.ties()) {
             if (tie.newest() < freshFrom) {
                 stale.or(tie.numbers);

@@ -101,7 +101,7 @@ final class InOrder implements Progression {
         if (next == snapshot) {
             left.and(excepted); // What has been said of this snapshot stays true.
         }
-        boolean stale = timeline.isStale(next, nowNanos);
+        boolean stale = timeline.isStale(outlet.space, next, nowNanos);
         boolean news = next > snapshot || stale != toldStale || !left.equals(excepted) || outlet.hasNewsThrough(next);
         if (!news && !overdue && !first) {
             return false;
@@ -187,7 +187,7 @@ final class InOrder implements Progression {
      * cover no new writes. That would only mark queries before their time.
      */
     private boolean isFarBehind(long behind, long lead, long nowNanos) {
-        long gainNanos = timeline.isStale(lead, nowNanos)
+        long gainNanos = timeline.isStale(outlet.space, lead, nowNanos)
                 ? MICROSECONDS.toNanos(lead - behind)
                 : timeline.ageNanos(behind, nowNanos) - timeline.ageNanos(lead, nowNanos);
         return gainNanos >= (timeline.isShedding() ? LEAST_GAIN_IN_OVERLOAD_NANOS : LEAST_GAIN_NANOS);

@@ -4,6 +4,7 @@ import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.WatchRequest;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.spaces.Account;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +20,7 @@ final class Inbox implements QueryPort.Stream {
     /** Nor is one with this little because other streams have filled that for operations. */
     private static final long FEW_BYTES = 4 << 10;
 
+    final Account account;
     private final Env env;
     private final Streams streams;
     private final QueryPort.Subscriber subscriber;
@@ -26,9 +28,10 @@ final class Inbox implements QueryPort.Stream {
     private final AtomicBoolean begun = new AtomicBoolean();
     private @Nullable WatchStream stream;
 
-    Inbox(Env env, Streams streams, QueryPort.Subscriber subscriber) {
+    Inbox(Env env, Streams streams, Account account, QueryPort.Subscriber subscriber) {
         this.env = env;
         this.streams = streams;
+        this.account = account;
         this.subscriber = subscriber;
         long nowNanos = env.nanos();
         streams.mailbox.post(() -> stream = streams.open(subscriber, this, nowNanos));
@@ -44,7 +47,7 @@ final class Inbox implements QueryPort.Stream {
         long bytes = 0;
         boolean onlyPings = true;
         for (WatchOp op : request.getOpsList()) {
-            CheckedOp operation = CheckedOp.of(op, streams.searches, nowNanos);
+            CheckedOp operation = CheckedOp.of(account.number, op, streams.searches, nowNanos);
             checked.add(operation);
             bytes += operation.heapBytes();
             onlyPings &= op.hasPing();

@@ -23,6 +23,7 @@ final class Outlet {
     private static final int RECEIPT_BYTES_PER_FRAME = 512 << 10;
     private static final long STUCK_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    final int space;
     final Subscriber subscriber;
     final HeldResults results;
     final Pings pings = new Pings();
@@ -41,7 +42,13 @@ final class Outlet {
     private long readNanos;
     private long lastBacklogBytes;
 
-    Outlet(Subscriber subscriber, Timeline timeline, HeldResults.Spares spares, LateResults.Shared lateShared) {
+    Outlet(
+            int space,
+            Subscriber subscriber,
+            Timeline timeline,
+            HeldResults.Spares spares,
+            LateResults.Shared lateShared) {
+        this.space = space;
         this.subscriber = subscriber;
         this.timeline = timeline;
         this.spares = spares;
@@ -170,8 +177,9 @@ final class Outlet {
         for (int i = 0; i < progress.size(); i++) {
             Progress.Builder each = progress.get(i);
             // One that has turned stale while it waited would say so of all queries.
-            if (timeline.isStale(each.getSnapshot(), nowNanos)
-                    && !timeline.isStale(progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
+            if (timeline.isStale(space, each.getSnapshot(), nowNanos)
+                    && !timeline.isStale(
+                            space, progress.get(progress.size() - 1).getSnapshot(), nowNanos)) {
                 progress.get(i + 1).addAllExcept(each.getExceptList());
             } else {
                 send(some, each.getSnapshot(), each, nowNanos);
@@ -186,11 +194,11 @@ final class Outlet {
             long own = Math.min(snapshot, from.oldest());
             ProtoBuffer frame = from.take(own, packed);
             WatchFrame.Builder rest =
-                    WatchFrame.newBuilder().setSnapshot(own).setStale(timeline.isStale(own, nowNanos));
+                    WatchFrame.newBuilder().setSnapshot(own).setStale(timeline.isStale(space, own, nowNanos));
             last = own == snapshot && from.oldest() > snapshot;
             if (last && progress != null) {
-                long pong = pings.pong(timeline.answersPingsThrough(snapshot, nowNanos));
-                progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(nowNanos));
+                long pong = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
+                progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(space, nowNanos));
                 rest.setProgress(
                         progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pong));
             }

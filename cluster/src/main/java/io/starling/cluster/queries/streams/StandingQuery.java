@@ -3,13 +3,14 @@ package io.starling.cluster.queries.streams;
 import io.starling.cluster.queries.hosts.Reported;
 import io.starling.cluster.queries.plans.Plan;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.model.SpacePrefix;
 
 /** One name in a stream. A watch that replaces the query changes this object and keeps its number. */
 final class StandingQuery extends Plan {
     final String name;
     long version;
 
-    private final WatchStream stream;
+    final WatchStream stream;
 
     /** The subscriber has had a whole result, so progress speaks for the query. */
     private boolean answered;
@@ -32,7 +33,7 @@ final class StandingQuery extends Plan {
 
     @Override
     protected String name() {
-        return name;
+        return SpacePrefix.name(stream.outlet.space, name);
     }
 
     @Override

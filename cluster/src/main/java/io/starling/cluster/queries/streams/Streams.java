@@ -12,6 +12,7 @@ import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
+import io.starling.cluster.spaces.Account;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -91,8 +92,8 @@ public final class Streams {
     }
 
     /** May be called from any thread. */
-    public QueryPort.Stream connect(QueryPort.Subscriber subscriber) {
-        return new Inbox(env, this, subscriber);
+    public QueryPort.Stream connect(Account account, QueryPort.Subscriber subscriber) {
+        return new Inbox(env, this, account, subscriber);
     }
 
     public boolean isEmpty() {
@@ -182,6 +183,8 @@ public final class Streams {
         for (WatchStream stream : List.copyOf(open)) {
             if (refusal.isPresent()) {
                 end(stream, refusal.get());
+            } else if (stream.inbox.account.end().isPresent()) {
+                end(stream, stream.inbox.account.end().get());
             } else if (stream.outlet.hasStoppedReading(now)) {
                 end(stream, "The subscriber has stopped reading. Connect again.");
             } else if (!barrier.hasPassed(stream.openedNanos) && now - stream.openedNanos > MOST_BARRIER_NANOS) {
@@ -224,8 +227,12 @@ public final class Streams {
     }
 
     WatchStream open(QueryPort.Subscriber subscriber, Inbox inbox, long nowNanos) {
-        WatchStream stream =
-                new WatchStream(this, new Outlet(subscriber, timeline, spares, lateShared), inbox, timeline, nowNanos);
+        WatchStream stream = new WatchStream(
+                this,
+                new Outlet(inbox.account.number, subscriber, timeline, spares, lateShared),
+                inbox,
+                timeline,
+                nowNanos);
         open.addAndMoveToFirst(stream);
         waiting.add(stream);
         return stream;

@@ -4,6 +4,7 @@ import io.starling.api.v1.Receipt;
 import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
+import io.starling.cluster.spaces.Account;
 import io.starling.model.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +39,7 @@ final class Watches {
         StandingQuery query = stream.find(op.name());
         Request request = op.request();
         String fault = request == null ? op.error() : fault(stream, query, op.number());
-        String error = request == null || !fault.isEmpty() ? fault : lackOfRoom(query, request);
+        String error = request == null || !fault.isEmpty() ? fault : lackOfRoom(stream.inbox.account, query, request);
         Receipt.Builder receipt =
                 Receipt.newBuilder().setName(op.name()).setVersion(op.number()).setError(error);
         if (request != null && error.isEmpty()) {
@@ -46,6 +47,7 @@ final class Watches {
                 query = stream.add(op.name(), request);
                 room.charge(bytesOf(query));
                 queries++;
+                stream.inbox.account.countQueries(1);
             }
             query.version = op.number();
             plans.open(query, request, op.since());
@@ -72,6 +74,7 @@ final class Watches {
         plans.close(query);
         room.charge(-bytesOf(query));
         queries--;
+        query.stream.inbox.account.countQueries(-1);
     }
 
     private static String fault(WatchStream stream, @Nullable StandingQuery present, long version) {
@@ -85,7 +88,11 @@ final class Watches {
         return "";
     }
 
-    private String lackOfRoom(@Nullable StandingQuery present, Request request) {
+    private String lackOfRoom(Account account, @Nullable StandingQuery present, Request request) {
+        String overLimit = present == null ? account.tooManyQueries() : "";
+        if (!overLimit.isEmpty()) {
+            return overLimit;
+        }
         if (present == null && queries >= MOST_QUERIES) {
             return "The node has reached its limit of " + MOST_QUERIES + " watches. Use another node.";
         }

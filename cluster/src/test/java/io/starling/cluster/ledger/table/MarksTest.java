@@ -296,7 +296,9 @@ class MarksTest {
         source.write(MARK + "mark{key:'old'}");
         source.snapshot += 500 * SECOND;
         source.write(ride);
-        List<StoredObject> keys = source.table.image().keys(0, source.snapshot + 200 * SECOND);
+        List<StoredObject> keys = source.table.image().keys(0, source.snapshot + 200 * SECOND).stream()
+                .map(Exported::stored)
+                .toList();
         assertThat(keys).extracting(stored -> stored.getKey().getKey()).containsExactly("ride");
 
         table.snapshot = source.snapshot + 300 * SECOND;

@@ -140,7 +140,9 @@ final class TestTable implements ShardWatcher {
     List<StoredObject> keys() {
         try (TableImage image = table.image()) {
             return IntStream.range(0, image.keyRuns())
-                    .mapToObj(run -> image.keys(run, snapshot))
+                    .mapToObj(run -> image.keys(run, snapshot).stream()
+                            .map(Exported::stored)
+                            .toList())
                     .flatMap(List::stream)
                     .toList();
         }

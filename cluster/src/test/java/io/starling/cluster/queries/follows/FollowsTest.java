@@ -13,6 +13,7 @@ import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
+import io.starling.model.SpacePrefix;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,7 @@ class FollowsTest implements Followed.Listener {
         View.Builder view = View.newBuilder();
         for (int i = 0; i < Shards.COUNT; i++) {
             view.addShards(Shard.newBuilder().addAllReplicas(i % 2 == 0 ? List.of("a", "b") : List.of("b", "a")));
-            follows.follow("car-" + i, this);
+            follows.follow(SpacePrefix.DEFAULT, "car-" + i, this);
         }
         follows.onView(view.build());
         Map<String, FollowReport.Builder> reports = new LinkedHashMap<>();

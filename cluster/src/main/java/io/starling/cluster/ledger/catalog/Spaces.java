@@ -1,0 +1,113 @@
+package io.starling.cluster.ledger.catalog;
+
+import io.starling.api.v1.Space;
+import io.starling.cluster.wire.DeletedSpace;
+import io.starling.cluster.wire.NumberedSpace;
+import io.starling.cluster.wire.StoredSpaces;
+import io.starling.model.SpacePrefix;
+import io.starling.model.SpaceRules;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+
+/** The catalog's spaces. Several threads may read it at once, while none changes it. */
+public final class Spaces {
+    private final Map<String, NumberedSpace> byName = new TreeMap<>();
+
+    /** The step of each deletion. They stay, since a table that is behind has yet to come to it. */
+    private final Int2LongLinkedOpenHashMap deletions = new Int2LongLinkedOpenHashMap();
+
+    private final IntOpenHashSet withMaxIds = new IntOpenHashSet();
+    private final Map<Integer, Integer> fences = new TreeMap<>();
+    private long version;
+    private int lastNumber;
+
+    /** The snapshot of the last change, or 0. */
+    public long version() {
+        return version;
+    }
+
+    public int lastNumber() {
+        return lastNumber;
+    }
+
+    public Collection<NumberedSpace> all() {
+        return byName.values();
+    }
+
+    public boolean isDeletedBy(int space, long step) {
+        return deletions.getOrDefault(space, Long.MAX_VALUE) <= step;
+    }
+
+    public boolean hasMaxIds(int space) {
+        return withMaxIds.contains(space);
+    }
+
+    /** How many fences each space has, if any. */
+    public Map<Integer, Integer> fences() {
+        return Collections.unmodifiableMap(fences);
+    }
+
+    void countFences(int space, int more) {
+        fences.merge(space, more, Integer::sum);
+        fences.remove(space, 0);
+    }
+
+    /** Returns false if there is no room for another. */
+    boolean put(Space space, long snapshot) {
+        NumberedSpace known = byName.get(space.getName());
+        boolean isNew = known == null && !space.getName().equals(SpaceRules.DEFAULT);
+        if (isNew && (byName.size() >= SpaceRules.SPACES || lastNumber == SpacePrefix.LAST_NUMBER)) {
+            return false;
+        }
+        int number = isNew ? lastNumber + 1 : known == null ? SpacePrefix.DEFAULT : known.getNumber();
+        add(NumberedSpace.newBuilder().setNumber(number).setSpace(space).build());
+        version = snapshot;
+        return true;
+    }
+
+    /** Returns the number that it had, if there was such a space. */
+    OptionalInt delete(String name, long step, long snapshot) {
+        NumberedSpace known = name.equals(SpaceRules.DEFAULT) ? null : byName.remove(name);
+        if (known == null) {
+            return OptionalInt.empty();
+        }
+        deletions.put(known.getNumber(), step);
+        withMaxIds.remove(known.getNumber());
+        version = snapshot;
+        return OptionalInt.of(known.getNumber());
+    }
+
+    StoredSpaces stored() {
+        var stored = StoredSpaces.newBuilder().setVersion(version).addAllSpaces(byName.values());
+        deletions.forEach((number, step) ->
+                stored.addDeleted(DeletedSpace.newBuilder().setNumber(number).setStep(step)));
+        return stored.build();
+    }
+
+    /** Takes on a later state of itself. */
+    void reach(StoredSpaces stored) {
+        byName.clear();
+        withMaxIds.clear();
+        version = stored.getVersion();
+        stored.getSpacesList().forEach(this::add);
+        for (DeletedSpace deleted : stored.getDeletedList()) {
+            deletions.put(deleted.getNumber(), deleted.getStep());
+            lastNumber = Math.max(lastNumber, deleted.getNumber());
+        }
+    }
+
+    private void add(NumberedSpace space) {
+        byName.put(space.getSpace().getName(), space);
+        lastNumber = Math.max(lastNumber, space.getNumber());
+        if (space.getSpace().hasMaxIds()) {
+            withMaxIds.add(space.getNumber());
+        } else {
+            withMaxIds.remove(space.getNumber());
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.ledger.catalog.Spaces;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.wire.ShardIds;
+import io.starling.model.Limits;
+import io.starling.model.SpacePrefix;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Counts a table's ids by space, and clears away those of deleted spaces. Images hold none of it: the counts follow from the
+ * ids, and the step's number says which slots are swept.
+ */
+public final class TableSpaces {
+    /** So the largest space goes no faster than a fleet of its size reports. This is part of the disk format. */
+    private static final int SLOTS_PER_STEP = 128;
+
+    private static final long GONE_MICROS = TimeUnit.SECONDS.toMicros(Limits.LEAST_GONE_SECONDS);
+
+    private final Table table;
+    private final Int2IntOpenHashMap ids = new Int2IntOpenHashMap();
+
+    /** Those with a limit whose count has changed since {@link #takeNews}. */
+    private final IntOpenHashSet news = new IntOpenHashSet(0);
+
+    private Spaces catalog = new Spaces();
+    private long step;
+    private long changedAt;
+    private boolean mayHaveDeleted = true;
+
+    TableSpaces(Table table) {
+        this.table = table;
+    }
+
+    /** Comes before the rows of each step, also in a replay. The catalog has applied the step's common rows. */
+    public void beforeRows(Spaces spaces, long next, boolean hasCommonRows, long snapshot, Applier applier) {
+        catalog = spaces;
+        step = next;
+        if (mayHaveDeleted || hasCommonRows) {
+            mayHaveDeleted = ids.keySet().intStream().anyMatch(space -> spaces.isDeletedBy(space, next));
+        }
+        if (mayHaveDeleted) {
+            int from = (int) (step % ((table.slots - 1) / SLOTS_PER_STEP + 1)) * SLOTS_PER_STEP;
+            for (int slot = from; slot < Math.min(table.slots, from + SLOTS_PER_STEP); slot++) {
+                if (spaces.isDeletedBy(of(slot), step)) {
+                    sweep(slot, snapshot, applier);
+                }
+            }
+        }
+    }
+
+    /** All counts, unless they are as they were at that snapshot. */
+    public ShardIds.Builder since(long snapshot) {
+        return changedAt > snapshot
+                ? counts(ids.keySet()).setWhole(true)
+                : ShardIds.newBuilder().setShard(table.shard);
+    }
+
+    public boolean hasNews() {
+        return !news.isEmpty();
+    }
+
+    public ShardIds.Builder takeNews() {
+        ShardIds.Builder taken = counts(news);
+        news.clear();
+        return taken;
+    }
+
+    /** A free slot counts as of {@code default}. */
+    int of(int slot) {
+        ObjectRecord record = table.pages.recordOrBlank(slot);
+        return SpacePrefix.spaceOf(record.page, record.at + ObjectRecord.ID, record.idLength());
+    }
+
+    /** The slot holds its id. */
+    void count(int slot, int more) {
+        int space = of(slot);
+        if (ids.addTo(space, more) + more == 0) {
+            ids.remove(space);
+        }
+        if (catalog.hasMaxIds(space)) {
+            news.add(space);
+        }
+        onChanged();
+    }
+
+    void onChanged() {
+        changedAt = table.snapshot;
+    }
+
+    /** Whether the row's space is deleted, or has no place for the row's id. */
+    boolean refuses(int found, Row row, byte[] bytes) {
+        int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
+        return (space != SpacePrefix.DEFAULT && catalog.isDeletedBy(space, step))
+                || (found == IdIndex.ABSENT && ids.get(space) >= row.mostIds);
+    }
+
+    /** A slot is freed only long after its object has left the results, which name it by that slot. */
+    private void sweep(int slot, long snapshot, Applier applier) {
+        ObjectRecord record = table.pages.record(slot);
+        if (record.state() != ObjectRecord.REMOVED) {
+            table.snapshot = snapshot;
+            applier.erase(table, slot);
+        } else if (record.applied() < snapshot - GONE_MICROS && !table.fences.isVisiting(slot)) {
+            table.snapshot = snapshot;
+            table.setLabels(slot, LabelSet.EMPTY);
+            table.free(slot);
+        }
+    }
+
+    private ShardIds.Builder counts(IntSet spaces) {
+        var counts = ShardIds.newBuilder().setShard(table.shard);
+        spaces.forEach((int space) -> counts.addSpaces(space).addIds(ids.get(space)));
+        return counts;
+    }
+}

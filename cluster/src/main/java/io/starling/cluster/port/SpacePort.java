@@ -1,0 +1,43 @@
+package io.starling.cluster.port;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.Space;
+import io.starling.api.v1.SpaceList;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A gateway's spaces. Any thread may call it. */
+public interface SpacePort {
+    String NOT_CURRENT = "The node has not heard of its cluster's spaces lately. Try again, or try another node.";
+
+    /** The ports that reach this space and no other. Empty if the node knows of none by that name. */
+    Optional<Ports> find(String name);
+
+    /** Whether it knows of every change to the spaces that has been acknowledged. */
+    boolean isCurrent();
+
+    /** Whether it knows of any besides {@code default}. */
+    boolean hasOthers();
+
+    void list(Reply<SpaceList> reply);
+
+    /** Makes a valid space, or replaces its limits. It replies once all gateways go by that. */
+    void put(Space space, Reply<Space> reply, Consumer<String> onInvalid);
+
+    /** Takes a valid name other than {@code default}, and replies likewise, with whether there was such a space. */
+    void delete(String name, Reply<Boolean> reply);
+
+    /** As {@link WritePort#export}, with all spaces at one snapshot. */
+    WritePort.Export exportAll();
+
+    /** What a caller may see of the leader's status. */
+    ClusterStatus show(ClusterStatus status, Sight sight);
+
+    /**
+     * What a caller asks about.
+     *
+     * @param space empty for all of them
+     * @param cluster whether it also sees the figures that count all spaces together
+     */
+    record Sight(Optional<String> space, boolean cluster) {}
+}

@@ -1,0 +1,105 @@
+package io.starling.cluster.reads;
+
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceList;
+import io.starling.api.v1.Space;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.ExportSlice;
+import io.starling.model.SpacePrefix;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the slices of one export into its parts, each of which is of one space. */
+final class ExportParts {
+    /** Empty for an export of all. */
+    final OptionalInt space;
+
+    private final ArrayDeque<ExportPart.Builder> ready = new ArrayDeque<>();
+    private final Consumer<Reply<Map<Integer, Space>>> lister;
+
+    /** What each space's parts call it. Null until it is known. */
+    private @Nullable Map<Integer, String> names;
+
+    private boolean asked;
+
+    ExportParts(int only) {
+        space = OptionalInt.of(only);
+        lister = reply -> {};
+        names = Map.of(only, "");
+    }
+
+    ExportParts(Consumer<Reply<Map<Integer, Space>>> lister) {
+        space = OptionalInt.empty();
+        this.lister = lister;
+    }
+
+    /**
+     * Returns whether it knows the spaces, and else asks for them. Call it once the export's snapshot has passed. The list then
+     * lacks only those that have been deleted since, which are left out.
+     */
+    boolean knowsSpaces(Runnable then, Consumer<String> failure) {
+        if (names == null && !asked) {
+            asked = true;
+            lister.accept(Reply.of(
+                    spaces -> {
+                        onSpaces(spaces);
+                        then.run();
+                    },
+                    failure));
+        }
+        return names != null;
+    }
+
+    ExportPart.@Nullable Builder poll() {
+        return ready.poll();
+    }
+
+    boolean isEmpty() {
+        return ready.isEmpty();
+    }
+
+    void add(ExportSlice slice) {
+        Map<Integer, ExportPart.Builder> parts = new TreeMap<>();
+        for (int i = 0; i < slice.getObjectsCount(); i++) {
+            ExportPart.Builder part = parts.computeIfAbsent(slice.getSpaces(i), number -> ExportPart.newBuilder());
+            if (slice.getStage() == ExportSlice.Stage.KEYS) {
+                part.addKeys(slice.getObjects(i));
+            } else {
+                part.addObjects(slice.getObjects(i));
+            }
+        }
+        Map<Integer, FenceList.Builder> fences = new TreeMap<>();
+        for (Fence fence :
+                Encodings.parse(FenceList.parser(), slice.getFences()).getFencesList()) {
+            fences.computeIfAbsent(SpacePrefix.spaceOf(fence.getName()), number -> FenceList.newBuilder())
+                    .addFences(SpacePrefix.plain(fence));
+        }
+        fences.forEach((number, list) ->
+                parts.put(number, ExportPart.newBuilder().setFences(list.build().toByteString())));
+        parts.forEach((number, part) -> {
+            String name = Objects.requireNonNull(names).get(number);
+            if (name != null) {
+                ready.add(part.setSpace(name));
+            }
+        });
+    }
+
+    private void onSpaces(Map<Integer, Space> spaces) {
+        Map<Integer, String> known = new HashMap<>(Map.of(SpacePrefix.DEFAULT, ""));
+        var first = ExportPart.newBuilder();
+        spaces.forEach((number, each) -> {
+            known.putIfAbsent(number, each.getName());
+            first.addSpaces(each);
+        });
+        names = known;
+        ready.add(first);
+    }
+}

@@ -1,0 +1,42 @@
+package io.starling.cluster.scopes;
+
+import io.starling.api.v1.Query;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Unready;
+import io.starling.cluster.queries.QueryGateway;
+import io.starling.cluster.spaces.Account;
+import io.starling.model.SpacePrefix;
+import java.util.Optional;
+
+/** The way to the regions for one space other than {@code default}. */
+final class SpaceQueries implements QueryPort {
+    private final QueryGateway gateway;
+    private final Account first;
+    private final SpaceGateway spaces;
+
+    SpaceQueries(QueryGateway gateway, Account first, SpaceGateway spaces) {
+        this.gateway = gateway;
+        this.first = first;
+        this.spaces = spaces;
+    }
+
+    @Override
+    public void query(Query query, Reply<Answers> reply) {
+        Account account = spaces.successorOf(first);
+        spaces.objection(account)
+                .ifPresentOrElse(
+                        reply::unavailable, () -> gateway.query(SpacePrefix.query(account.number, query), reply));
+    }
+
+    @Override
+    public QueryPort.Stream open(QueryPort.Subscriber subscriber) {
+        return gateway.open(first, subscriber);
+    }
+
+    @Override
+    public Optional<Unready> unready() {
+        return gateway.unready();
+    }
+}

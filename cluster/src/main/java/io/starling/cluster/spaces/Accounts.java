@@ -1,0 +1,82 @@
+package io.starling.cluster.spaces;
+
+import io.starling.cluster.wire.NumberedSpace;
+import io.starling.cluster.wire.SpaceNews;
+import io.starling.model.SpacePrefix;
+import io.starling.model.SpaceRules;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** The spaces that a gateway knows. The actor of writes changes it, and any thread may read it. */
+public final class Accounts {
+    /** A gateway goes by its list for so long after the ledger has confirmed it. So a change waits no longer for a silent one. */
+    static final long TRUST_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    public final Account ofDefault = new Account();
+
+    private volatile Listing listing =
+            new Listing(0, 0, Map.of(SpaceRules.DEFAULT, ofDefault), Map.of(SpacePrefix.DEFAULT, ofDefault));
+    private volatile OptionalLong confirmedNanos = OptionalLong.empty();
+
+    private record Listing(long version, int lastNumber, Map<String, Account> byName, Map<Integer, Account> byNumber) {}
+
+    public Optional<Account> named(String name) {
+        return Optional.ofNullable(listing.byName.get(name));
+    }
+
+    public Optional<Account> numbered(int number) {
+        return Optional.ofNullable(listing.byNumber.get(number));
+    }
+
+    /** By name. */
+    public Collection<Account> all() {
+        return listing.byName.values();
+    }
+
+    public boolean isDeleted(int number) {
+        Listing now = listing;
+        return number <= now.lastNumber && !now.byNumber.containsKey(number);
+    }
+
+    /** 0 until a space has been put. */
+    public long version() {
+        return listing.version;
+    }
+
+    /** Whether it has every change that has been acknowledged. */
+    public boolean isCurrent(long nowNanos) {
+        return ageNanos(nowNanos) < TRUST_NANOS;
+    }
+
+    long ageNanos(long nowNanos) {
+        OptionalLong confirmed = confirmedNanos;
+        return confirmed.isPresent() ? nowNanos - confirmed.getAsLong() : Long.MAX_VALUE;
+    }
+
+    /** It has all changes from before this time. */
+    void confirm(long nanos) {
+        confirmedNanos = OptionalLong.of(nanos);
+    }
+
+    void replace(SpaceNews news) {
+        Listing before = listing;
+        Map<String, Account> byName = new TreeMap<>(Map.of(SpaceRules.DEFAULT, ofDefault));
+        Map<Integer, Account> byNumber = new HashMap<>(Map.of(SpacePrefix.DEFAULT, ofDefault));
+        for (NumberedSpace each : news.getSpacesList()) {
+            Account account =
+                    numbered(each.getNumber()).orElseGet(() -> new Account(each.getNumber(), each.getSpace()));
+            account.change(each.getSpace());
+            byName.put(account.name(), account);
+            byNumber.put(account.number, account);
+        }
+        listing = new Listing(news.getVersion(), news.getLastNumber(), byName, byNumber);
+        before.byName.values().stream()
+                .filter(account -> isDeleted(account.number))
+                .forEach(Account::delete);
+    }
+}

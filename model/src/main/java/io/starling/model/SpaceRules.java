@@ -1,0 +1,52 @@
+package io.starling.model;
+
+import io.starling.api.v1.Space;
+import java.util.regex.Pattern;
+
+/** What makes a space valid, whichever interface it came through. Each check throws {@link BadInput}. */
+public final class SpaceRules {
+    /** It always exists, and a caller who names no space is in it. */
+    public static final String DEFAULT = "default";
+
+    /** In one cluster. */
+    public static final int SPACES = 4096;
+
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+
+    private SpaceRules() {}
+
+    public static void check(Space space) {
+        QueryRules.checkKnown("the space", space);
+        checkName(space.getName());
+        QueryRules.checkWhole("maxIds", space.getMaxIds());
+        QueryRules.checkWhole("writesPerSecond", space.getWritesPerSecond());
+        QueryRules.checkWhole("standingQueries", space.getStandingQueries());
+        if (space.hasUse()) {
+            throw new BadInput("use is only for replies; leave it out");
+        }
+    }
+
+    public static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
+    public static void checkName(String name) {
+        if (!isName(name)) {
+            throw BadInput.of(
+                    "a space's name has up to 64 letters, digits, dots, dashes and underscores,"
+                            + " with a letter or digit first, but is %s",
+                    BadInput.quote(name));
+        }
+    }
+
+    public static void checkDeletable(String name) {
+        checkName(name);
+        if (name.equals(DEFAULT)) {
+            throw new BadInput("the space default cannot be deleted; remove its objects instead");
+        }
+    }
+
+    public static String unknown(String name) {
+        return "there is no space " + BadInput.quote(name) + "; an admin makes one with `starling spaces put`";
+    }
+}
