@@ -1,6 +1,7 @@
 package io.starling.cluster.manager;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toMap;
 
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
@@ -12,7 +13,9 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
@@ -33,13 +36,51 @@ final class Pace {
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
-    private long roundMillis = LEAST_MILLIS;
+    private long version = -1;
+    private long roundMillis;
     private long hostLagMicros;
     private boolean mostAreLate;
 
-    /** Whole milliseconds, so that it seldom changes. */
-    long roundNanos() {
+    /**
+     * Whole milliseconds, so that it seldom changes. It follows from the replicated state alone, so a new leader keeps it.
+     * Silent and lately lost hosts count too, since the rest have no time for more rounds just then.
+     */
+    long roundNanos(Configuration configuration) {
+        if (version != configuration.version()) {
+            version = configuration.version();
+            roundMillis = roundMillis(configuration);
+        }
         return MILLISECONDS.toNanos(roundMillis);
+    }
+
+    private static long roundMillis(Configuration configuration) {
+        List<NodeRecord> nodes = configuration.recentMembers();
+        long boxes = configuration.regions().stream()
+                .map(RegionRecord::getPath)
+                .distinct()
+                .count();
+        // Each host that is not in reserve has a box or more.
+        long hosts = nodes.stream()
+                .filter(node -> node.getHosts() > 0)
+                .map(Configuration::name)
+                .distinct()
+                .limit(boxes)
+                .count();
+        // The nodes of a local cluster each pose as a machine, but their address gives them away.
+        int cores = Math.min(coresBy(NodeRecord::getMachine, nodes), coresBy(Pace::addressOf, nodes));
+        long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
+        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores);
+        return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
+    }
+
+    private static int coresBy(Function<NodeRecord, String> place, List<NodeRecord> nodes) {
+        return nodes.stream().collect(toMap(place, NodeRecord::getMachineCores, Math::max)).values().stream()
+                .reduce(0, Integer::sum);
+    }
+
+    private static String addressOf(NodeRecord node) {
+        String name = Configuration.name(node);
+        return name.contains(":") ? name.substring(0, name.lastIndexOf(':')) : name;
     }
 
     /** How far the latest box is behind at its quickest host, beyond what is usual. Writes are held back for that. */
@@ -56,14 +97,10 @@ final class Pace {
     }
 
     void review(Configuration configuration, Roll roll, long timeOffsetMicros) {
-        Map<String, Integer> coresByMachine = new HashMap<>();
         Map<Peer, Long> lagByHost = new HashMap<>();
-        long hosts = 0;
         for (NodeRecord member : configuration.members()) {
             Contact node = roll.of(member).orElse(null);
             if (node != null && member.getHealth() != NodeRecord.Health.SILENT) {
-                hosts += Math.min(1, member.getHosts());
-                coresByMachine.merge(member.getMachine(), member.getMachineCores(), Math::max);
                 HostReport host = node.host();
                 if (host != null) {
                     // A host that its queries make late ends the dearest, and refusing writes would not help it.
@@ -71,10 +108,6 @@ final class Pace {
                 }
             }
         }
-        int cores = coresByMachine.values().stream().mapToInt(Integer::intValue).sum();
-        long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
-        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores);
-        roundMillis = Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
         Map<String, Long> lagByBox = new HashMap<>();
         for (RegionRecord record : configuration.regions()) {
             Long lag = lagByHost.get(record.getRegion().getOwner());

@@ -250,7 +250,7 @@ final class Term {
         majorityNanos =
                 soleVoter.obstacle().isPresent() ? OptionalLong.empty() : roll.majorityNanos(recentSize(now), now);
         var advice = Advice.newBuilder()
-                .setRoundNanos(planner.pace.roundNanos())
+                .setRoundNanos(planner.pace.roundNanos(configuration))
                 .setGrowthLimit(planner.fullness.growthLimit());
         majorityNanos.ifPresent(advice::setMajorityNanos);
         time.advise(advice, news.getVotersList(), now);

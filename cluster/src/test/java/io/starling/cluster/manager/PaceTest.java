@@ -1,0 +1,73 @@
+package io.starling.cluster.manager;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Loss;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+    private final Configuration configuration = new Configuration();
+    private final Pace pace = new Pace();
+
+    @Test
+    void aNewLeaderThatHasHeardNobodyKeepsTheRound() {
+        join(1000, node -> "machine-" + node + ":7001");
+
+        assertThat(roundMillis()).isEqualTo(47);
+    }
+
+    @Test
+    void silentAndLostHostsDoNotShortenTheRound() {
+        join(1000, node -> "machine-" + node + ":7001");
+        long before = roundMillis();
+        List<NodeRecord> zone = configuration.members().stream().limit(333).toList();
+
+        var silence = Reconfiguration.newBuilder();
+        zone.forEach(node -> silence.addJoined(node.toBuilder().setHealth(NodeRecord.Health.SILENT)));
+        configuration.apply(silence.build());
+        assertThat(roundMillis()).isEqualTo(before);
+
+        var removal = Reconfiguration.newBuilder();
+        zone.forEach(node -> removal.addRemoved(Configuration.name(node))
+                .getLossesBuilder()
+                .addLosses(Loss.newBuilder().setNode(node)));
+        configuration.apply(removal.build());
+        assertThat(roundMillis()).isEqualTo(before);
+    }
+
+    @Test
+    void nodesAtOneAddressShareItsCoresWhateverMachinesTheyName() {
+        join(200, node -> "127.0.0.1:" + (7000 + node));
+
+        assertThat(roundMillis()).isEqualTo(80);
+    }
+
+    private void join(int nodes, IntFunction<String> nameOf) {
+        var change = Reconfiguration.newBuilder();
+        for (int node = 0; node < nodes; node++) {
+            Peer process = Peer.newBuilder().setNode(nameOf.apply(node)).build();
+            change.addJoinedBuilder()
+                    .setPeer(process)
+                    .setMachine("m" + node)
+                    .setHosts(1)
+                    .setMachineCores(8);
+            change.addRegionsBuilder()
+                    .setPath(Integer.toBinaryString(node))
+                    .getRegionBuilder()
+                    .setId(node)
+                    .setOwner(process);
+        }
+        configuration.apply(change.build());
+    }
+
+    private long roundMillis() {
+        return NANOSECONDS.toMillis(pace.roundNanos(configuration));
+    }
+}
