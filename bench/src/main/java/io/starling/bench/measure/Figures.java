@@ -122,6 +122,8 @@ public final class Figures {
         Waits waits = new Waits(timeline, from, to);
         put(json, "waitsMetFromMs", millisAfter(from, waits.metFrom(from, Limit.ALL)));
         put(json, "freshFromMs", millisAfter(from, waits.metFrom(from, Limit.OF_FRESHNESS)));
+        ArrayNode stale = json.putArray("stalePerMilleByTenth");
+        waits.staleShares().forEach(share -> stale.add((int) Math.ceil(1000 * share)));
         ArrayNode trouble = json.putArray("troubleMs");
         for (Stretch stretch : waits.trouble()) {
             trouble.addArray()

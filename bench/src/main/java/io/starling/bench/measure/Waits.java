@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalDouble;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** Says which waits a run met, and from when, to a tenth of a second. Operations count where they were due. */
@@ -85,6 +86,13 @@ final class Waits {
             }
         }
         return stretches;
+    }
+
+    /** The stale share of each tenth. */
+    DoubleStream staleShares() {
+        return IntStream.range(0, tenths.length)
+                .mapToDouble(i -> (double) sum(late, Limit.STALE_SHARE, i, i + 1)
+                        / Math.max(1, sum(due, Limit.STALE_SHARE, i, i + 1)));
     }
 
     long mostWritesInATenth() {
