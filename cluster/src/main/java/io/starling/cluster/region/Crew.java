@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that may work on a host's regions. Only the host's own does, unless there is enough to wake others for. */
 final class Crew {
-    /** A helper costs a wake-up and cold caches, and is worth that for about this much work. */
-    private static final long NANOS_PER_THREAD = TimeUnit.MILLISECONDS.toNanos(3);
+    /** A helper costs a wake-up, which is small beside this much work. */
+    private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
 
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -21,6 +21,7 @@ final class Crew {
     }
 
     private final Env env;
+    private final int ownThreads;
     private final Hand[] hands;
     private final RecentShare helpersCpu = new RecentShare(CPU_MEMORY_NANOS);
     private long helpedNanos;
@@ -32,17 +33,19 @@ final class Crew {
         long workedNanos;
     }
 
+    /** Helpers idle between the shifts. So to do the work of so many threads, a shift may need twice as many. */
     Crew(Env env, int threads) {
         this.env = env;
-        hands = new Hand[threads];
-        for (int thread = 0; thread < threads; thread++) {
+        ownThreads = threads;
+        hands = new Hand[Math.max(threads, Math.min(2 * threads, env.cores()))];
+        for (int thread = 0; thread < hands.length; thread++) {
             hands[thread] = new Hand();
         }
         countedNanos = env.nanos();
     }
 
     int size() {
-        return hands.length;
+        return ownThreads;
     }
 
     /** The results go to the sink on the host's own thread, each region's in their order. */
@@ -58,7 +61,7 @@ final class Crew {
             countedNanos += spanNanos;
             helpedNanos = 0;
         }
-        return (env.cpu() + helpersCpu.get()) / hands.length;
+        return (env.cpu() + helpersCpu.get()) / ownThreads;
     }
 
     /** One kind of work that comes again and again. How long it took the last times says how many threads it needs. */
@@ -86,7 +89,7 @@ final class Crew {
         }
 
         boolean hasIdleThread() {
-            return regions.size() < hands.length;
+            return regions.size() < ownThreads;
         }
 
         int threads() {

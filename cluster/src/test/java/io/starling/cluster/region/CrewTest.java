@@ -34,6 +34,11 @@ class CrewTest {
             }
 
             @Override
+            public int cores() {
+                return 4;
+            }
+
+            @Override
             public void inParallel(int jobs, int threads, Job job) {
                 threadsUsed = threads;
                 super.inParallel(jobs, threads, job);
@@ -44,7 +49,7 @@ class CrewTest {
                 .mapToObj(id -> new HostedRegion(
                         env, id, Box.GLOBE, feeds.open(id, Box.GLOBE), new QueryRoom(env.room(), 1 << 30)))
                 .toList();
-        shift = new Crew(env, 4).newShift(new Listener(), (region, sink) -> {
+        shift = new Crew(env, 2).newShift(new Listener(), (region, sink) -> {
             nanos += nanosPerRegion;
             sink.partial(region.id, 3, 1.5, false, new byte[] {9, 8, 7, 6}, 1, 2);
             sink.pieceEnded(region.id);
@@ -55,7 +60,7 @@ class CrewTest {
     @Test
     void helpersAreWokenOnlyWhileThereIsMuchWork() {
         assertThat(rounds(5, 200_000)).isEqualTo(1);
-        assertThat(rounds(2, 1_200_000)).isEqualTo(3);
+        assertThat(rounds(2, 600_000)).isEqualTo(3);
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         assertThat(rounds(10, 200_000)).isEqualTo(1);
     }
