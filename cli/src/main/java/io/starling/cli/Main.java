@@ -12,6 +12,7 @@ import io.starling.cli.remote.GetCommand;
 import io.starling.cli.remote.IngestCommand;
 import io.starling.cli.remote.InitCommand;
 import io.starling.cli.remote.QueryCommand;
+import io.starling.cli.remote.RecoverCommand;
 import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
 import io.starling.cli.remote.SourcesCommand;
@@ -90,6 +91,7 @@ public final class Main {
                 ForwardCommand.class,
                 DrainCommand.class,
                 UpgradeCommand.class,
+                RecoverCommand.class,
                 SourcesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,

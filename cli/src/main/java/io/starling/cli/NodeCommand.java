@@ -167,15 +167,17 @@ final class NodeCommand implements Callable<Integer> {
         var hook = new Thread(() -> stop(node.get()), "shutdown");
         // A node may wait at its start for as long as its cluster is not upgraded, and be stopped meanwhile.
         Runtime.getRuntime().addShutdownHook(hook);
+        NodeProcess.prepareJvm(config);
         try {
-            node.set(new NodeProcess(config, Main.release()));
-        } finally {
-            if (node.get() == null) {
-                Runtime.getRuntime().removeShutdownHook(hook);
+            while (true) {
+                var started = new NodeProcess(config, Main.release());
+                node.set(started);
+                started.awaitRestart();
+                node.set(null);
             }
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(hook);
         }
-        Thread.currentThread().join();
-        return 0;
     }
 
     /** After a signal the JVM would exit with 128 plus its number, which a supervisor takes for a failure. */

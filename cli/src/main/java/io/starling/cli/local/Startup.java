@@ -3,7 +3,7 @@ package io.starling.cli.local;
 import io.grpc.StatusRuntimeException;
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
-import io.starling.cli.remote.InitCaller;
+import io.starling.cli.remote.NodeCaller;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ final class Startup {
         var request = InitRequest.newBuilder();
         while (!hasData()) {
             try {
-                InitReply reply = InitCaller.callLocal(layout.gateways().get(0), request.build());
+                InitReply reply = NodeCaller.initLocal(layout.gateways().get(0), request.build());
                 if (!reply.hasRefusal()) {
                     return;
                 } else if (reply.getReplaceable().isEmpty()) {

@@ -1,20 +1,11 @@
 package io.starling.cli.remote;
 
-import com.google.common.base.Throwables;
-import io.grpc.ChannelCredentials;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.grpc.TlsChannelCredentials;
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
-import io.starling.server.net.HostPort;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import javax.net.ssl.SSLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +15,6 @@ import picocli.CommandLine.Option;
         description =
                 "Makes a new cluster of nodes with empty folders, and prints its id. Changes no cluster that exists.")
 public final class InitCommand implements Callable<Integer> {
-    private static final long RETRY_MILLIS = 250;
 
     @Mixin
     ServerOptions server = new ServerOptions();
@@ -44,7 +34,6 @@ public final class InitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        server.servers.forEach(HostPort::parse);
         InitReply reply =
                 insist(InitRequest.newBuilder().addAllReplace(replaced).build());
         if (reply.hasRefusal()) {
@@ -62,22 +51,7 @@ public final class InitCommand implements Callable<Integer> {
         if (!server.clusterId.isBlank()) {
             return confirmNamedCluster();
         }
-        ChannelCredentials trust = trust();
-        Consumer<String> progress = Output.progress();
-        long startNanos = System.nanoTime();
-        for (int attempt = 0; ; attempt++) {
-            String address = server.servers.get(attempt % server.servers.size());
-            try {
-                return InitCaller.call(address, trust, server.token, request);
-            } catch (StatusRuntimeException failure) {
-                String obstacle = address + ": " + describe(failure);
-                if (!mayPass(failure) || System.nanoTime() - startNanos >= TimeUnit.SECONDS.toNanos(waitSeconds)) {
-                    throw new IllegalStateException(obstacle, failure);
-                }
-                progress.accept("Waiting for " + obstacle);
-            }
-            Thread.sleep(RETRY_MILLIS);
-        }
+        return NodeCaller.insist(server, Duration.ofSeconds(waitSeconds), node -> node.init(request));
     }
 
     /** Whoever names a cluster does not mean a new one. */
@@ -92,28 +66,5 @@ public final class InitCommand implements Callable<Integer> {
                             + " and that one does not answer: " + failure.getMessage(),
                     failure);
         }
-    }
-
-    private ChannelCredentials trust() throws IOException {
-        if (server.authority != null) {
-            return TlsChannelCredentials.newBuilder()
-                    .trustManager(server.authority.toFile())
-                    .build();
-        }
-        return server.tls ? TlsChannelCredentials.create() : InsecureChannelCredentials.create();
-    }
-
-    private static boolean mayPass(StatusRuntimeException failure) {
-        return failure.getStatus().getCode() == Status.Code.UNAVAILABLE
-                && Throwables.getCausalChain(failure).stream().noneMatch(SSLException.class::isInstance);
-    }
-
-    private String describe(StatusRuntimeException failure) {
-        if (failure.getCause() != null) {
-            return String.valueOf(Throwables.getRootCause(failure).getMessage());
-        }
-        String words = String.valueOf(failure.getStatus().getDescription());
-        boolean mayLackTls = !server.tls && server.authority == null && words.startsWith("Network closed");
-        return mayLackTls ? "It hangs up. If it uses TLS, give --ca or --tls." : words;
     }
 }

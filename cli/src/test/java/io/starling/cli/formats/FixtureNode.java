@@ -2,7 +2,7 @@ package io.starling.cli.formats;
 
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.InitRequest;
-import io.starling.cli.remote.InitCaller;
+import io.starling.cli.remote.NodeCaller;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.env.NoMeters;
@@ -46,7 +46,7 @@ final class FixtureNode implements AutoCloseable {
                 Node.start(settings, platform).ports().orElseThrow(),
                 new ApiServer.Setup(anyPort, settings.api(), Access.open(), null, 1, new NoMeters(), () -> ""));
         if (isNew) {
-            InitCaller.callLocal("127.0.0.1:" + server.address().getPort(), InitRequest.getDefaultInstance());
+            NodeCaller.initLocal("127.0.0.1:" + server.address().getPort(), InitRequest.getDefaultInstance());
         }
         client = StarlingClient.connect(
                 ClientOptions.servers("127.0.0.1:" + server.address().getPort())

@@ -7,9 +7,12 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
+import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.RecoverRequest;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.MemberMessage;
@@ -32,6 +35,7 @@ final class AdminCalls implements AdminPort {
     private final Env env;
     private final Leadership leadership;
     private final Founding founding;
+    private final Rescue rescue;
     private final Supplier<String> ownView;
     private final Map<Long, Reply<ClusterStatus>> waiting = new HashMap<>();
     private final Map<Long, String> refusals = new HashMap<>();
@@ -40,11 +44,12 @@ final class AdminCalls implements AdminPort {
     private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
-    AdminCalls(Env env, Leadership leadership, Founding founding, Supplier<String> ownView) {
+    AdminCalls(Env env, Leadership leadership, Founding founding, Rescue rescue, Supplier<String> ownView) {
         this.ownView = ownView;
         this.env = env;
         this.leadership = leadership;
         this.founding = founding;
+        this.rescue = rescue;
     }
 
     @Override
@@ -67,6 +72,12 @@ final class AdminCalls implements AdminPort {
         List<Long> replaced =
                 request.getReplaceList().stream().map(ClusterId::parse).toList();
         env.execute(() -> founding.init(replaced, reply));
+    }
+
+    @Override
+    public void recover(RecoverRequest request, Reply<RecoverReply> reply) {
+        long named = ClusterId.parse(request.getClusterId());
+        env.execute(() -> rescue.recover(request.getConfirm(), named, reply));
     }
 
     @Override
@@ -132,7 +143,9 @@ final class AdminCalls implements AdminPort {
 
     private String whyUnanswered(@Nullable String refusal) {
         Optional<String> awaited = founding.awaited();
-        if (awaited.isEmpty() || refusal != null) {
+        if (!rescue.describe().isEmpty()) {
+            return rescue.describe();
+        } else if (awaited.isEmpty() || refusal != null) {
             return Objects.requireNonNullElseGet(refusal, leadership::describe) + " " + ownView.get();
         }
         List<String> silent = leadership.silent();

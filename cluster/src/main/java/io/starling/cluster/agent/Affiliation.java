@@ -4,7 +4,9 @@ import static io.starling.model.Invariant.check;
 
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Notes;
+import io.starling.cluster.rescue.RescueFiles;
 import io.starling.model.ClusterId;
+import java.util.List;
 
 /**
  * Which cluster a node belongs to. Three things can say so: its folder, its operator, and a note outside the folder,
@@ -28,27 +30,40 @@ final class Affiliation {
     Affiliation(Disk disk, Notes notes, long named) {
         this.disk = disk;
         this.notes = notes;
-        this.named = named;
+        stored = storedOn(disk);
         noted = notes.read(noteName()).orElse(0);
-        stored = disk.list().stream()
-                .filter(name -> name.startsWith(PREFIX))
-                .mapToLong(name -> Long.parseUnsignedLong(name.substring(PREFIX.length()), 16))
-                .findFirst()
-                .orElse(0);
+        // A survivor's flags and its note may still name the cluster as it was before a recovery.
+        List<Long> former = new RescueFiles(disk).formerIds();
+        this.named = former.contains(named) ? stored : named;
+
         check(
-                stored == 0 || named == 0 || stored == named,
+                stored == 0 || named == 0 || stored == this.named,
                 "This node's folder has the data of cluster %s, but its --cluster-id is %s. Give it its own folder, or"
                         + " an empty one.",
                 ClusterId.text(stored),
                 ClusterId.text(named));
         check(
-                stored == 0 || named != 0 || noted == 0 || stored == noted,
+                stored == 0 || named != 0 || noted == 0 || stored == noted || former.contains(noted),
                 "This node's folder has the data of cluster %1$s, but the node last ran in cluster %2$s. Give it that"
                         + " one's folder, or an empty one. If you mean this folder, start it with --cluster-id %1$s,"
                         + " or delete %3$s.",
                 ClusterId.text(stored),
                 ClusterId.text(noted),
                 notes.place(noteName()));
+    }
+
+    /** 0 if the folder has no cluster's data. */
+    static long storedOn(Disk disk) {
+        return disk.list().stream()
+                .filter(name -> name.startsWith(PREFIX))
+                .mapToLong(name -> Long.parseUnsignedLong(name.substring(PREFIX.length()), 16))
+                .findFirst()
+                .orElse(0);
+    }
+
+    /** Gives the folder to the cluster that its own was recovered as, in one step. */
+    static void succeed(Disk disk, long successor) {
+        disk.rename(PREFIX + ClusterId.text(storedOn(disk)), PREFIX + ClusterId.text(successor));
     }
 
     /** The only cluster that the node may talk to, or 0 if it may join any. */

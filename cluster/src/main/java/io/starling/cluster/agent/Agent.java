@@ -8,21 +8,32 @@ import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Border;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.port.AdminPort;
+import io.starling.cluster.rescue.Rescue;
+import io.starling.cluster.rescue.RescueFiles;
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.NodeRemains;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.Seat;
+import io.starling.cluster.wire.View;
+import io.starling.model.ClusterId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +60,7 @@ public final class Agent implements Actor {
     private final Leadership leadership;
     private final Affiliation affiliation;
     private final Founding founding;
+    private final Rescue rescue;
     private final AdminCalls admin;
     private final Reach reach;
     private final DoubleConsumer levelGauge;
@@ -56,13 +68,19 @@ public final class Agent implements Actor {
     private final KeptTime time = new KeptTime();
 
     private Poll poll = Poll.getDefaultInstance();
-    private long view;
+    private View view = View.getDefaultInstance();
     private long lateNanos;
     private long keepAliveNanos;
     private boolean urgent;
     private boolean warned;
 
-    public Agent(Env env, NodeSettings settings, Platform platform, Border border, Supplier<Consensus.Log> log) {
+    public Agent(
+            Env env,
+            NodeSettings settings,
+            Platform platform,
+            Border border,
+            Supplier<Consensus.Log> log,
+            Runnable restart) {
         this.env = env;
         this.settings = settings;
         this.platform = platform;
@@ -90,7 +108,8 @@ public final class Agent implements Actor {
             affiliation.join(affiliation.stored());
         }
         founding = new Founding(env, settings, affiliation, () -> log.get() == Consensus.Log.BLANK);
-        admin = new AdminCalls(env, leadership, founding, reports::describe);
+        rescue = new Rescue(env, border, this::remains, restart);
+        admin = new AdminCalls(env, leadership, founding, rescue, reports::describe);
         reach = new Reach(env, platform);
         if (settings.gateway()) {
             reach.start();
@@ -104,6 +123,23 @@ public final class Agent implements Actor {
         env.execute(() -> tick(env.nanos()));
     }
 
+    /** Ends a recovery that the node has restarted for, if any. It comes before any actor starts. */
+    public static void finishRecovery(NodeSettings settings, IntFunction<Disk> diskOfSlot) {
+        Disk disk = diskOfSlot.apply(Address.AGENT);
+        var files = new RescueFiles(disk);
+        files.succession()
+                .filter(next -> next.getFormerList().contains(Affiliation.storedOn(disk)))
+                .ifPresent(next -> {
+                    files.carryOut(next, settings, diskOfSlot);
+                    VotersFile.write(
+                            disk,
+                            next.getGroup().getFounders().getVotersList().stream()
+                                    .map(Seat::getNode)
+                                    .toList());
+                    Affiliation.succeed(disk, ClusterId.parse(next.getReport().getClusterId()));
+                });
+    }
+
     public AdminPort admin() {
         return admin;
     }
@@ -115,6 +151,10 @@ public final class Agent implements Actor {
             if (message.getReport().hasQueries()) {
                 env.send(new Address(settings.name(), Address.WRITES), message);
             }
+            return;
+        }
+        if (message.hasRescue()) {
+            rescue.onMessage(from, message);
             return;
         }
         if (message.getCluster() != border.cluster() && message.getCluster() != 0) {
@@ -137,7 +177,9 @@ public final class Agent implements Actor {
 
     @Override
     public void onForeign(Address from, Envelope message) {
-        if (message.getMember().hasSeek()) {
+        if (rescue.onForeign(from.node(), message)) {
+            return;
+        } else if (message.getMember().hasSeek()) {
             var answer = MemberMessage.newBuilder().setForeign(border.cluster());
             env.send(from, Envelope.newBuilder().setMember(answer).build());
         } else {
@@ -179,12 +221,12 @@ public final class Agent implements Actor {
         if (next.getTime() != 0) {
             time.onTold(next.getTime(), env.nanos());
         }
-        if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view) {
+        if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view.getVersion()) {
             if (affiliation.stored() == 0) {
                 affiliation.join(next.getCluster());
                 border.open(next.getCluster(), true);
             }
-            view = next.getView().getVersion();
+            view = next.getView();
             admin.onView(next.getView());
             founding.onJoined(next.getCluster());
             reach.onView(next.getView());
@@ -208,6 +250,7 @@ public final class Agent implements Actor {
 
     private void tick(long dueNanos) {
         levelGauge.accept(env.level().current());
+        rescue.tick(!leadership.isLost());
         long now = env.nanos();
         lateNanos += (Math.min(now - dueNanos, TICK_NANOS) - lateNanos) / 8;
         if (leadership.isLost() || leadership.isAmong(platform.unreachable())) {
@@ -239,7 +282,7 @@ public final class Agent implements Actor {
                 .setPolledNanos(poll.getSentNanos())
                 .setWallMicros(env.wallMicros())
                 .setTime(time.micros(now))
-                .setView(view)
+                .setView(view.getVersion())
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));
         beat.getVitalsBuilder()
@@ -252,6 +295,20 @@ public final class Agent implements Actor {
                 .setLateNanos(Math.max(0, lateNanos));
         reports.addTo(beat, now);
         return beat;
+    }
+
+    private NodeRemains.Builder remains() {
+        Set<String> members = new TreeSet<>(leadership.seekers());
+        view.getShardsList().forEach(shard -> members.addAll(shard.getReplicasList()));
+        view.getGatewaysList().forEach(gateway -> members.add(gateway.getNode()));
+        view.getRegionsList().forEach(region -> members.add(region.getOwner().getNode()));
+        return NodeRemains.newBuilder()
+                .setNode(record)
+                .addAllVoters(leadership.known().toList())
+                .addAllMembers(members)
+                .setLed(leadership.seesCuts() && !view.getOutage().startsWith(Configuration.LACKS_SHARDS))
+                .setTime(time.micros(env.nanos()))
+                .setWallMicros(env.wallMicros());
     }
 
     private static List<String> some(List<String> nodes) {

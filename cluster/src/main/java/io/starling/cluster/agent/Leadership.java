@@ -11,6 +11,7 @@ import io.starling.cluster.wire.Poll;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class Leadership {
     private boolean polled;
     private long polledNanos;
     private long step;
+    private OptionalLong cutNanos = OptionalLong.empty();
 
     /** Whom another node follows, if anyone. */
     private record Hint(String leader, long heardNanos) {}
@@ -46,6 +48,11 @@ final class Leadership {
         return !polled || env.nanos() - polledNanos >= LOST_NANOS;
     }
 
+    /** Whether a leader has lately made a cut, which takes most voters and most members. */
+    boolean seesCuts() {
+        return cutNanos.isPresent() && env.nanos() - cutNanos.getAsLong() < LOST_NANOS;
+    }
+
     /** Seeking is quick only at first. A whole zone that is cut off would otherwise do little else. */
     boolean hasJustLost() {
         return isLost() && env.nanos() - polledNanos < 3 * LOST_NANOS;
@@ -57,6 +64,9 @@ final class Leadership {
             return false;
         }
         leader = from;
+        if (polled && poll.getStep() > step) {
+            cutNanos = OptionalLong.of(env.nanos());
+        }
         step = poll.getStep();
         polled = true;
         polledNanos = env.nanos();
@@ -125,7 +135,7 @@ final class Leadership {
                 ? "All the voters and seeds that it knows of answer it, so they may be cut off from each other."
                 : "It waits for " + String.join(", ", silent) + ", which do not answer. To elect a leader, most voters"
                         + " must be up; after a crash, or a restart of most, all three, or four of five. One that is gone for good may be"
-                        + " started under its name with an empty folder."
+                        + " started under its name with an empty folder. If most are, see `starling recover`."
                         + (voters.isEmpty() ? "" : " The voters are " + String.join(", ", voters) + ".");
     }
 
@@ -139,7 +149,8 @@ final class Leadership {
         return known().anyMatch(node -> !node.equals(env.self().node()));
     }
 
-    private Stream<String> known() {
+    /** The seeds and voters. */
+    Stream<String> known() {
         return Stream.concat(seeds.stream(), voters.stream()).distinct();
     }
 

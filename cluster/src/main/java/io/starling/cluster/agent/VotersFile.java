@@ -54,7 +54,7 @@ final class VotersFile {
         lane.submit(() -> write(disk, next), () -> {});
     }
 
-    private static void write(Disk disk, List<String> names) {
+    static void write(Disk disk, List<String> names) {
         try {
             try (Disk.File draft = disk.open(DRAFT_NAME)) {
                 draft.truncate(0);

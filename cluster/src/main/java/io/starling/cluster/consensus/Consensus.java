@@ -1,7 +1,9 @@
 package io.starling.cluster.consensus;
 
 import com.google.protobuf.ByteString;
+import io.starling.cluster.wire.Claim;
 import io.starling.cluster.wire.ConsensusMessage;
+import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ public interface Consensus {
 
     /** Any thread may ask. */
     Log log();
+
+    /** All that this node's log holds, committed or not. */
+    StoredLog stored();
 
     /** Appends an entry if this node leads. The entry may be lost: only {@link Machine#apply} tells that it was not. */
     void propose(ByteString entry);
@@ -49,6 +54,9 @@ public interface Consensus {
         // The newest roster may be uncommitted, so this also meets the majorities of those with one voter more or less.
         return Math.min(voters, voters / 2 + 2);
     }
+
+    /** The machine's image as of some entry, which may be empty, and the proposals after it. */
+    record StoredLog(Seat seat, Claim end, ByteString image, List<ByteString> entries) {}
 
     /** What this node's log shows. */
     enum Log {

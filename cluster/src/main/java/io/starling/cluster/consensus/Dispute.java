@@ -33,9 +33,11 @@ final class Dispute {
                 && Rosters.voterNames(own.getFounders()).equals(Rosters.voterNames(heard.getFounders()));
     }
 
+    /** Of a group that {@code init} made. One that was recovered is the one that its operator means. */
     static boolean isFounder(RaftIdentity own) {
         return own.getFounder()
-                || own.getFounders().getVotersList().stream().anyMatch(seat -> seat.getId() == own.getSeat());
+                || (!own.getRecovered()
+                        && own.getFounders().getVotersList().stream().anyMatch(seat -> seat.getId() == own.getSeat()));
     }
 
     /** Stops the node once it has told the other voters, of which some may be no seeds. Its data stays as it is. */

@@ -6,15 +6,19 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.wire.ConsensusMessage;
 import io.starling.cluster.wire.KnownVoters;
+import io.starling.cluster.wire.RaftEntry;
 import io.starling.cluster.wire.RaftIdentity;
 import io.starling.cluster.wire.RaftPacket;
+import io.starling.cluster.wire.RaftSnapshot;
 import io.starling.cluster.wire.Roster;
+import io.starling.cluster.wire.Seat;
 import io.starling.cluster.wire.Standing;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +97,37 @@ public final class RaftConsensus implements Consensus {
                 .setIndex(roster.getIndex())
                 .addAllNames(Rosters.voterNames(roster))
                 .build();
+    }
+
+    /** Replaces a sequencer's folder by that of a member of a new group, whose machine begins with this image. */
+    public static void refound(Disk disk, String node, RaftIdentity group, ByteString image) {
+        disk.list().forEach(disk::delete);
+        long seat = group.getFounders().getVotersList().stream()
+                .filter(voter -> voter.getNode().equals(node))
+                .mapToLong(Seat::getId)
+                .sum();
+        var file = new RaftFile(disk);
+        file.become(group.toBuilder().setSeat(seat));
+        if (seat != 0) {
+            file.enter(1);
+            file.saveSnapshot(RaftSnapshot.newBuilder()
+                    .setTerm(1)
+                    .setIndex(1)
+                    .setRoster(group.getFounders())
+                    .setImage(image)
+                    .build());
+        }
+        file.close();
+    }
+
+    @Override
+    public StoredLog stored() {
+        List<ByteString> entries = LongStream.rangeClosed(file.snapshot().getIndex() + 1, file.lastIndex())
+                .mapToObj(file::entry)
+                .filter(RaftEntry::hasCommand)
+                .map(RaftEntry::getCommand)
+                .toList();
+        return new StoredLog(local.seat(), file.last(), file.snapshot().getImage(), entries);
     }
 
     @Override

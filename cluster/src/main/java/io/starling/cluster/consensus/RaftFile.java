@@ -287,15 +287,19 @@ final class RaftFile {
         }
     }
 
+    void close() {
+        if (file != null) {
+            file.close();
+        }
+    }
+
     private void replace(RaftRecord first) {
         try (Disk.File draft = disk.open(DRAFT_NAME)) {
             draft.truncate(0);
             end = Records.append(draft, 0, ByteBuffer.wrap(first.toByteArray()));
             draft.sync();
         }
-        if (file != null) {
-            file.close();
-        }
+        close();
         disk.rename(DRAFT_NAME, NAME);
         file = disk.open(NAME);
         unflushed.clear();

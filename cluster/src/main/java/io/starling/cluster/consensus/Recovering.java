@@ -71,9 +71,15 @@ final class Recovering implements State {
     /** No other voter can show a sole voter's disk to be old, so it heeds every other sign. */
     private boolean mayLeadAlone() {
         return local.hasListened()
-                && (!local.isSoleFounder() || recovery.heardFromAll(local.seeds))
+                && (!local.isSoleFounder() || recovery.heardFromAll(awaitedSeeds()))
                 && !local.growth.outdates(local.group(), file.roster())
                 && (!hasHadCompany() || local.freshness.isKnown());
+    }
+
+    private List<String> awaitedSeeds() {
+        return local.seeds.stream()
+                .filter(seed -> !file.identity().getGivenUpList().contains(seed))
+                .toList();
     }
 
     /** Rosters up to 0.4.0 lack the flag, but the founders may show the same. */

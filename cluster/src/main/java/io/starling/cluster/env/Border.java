@@ -21,6 +21,8 @@ public final class Border implements Spawner {
     /** Until then its level is only that of a new folder, which must raise nobody's. */
     private volatile boolean joined;
 
+    private volatile boolean held;
+
     public Border(Spawner platform, Level level) {
         this.platform = platform;
         this.level = level;
@@ -33,6 +35,15 @@ public final class Border implements Spawner {
         open = true;
     }
 
+    public boolean hasJoined() {
+        return joined;
+    }
+
+    /** Takes the node out of its cluster's work for good. Its actors then get only what a recovery needs. */
+    public void hold() {
+        held = true;
+    }
+
     public long cluster() {
         return cluster;
     }
@@ -40,6 +51,13 @@ public final class Border implements Spawner {
     @Override
     public <A extends Actor> A spawn(int slot, Function<Env, A> constructor) {
         return platform.spawn(slot, env -> new Checked<>(env, constructor)).actor;
+    }
+
+    /** A call from another cluster may be from the recovered one. */
+    private boolean servesRecovery(Address from, Envelope message) {
+        return message.hasRescue()
+                || (message.hasLedger() && from.slot() == Address.LEDGER)
+                || (message.getCluster() != 0 && message.getCluster() != cluster);
     }
 
     /** Founding and joining need these before both nodes know the id. Raft and the cuts name their own group. */
@@ -62,7 +80,9 @@ public final class Border implements Spawner {
 
         @Override
         public void onMessage(Address from, Envelope message) {
-            if (from.node().equals(self)) {
+            if (held && !servesRecovery(from, message)) {
+                return;
+            } else if (from.node().equals(self)) {
                 actor.onMessage(from, message);
             } else if (open) {
                 onRemote(from, message, cluster);
@@ -110,7 +130,9 @@ public final class Border implements Spawner {
 
         @Override
         public void send(Address to, Envelope message, Traffic traffic) {
-            if (to.node().equals(self().node())) {
+            if (held && !servesRecovery(self(), message)) {
+                return;
+            } else if (to.node().equals(self().node())) {
                 super.send(to, message, traffic);
             } else if (open) {
                 super.send(

@@ -44,13 +44,15 @@ final class CatalogRepair {
 
     private static final class Fetch {
         final List<Waiting> served;
+        final String source;
         final long token;
         final List<StoredEdition> editions = new ArrayList<>();
         long askedNanos;
         boolean whole;
         Catalog catalog = new Catalog();
 
-        Fetch(List<Waiting> served, long token) {
+        Fetch(List<Waiting> served, String source, long token) {
+            this.source = source;
             this.served = served;
             this.token = token;
         }
@@ -70,6 +72,14 @@ final class CatalogRepair {
         } else {
             waiting.add(image);
             start();
+        }
+    }
+
+    /** Fetches that node's catalog for no image, unless a fetch is under way. */
+    void catchUpWith(String source) {
+        if (fetch == null) {
+            fetch = new Fetch(List.of(), source, env.random().nextLong());
+            ask(fetch);
         }
     }
 
@@ -135,7 +145,10 @@ final class CatalogRepair {
 
     private void start() {
         if (fetch == null && !waiting.isEmpty()) {
-            var next = new Fetch(List.copyOf(waiting), env.random().nextLong());
+            var next = new Fetch(
+                    List.copyOf(waiting),
+                    waiting.get(waiting.size() - 1).source,
+                    env.random().nextLong());
             fetch = next;
             waiting.clear();
             ask(next);
@@ -160,7 +173,7 @@ final class CatalogRepair {
         own.askedNanos = env.nanos();
         var message = LedgerMessage.newBuilder()
                 .setFenceRepair(FenceRepair.newBuilder().setEditionsAsk(askOf(own)));
-        Mail.toLedger(env, own.served.get(own.served.size() - 1).source, message);
+        Mail.toLedger(env, own.source, message);
     }
 
     private static EditionsAsk askOf(Fetch own) {

@@ -83,20 +83,25 @@ final class Checkpoints {
     void save(int shard, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
         fences.beforeCheckpoint(shard, lane);
         saving++;
-        lane.submit(
-                () -> {
-                    imageWriter.add(head(shard, step, snapshot));
-                    for (ImagePart part : parts.get()) {
-                        if (!imageWriter.add(part)) {
-                            imageWriter.writeSlice();
-                        }
-                    }
-                    imageWriter.finish(shard);
-                },
-                () -> {
-                    saving--;
-                    then.run();
-                });
+        lane.submit(() -> write(imageWriter, shard, step, snapshot, parts.get()), () -> {
+            saving--;
+            then.run();
+        });
+    }
+
+    /** Blocks until the whole checkpoint is on disk. */
+    static void write(CheckpointWriter writer, int shard, long step, long snapshot, List<ImagePart> parts) {
+        writer.add(head(shard, step, snapshot));
+        for (ImagePart part : parts) {
+            if (!writer.add(part)) {
+                writer.writeSlice();
+            }
+        }
+        writer.finish(shard);
+    }
+
+    boolean isSaving() {
+        return saving > 0;
     }
 
     /** Deletes the checkpoint of a copy that has been dropped. */

@@ -60,6 +60,10 @@ final class FenceStore {
     /** A checkpoint lets the log go, so the lane that will write it first saves what the log could make again. */
     void beforeCheckpoint(int shard, Env.Lane lane) {
         events.log(shard).sync();
+        saveCatalog(lane);
+    }
+
+    void saveCatalog(Env.Lane lane) {
         file.save(catalog, lane);
     }
 

@@ -79,6 +79,8 @@ public final class Ledger implements Actor {
             open.onMessage(from, message);
         } else if (message.hasCuts()) {
             open.onSteps(from, message.getCuts());
+        } else if (message.hasRescue()) {
+            open.onRescue(message.getRescue());
         } else if (message.hasDebts()) {
             open.onDebts(from, message.getDebts());
         } else if (message.hasView()) {

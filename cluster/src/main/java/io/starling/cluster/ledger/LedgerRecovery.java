@@ -17,6 +17,7 @@ import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Rebuilds a node's copies and its backlog from its checkpoints and its log, off the actor's thread.
@@ -49,7 +50,7 @@ final class LedgerRecovery {
         List<String> names = disk.list();
         for (int shard = 0; shard < Shards.COUNT && !names.isEmpty(); shard++) {
             if (names.contains(LedgerFiles.checkpoint(shard))) {
-                readCheckpoint(shard);
+                readCheckpoint(disk, shard, hashSeed).ifPresent(copy -> copies.set(copy.shard, copy));
             }
         }
         for (String name : names) {
@@ -76,7 +77,9 @@ final class LedgerRecovery {
         return copy == null || copy.step == 0;
     }
 
-    private void readCheckpoint(int shard) {
+    /** It is empty if the checkpoint is damaged. */
+    static Optional<ShardCopy> readCheckpoint(Disk disk, int shard, long hashSeed) {
+        List<ShardCopy> read = new ArrayList<>(1);
         String name = LedgerFiles.checkpoint(shard);
         StoredFiles.readCheckpoint(disk, name, (bytes, parts) -> {
             CheckpointHead head = CheckpointHead.parseFrom(bytes);
@@ -86,8 +89,9 @@ final class LedgerRecovery {
                     new ShardCopy(shard, TableImage.load(shard, hashSeed, parts), head.getStep(), head.getSnapshot());
             copy.saved = copy.step;
             copy.savedMet = copy.table.fences.met();
-            copies.set(shard, copy);
+            read.add(copy);
         });
+        return read.stream().findAny();
     }
 
     private void replay(Segment segment, String name, FenceStore fences) {

@@ -16,6 +16,7 @@ import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.LedgerReport;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.Report;
+import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.View;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ final class OpenLedger {
     private final ImageServer imageServer;
     private final ImageFetcher imageFetcher;
     private final Upgrade upgrade;
+    private final Salvage salvage;
     private final Reads reads;
     private final CopyChecks checks;
     private final FenceService fences;
@@ -96,6 +98,7 @@ final class OpenLedger {
         imageServer = new ImageServer(env, copies, checks);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
         upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
+        salvage = new Salvage(env, lane, copies, backlog, checkpoints, fences);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
         tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
         copies.forEach(this::onOpened);
@@ -134,6 +137,11 @@ final class OpenLedger {
 
     void onDebts(Address from, DebtMessage question) {
         env.send(from, DebtChecks.answer(question, copies));
+    }
+
+    void onRescue(RescueMessage ask) {
+        salvage.onAsk(ask);
+        stepper.onNews();
     }
 
     void onView(View view) {
@@ -196,7 +204,7 @@ final class OpenLedger {
         log.flush();
         intake.chargeBacklog();
         parking.readAhead();
-        if (stepper.work() && !intake.isStalled()) {
+        if (!salvage.isFrozen() && stepper.work() && !intake.isStalled()) {
             gaps.review();
         }
     }
@@ -280,6 +288,9 @@ final class OpenLedger {
 
     private void tick() {
         ticking = false;
+        if (salvage.isHeld()) {
+            return;
+        }
         dropLeftovers();
         // Before its first view it goes on reporting, since the agent may not have been running yet.
         if (copies.count() > 0 || hasLeftovers || log.isSyncing() || cluster == 0) {

@@ -28,11 +28,16 @@ import java.util.function.Consumer;
  */
 public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> leave) {
     public static Node start(NodeSettings settings, Platform platform) {
-        return start(settings, platform, Level.unstored());
+        return start(settings, platform, Level.unstored(), () -> {
+            throw new IllegalStateException("The node must be restarted to end its recovery.");
+        });
     }
 
-    /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view. */
-    public static Node start(NodeSettings settings, Platform platform, Level level) {
+    /** Starts the actors that the settings call for. The agent comes last, so that no actor misses a view.
+     *
+     * @param restart has the actors stopped, {@link Agent#finishRecovery} run, and the node started again
+     */
+    public static Node start(NodeSettings settings, Platform platform, Level level, Runnable restart) {
         var border = new Border(platform, level);
         // A role only says what the node may be given. Its disk may hold a vote or copies, which it must hand over.
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
@@ -44,20 +49,22 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
             border.spawn(Address.RELAY, Forwarder::new);
         }
         if (!settings.gateway()) {
-            return new Node(startAgent(settings, platform, border, sequencer), Optional.empty(), sequencer::leave);
+            return new Node(
+                    startAgent(settings, platform, border, sequencer, restart), Optional.empty(), sequencer::leave);
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         QueryGateway queries = Relayed.spawn(
                 border,
                 Address.QUERIES,
                 env -> new QueryGateway(env, platform.heapBytes(), writes.spaces().accounts.ofDefault));
-        AdminPort admin = startAgent(settings, platform, border, sequencer);
+        AdminPort admin = startAgent(settings, platform, border, sequencer, restart);
 
         return new Node(admin, Optional.of(new SpaceGateway(writes, queries, admin).ofDefault()), sequencer::leave);
     }
 
-    private static AdminPort startAgent(NodeSettings settings, Platform platform, Border border, Sequencer sequencer) {
-        return border.spawn(Address.AGENT, env -> new Agent(env, settings, platform, border, sequencer::log))
+    private static AdminPort startAgent(
+            NodeSettings settings, Platform platform, Border border, Sequencer sequencer, Runnable restart) {
+        return border.spawn(Address.AGENT, env -> new Agent(env, settings, platform, border, sequencer::log, restart))
                 .admin();
     }
 }

@@ -4,6 +4,8 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
+import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.RecoverRequest;
 import io.starling.model.ClusterId;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,11 @@ public interface AdminPort {
     default void init(InitRequest request, Reply<InitReply> reply) {
         reply.done(
                 InitReply.newBuilder().setClusterId(ClusterId.text(cluster())).build());
+    }
+
+    /** Says what a recovery may lose, or carries it out. The node then restarts, and answers a repeat. Throws at a malformed id. */
+    default void recover(RecoverRequest request, Reply<RecoverReply> reply) {
+        reply.unavailable("This node has no data to recover.");
     }
 
     /** On a node with an empty folder: what it waits for, and what the operator can do. Any thread may ask. */

@@ -13,6 +13,8 @@ import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.LogRemains;
+import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
 import java.util.List;
@@ -57,6 +59,8 @@ public final class Sequencer implements Actor {
             pulses.onPulse(from.node(), message.getConsensus().getPulse());
         } else if (message.hasConsensus()) {
             consensus.onMessage(from.node(), message.getConsensus());
+        } else if (message.hasRescue()) {
+            answerRescue(message.getRescue());
         } else if (message.hasKeepAlive()) {
             onKeepAlive(from);
         } else if (cutter != null && message.hasCuts()) {
@@ -93,6 +97,33 @@ public final class Sequencer implements Actor {
         }
     }
 
+    private void answerRescue(RescueMessage ask) {
+        Consensus.StoredLog log = consensus.stored();
+        ClusterState all = stateOf(log.image());
+        log.entries().forEach(entry -> all.apply(parse(StateEntry.parser(), entry)));
+        var answer = RescueMessage.newBuilder()
+                .setQuestion(ask.getQuestion())
+                .setLog(LogRemains.newBuilder()
+                        .setSeat(log.seat())
+                        .setEnd(log.end())
+                        .setState(all.image()));
+        env.send(
+                new Address(ask.getAsk().getAsker(), Address.AGENT),
+                Envelope.newBuilder().setRescue(answer).build());
+    }
+
+    private static ClusterState stateOf(ByteString bytes) {
+        return bytes.isEmpty() ? new ClusterState() : ClusterState.of(parse(StateImage.parser(), bytes));
+    }
+
+    private static <T> T parse(Parser<T> parser, ByteString bytes) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException("The sequencer's log holds a record that this version cannot read", e);
+        }
+    }
+
     private final class Machine implements Consensus.Machine {
         @Override
         public void apply(ByteString bytes, boolean ofThisTerm) {
@@ -112,7 +143,7 @@ public final class Sequencer implements Actor {
         @Override
         public void restore(ByteString image) {
             onLeading(false);
-            state = image.isEmpty() ? new ClusterState() : ClusterState.of(parse(StateImage.parser(), image));
+            state = stateOf(image);
             env.level().raiseTo(state.configuration().level());
         }
 
@@ -131,14 +162,6 @@ public final class Sequencer implements Actor {
             if (leading) {
                 LOG.info("Leading the sequencer from step {}", state.number());
                 cutter = new Cutter(env, state, consensus, pulses, meters);
-            }
-        }
-
-        private <T> T parse(Parser<T> parser, ByteString bytes) {
-            try {
-                return parser.parseFrom(bytes);
-            } catch (InvalidProtocolBufferException e) {
-                throw new IllegalStateException("The sequencer's log holds a record that this version cannot read", e);
             }
         }
     }

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Configuration {
     public static final String STARTING = "The cluster is starting.";
 
+    /** How an outage begins that only a returning node or a recovery can end. */
+    public static final String LACKS_SHARDS = "No member has the committed data of ";
+
     private static final int MOST_DRAIN_REQUESTS = 1_000;
 
     private final Map<String, NodeRecord> members = new TreeMap<>();

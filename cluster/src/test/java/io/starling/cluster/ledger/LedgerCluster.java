@@ -108,7 +108,7 @@ final class LedgerCluster {
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), retention, Recorder::new));
-        border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border, sequencer::log));
+        border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border, sequencer::log, () -> {}));
     }
 
     private static NodeSettings settings(String name, String api, Set<Role> roles) {

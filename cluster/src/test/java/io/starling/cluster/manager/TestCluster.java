@@ -13,6 +13,7 @@ import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.node.Node;
@@ -123,7 +124,9 @@ final class TestCluster {
                 roles.getOrDefault(node, EnumSet.allOf(NodeSettings.Role.class)),
                 clusterId,
                 Retention.DEFAULT);
-        nodes.put(name(node), operator.start(settings, world.node(name(node)).boot()));
+        nodes.put(
+                name(node),
+                operator.start(settings, world.node(name(node)), Level.unstored(), () -> start(node, hosts, machine)));
     }
 
     AdminPort admin(int node) {

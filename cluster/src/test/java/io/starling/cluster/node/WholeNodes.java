@@ -22,10 +22,18 @@ import java.util.function.Consumer;
 
 /** Nodes with every role, each on a machine of its own, and calls that wait for their answers. */
 public final class WholeNodes {
-    public final World world = new World(5);
+    public final World world;
 
     private final Operator operator = new Operator();
     private final Map<String, Node> nodes = new HashMap<>();
+
+    public WholeNodes() {
+        this(5);
+    }
+
+    public WholeNodes(long seed) {
+        world = new World(seed);
+    }
 
     public void start(String name, List<String> seeds) {
         start(name, seeds, 1);
@@ -38,7 +46,7 @@ public final class WholeNodes {
     public void start(String name, List<String> seeds, int hosts, Level level) {
         var settings =
                 new NodeSettings(name, seeds, name + ":7000", name, "", hosts, EnumSet.allOf(NodeSettings.Role.class));
-        nodes.put(name, operator.start(settings, world.node(name).boot(), level));
+        nodes.put(name, operator.start(settings, world.node(name), level, () -> start(name, seeds, hosts, level)));
     }
 
     public Ports ports(String node) {

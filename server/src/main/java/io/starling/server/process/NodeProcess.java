@@ -1,6 +1,7 @@
 package io.starling.server.process;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.starling.cluster.agent.Agent;
 import io.starling.cluster.consensus.RaftConsensus;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
@@ -9,6 +10,7 @@ import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
 import io.starling.server.net.Tls;
 import io.starling.server.runtime.HeapWatch;
+import io.starling.server.runtime.Slots;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,14 +33,19 @@ public final class NodeProcess {
     private final DataFolder folder;
     private final ThreadPlatform platform;
     private final Node node;
+    private final ExecutorService heapWatch;
+    private final CountDownLatch restart = new CountDownLatch(1);
     private final Optional<PublicPorts> publicPorts;
 
-    /** Starts the node, which joins its cluster in the background. */
-    public NodeProcess(NodeConfig config, String release) throws IOException {
+    /** Comes once, before the process starts its node. */
+    public static void prepareJvm(NodeConfig config) {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(thread.getName(), failure));
 
         HeapSizer.start(!config.listeners().nodes().getAddress().isLoopbackAddress());
+    }
 
+    /** Starts the node, which joins its cluster in the background. */
+    public NodeProcess(NodeConfig config, String release) throws IOException {
         settings = config.settings();
         Optional<Path> tlsFolder = config.security().tlsFolder();
         Tls tls = tlsFolder.isPresent() ? Tls.load(tlsFolder.get()) : null;
@@ -50,7 +58,7 @@ public final class NodeProcess {
         folder = DataFolder.open(config.folder(), config.cluster(), settings.name());
         var transport = new Transport(config.cluster(), settings.name(), tls);
         platform = new ThreadPlatform(transport, config.cores(), folder::diskOf, metersOf, NodeProcess::halt);
-        HeapWatch.start(platform.room());
+        heapWatch = HeapWatch.start(platform.room());
         // The port comes first, so that a second process with a running node's name fails before it says anything.
         platform.listen(config.listeners().nodes());
         if (folder.isOfEarlierFormat()) {
@@ -65,7 +73,8 @@ public final class NodeProcess {
                     .await();
             folder.adoptFormat();
         }
-        node = Node.start(settings, platform, folder.level(release));
+        Agent.finishRecovery(settings, slot -> folder.diskOf(Slots.name(slot)));
+        node = Node.start(settings, platform, folder.level(release), restart::countDown);
         if (publicPorts.isPresent()) {
             publicPorts.get().listen(node.ports(), platform.watchdog(), platform.room());
             publicPorts.get().reportTo(node.admin());
@@ -86,6 +95,16 @@ public final class NodeProcess {
         publicPorts.ifPresent(PublicPorts::close);
         leaveTheVoters();
         platform.close();
+        folder.close();
+    }
+
+    /** Returns only if a recovery needs the node started again, and has stopped it by then. */
+    public void awaitRestart() throws IOException, InterruptedException {
+        restart.await();
+        publicPorts.ifPresent(PublicPorts::close);
+        platform.close();
+        platform.awaitLanes();
+        heapWatch.shutdown();
         folder.close();
     }
 

@@ -210,6 +210,7 @@ final class ActorEnv implements Env {
         var thread = new ThreadLane(laneName);
         platform.watchdog().watchLane(thread);
         return (job, then) -> thread.execute(() -> {
+            platform.diskWork.readLock().lock();
             try {
                 if (!platform.stopped()) {
                     job.run();
@@ -217,6 +218,8 @@ final class ActorEnv implements Env {
                 }
             } catch (Throwable failure) {
                 platform.fail(name, failure);
+            } finally {
+                platform.diskWork.readLock().unlock();
             }
         });
     }

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -71,7 +72,8 @@ public final class HeapWatch {
         return Math.max((long) (LEAST_SHARE * heapBytes), mostBytes);
     }
 
-    public static void start(NodeRoom room) {
+    /** Returns its thread. */
+    public static ExecutorService start(NodeRoom room) {
         // Only the pools of young objects have no threshold.
         List<MemoryPoolMXBean> old = ManagementFactory.getMemoryPoolMXBeans().stream()
                 .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
@@ -79,8 +81,9 @@ public final class HeapWatch {
         LongSupplier oldBytes =
                 () -> old.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
         var watch = new HeapWatch(room, oldBytes, System::gc, new YoungCollections()::bringOnNext, System::nanoTime);
-        var unused = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("room", true))
-                .scheduleWithFixedDelay(watch::look, 0, PERIOD_MILLIS, MILLISECONDS);
+        var thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("room", true));
+        var unused = thread.scheduleWithFixedDelay(watch::look, 0, PERIOD_MILLIS, MILLISECONDS);
+        return thread;
     }
 
     void look() {

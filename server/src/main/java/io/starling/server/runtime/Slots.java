@@ -3,13 +3,13 @@ package io.starling.server.runtime;
 import io.starling.cluster.env.Address;
 
 /** What each slot is called, and which loop serves it. */
-final class Slots {
+public final class Slots {
     static final int ROUNDS = Address.LEDGER;
 
     private Slots() {}
 
     /** Names the actor's folder, so it is part of the disk format. */
-    static String name(int slot) {
+    public static String name(int slot) {
         return switch (slot) {
             case Address.AGENT -> "agent";
             case Address.SEQUENCER -> "sequencer";

@@ -19,6 +19,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,10 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     final long incarnation = new SecureRandom().nextLong() | 1;
 
     final int cores;
+
+    /** Each job of a lane holds the read lock. */
+    final ReadWriteLock diskWork = new ReentrantReadWriteLock();
+
     private final BiConsumer<String, Throwable> onFailure;
     private final NodeRoom room = HeapWatch.newRoom();
     private final ProcessUsage process = new ProcessUsage();
@@ -135,6 +141,12 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
         loopOf(Address.AGENT).shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
         loops.values().forEach(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS));
         loops.values().forEach(loop -> loop.terminationFuture().awaitUninterruptibly());
+    }
+
+    /** Follows {@link #close}, and returns once nothing writes to the disk any more. */
+    public void awaitLanes() {
+        diskWork.writeLock().lock();
+        diskWork.writeLock().unlock();
     }
 
     private ActorLoop loopOf(int slot) {

@@ -81,6 +81,36 @@ public final class EventLog {
         }
     }
 
+    /** Drops the events after this one, whose steps were lost. It reads the disk, so the store must not have a lane yet. */
+    public void endAt(long last) {
+        for (EventFile file : List.copyOf(files)) {
+            if (file.after >= last) {
+                delete(file);
+            } else if (file.through > last) {
+                var shortened = EventRecord.newBuilder().setAfter(last);
+                store.onLane(
+                        0,
+                        disk -> file.read(disk, last, last + 1, record -> {
+                            shortened
+                                    .mergeFrom(record)
+                                    .setAfter(Math.max(file.after, record.getAfter()))
+                                    .setThrough(last)
+                                    .clearRuns();
+                            record.getRunsList().stream()
+                                    .filter(run -> run.getSnapshot() <= last)
+                                    .forEach(shortened::addRuns);
+                            return false;
+                        }),
+                        () -> {});
+                if (shortened.getAfter() < last) {
+                    fill(shortened.getAfter(), List.of(shortened.build()));
+                    endFill();
+                }
+                cut(file, shortened.getAfter());
+            }
+        }
+    }
+
     /** Deletes all. */
     public void clear() {
         unwritten.clearRuns();

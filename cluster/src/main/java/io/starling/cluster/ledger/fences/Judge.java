@@ -114,6 +114,27 @@ final class Judge {
         arm();
     }
 
+    /** Has the object meet every fence as it is now. Nothing is left of a deleted one, so its visit ends without an event. */
+    void meetAll() {
+        for (int visit = visits.first(slot), next; visit != Visits.NONE; visit = next) {
+            next = visits.next(visit);
+            Edition edition = editions.of(visits.fence(visit), seen);
+            if (edition == null || edition.shape == null) {
+                visits.remove(visit);
+                unarmed = true;
+            } else {
+                meet(edition);
+            }
+        }
+        if (placed) {
+            findHolding(state.lonE7, state.latE7, false);
+            for (int i = 0; i < candidates.size(); i++) {
+                meet(candidates.get(i, editions));
+            }
+        }
+        arm();
+    }
+
     private void addEditions(long fence, long from, long to) {
         for (Edition each = editions.of(fence, to); each != null && each.serial > from; each = each.previous()) {
             candidates.add(each);

@@ -88,6 +88,27 @@ public final class TableFences {
         judge.editions = next.editions;
     }
 
+    /**
+     * Takes on a catalog without the steps that made it, as in a recovery. A step at this snapshot must follow.
+     *
+     * @param floor that of the catalog on any node that does the same. A table from before it meets all fences at once.
+     */
+    public void leapTo(Catalog next, long floor, long snapshot) {
+        use(next);
+        boolean covered = floor <= scan.met && catalogStep <= next.step();
+        catalogStep = next.step();
+        judge.seen = next.editions.count();
+        judge.snapshot = snapshot;
+        if (!covered) {
+            for (int slot = 0; slot < fleet.slots(); slot++) {
+                judge.read(slot, judge.seen);
+                judge.meetAll();
+            }
+            scan.lap = judge.seen;
+            scan.endLap(judge.seen);
+        }
+    }
+
     /** About how many slots and timers the next step will look at. */
     public int chores() {
         return scan.met < judge.seen || hasDueTimers() ? chores : 0;

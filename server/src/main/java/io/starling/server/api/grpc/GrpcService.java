@@ -27,6 +27,7 @@ import io.starling.api.CallHeaders;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.InitRequest;
+import io.starling.api.v1.RecoverRequest;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
@@ -152,6 +153,7 @@ public final class GrpcService {
                 unary(StarlingGrpc.getRetireSourceMethod(), Role.ADMIN, this::retireSource),
                 unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
                 unary(StarlingGrpc.getInitMethod(), Role.ADMIN, this::init),
+                unary(StarlingGrpc.getRecoverMethod(), Role.ADMIN, this::recover),
                 unary(StarlingGrpc.getUpgradeMethod(), Role.ADMIN, this::upgrade),
                 unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
                 unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain));
@@ -186,6 +188,10 @@ public final class GrpcService {
             call.sendHeaders(named);
         }
         ports.admin().status(call.reply(status -> answer(call, status)));
+    }
+
+    private void recover(RecoverRequest request, Call<?> call) {
+        ports.admin().recover(request, call.reply(reply -> answer(call, reply)));
     }
 
     private void upgrade(UpgradeRequest request, Call<?> call) {

@@ -1,0 +1,93 @@
+package io.starling.cluster.ledger;
+
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.ledger.files.CheckpointWriter;
+import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.ledger.table.Applier;
+import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.StateEntry;
+import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.Succession;
+import java.util.Optional;
+
+/**
+ * Rewrites a ledger's folder for a recovered cluster, while no actor runs. The shards ended at different steps, so each
+ * copy that is kept leaps to the new cluster's first, as through one outage. All other copies go, and so does the log.
+ */
+public final class Inheritance {
+    private final Disk disk;
+    private final Succession succession;
+    private final StateEntry first;
+    private final ShardCopies copies = new ShardCopies();
+    private final FenceStore fences;
+    private final long kept;
+
+    public Inheritance(Disk disk, NodeSettings settings, Succession succession) {
+        this.disk = disk;
+        this.succession = succession;
+        first = succession.getState().getEntry();
+        fences = new FenceStore(disk, settings.events(), copies);
+        // With any other catalog, its copies would differ from their peers.
+        kept = fences.catalog.step() != succession.getCatalogStep()
+                ? 0
+                : first.getReconfiguration().getShardsList().stream()
+                        .filter(shard -> shard.getShard().getReplicasList().contains(settings.name()))
+                        .mapToLong(shard -> Masks.of(shard.getNumber()))
+                        .sum();
+    }
+
+    /** It may be repeated after a crash. */
+    public void enter() {
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            Optional<ShardCopy> copy = Masks.has(kept, shard) ? planned(shard) : Optional.empty();
+            if (copy.isEmpty()) {
+                disk.list().stream()
+                        .filter(LedgerFiles.checkpoint(shard)::equals)
+                        .forEach(disk::delete);
+                fences.events.log(shard).clear();
+            } else if (copy.get().step < first.getNumber()) {
+                leap(copy.get());
+            }
+        }
+        disk.list().stream()
+                .filter(name -> kept == 0 || LedgerFiles.segmentNumber(name) >= 0)
+                .forEach(disk::delete);
+    }
+
+    /** A copy that has changed since it was surveyed is of use only if no other keeper has the surveyed one. */
+    private Optional<ShardCopy> planned(int shard) {
+        long step = succession.getSteps(shard);
+        long hashSeed = succession.getGroup().getGroup();
+        boolean alone = first.getReconfiguration().getShards(shard).getShard().getReplicasCount() == 1;
+        return step < 0
+                ? Optional.of(new ShardCopy(shard, new Table(shard, hashSeed), 0, first.getSnapshot() - 1))
+                : LedgerRecovery.readCheckpoint(disk, shard, hashSeed)
+                        .filter(copy -> copy.step == step
+                                || copy.snapshot == first.getSnapshot()
+                                || (alone && copy.step > step));
+    }
+
+    private void leap(ShardCopy copy) {
+        fences.events.log(copy.shard).endAt(copy.table.fences.lastEvent());
+        copy.table.fences.leapTo(fences.catalog, succession.getCatalogFloor(), first.getSnapshot());
+        copy.step = first.getNumber() - 1;
+        var outage = Step.newBuilder()
+                .setNumber(first.getNumber())
+                .setSnapshot(first.getSnapshot())
+                .setLevel(first.getReconfiguration().getLevel())
+                .setDownMicros(first.getSnapshot() - copy.snapshot);
+        copy.take(new KnownStep(outage.build()), fences.catalog, new Applier(null), (batch, exceptions) -> {});
+        fences.afterSteps(copy);
+        fences.events.log(copy.shard).sync();
+        Checkpoints.write(
+                new CheckpointWriter(disk, LedgerFiles.UNFINISHED_CHECKPOINT),
+                copy.shard,
+                copy.step,
+                copy.snapshot,
+                TableImage.partsOf(copy.table));
+    }
+}

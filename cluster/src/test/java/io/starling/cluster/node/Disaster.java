@@ -1,0 +1,207 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceEvent;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Member;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.sim.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A cluster with a fleet and fences, and what an operator and a client do when most of its nodes are lost. */
+final class Disaster {
+    static final int CARS = 400;
+
+    final WholeNodes nodes;
+    final World world;
+    final List<String> names;
+    final String formerId;
+
+    /** By car, the snapshot of each report that was acknowledged. */
+    final Map<String, NavigableMap<Long, Long>> seqsBySnapshot = new HashMap<>();
+
+    private long seq;
+
+    Disaster(long seed, int size) {
+        nodes = new WholeNodes(seed);
+        world = nodes.world;
+        names = IntStream.range(0, size)
+                .mapToObj(node -> Character.toString('a' + node))
+                .toList();
+        names.forEach(this::start);
+        formerId = awaitWhole("a", size).getClusterId();
+        world.expectStops(stop -> String.valueOf(stop.cause().getMessage()).contains("was recovered without it"));
+    }
+
+    void start(String node) {
+        nodes.start(node, names.subList(0, 3));
+    }
+
+    ClusterStatus awaitWhole(String through, int size) {
+        for (int second = 0; second < 60; second++) {
+            world.runFor(millis(1_000));
+            Optional<ClusterStatus> status = nodes.status(through)
+                    .filter(each -> each.getNodesCount() == size
+                            && each.getUnsettled().isEmpty()
+                            && each.getNodesList().stream().allMatch(NodeStatus::getCaughtUp));
+            if (status.isPresent()) {
+                return status.get();
+            }
+        }
+        throw new AssertionError(
+                "Not whole: " + nodes.status(through).map(each -> each.getUnsettled() + each.getProblemsList()));
+    }
+
+    /** All cars report from this longitude, without waiting for the outcomes. */
+    void report(String gateway, double lon) {
+        var request = WriteRequest.newBuilder();
+        long own = ++seq;
+        IntStream.range(0, CARS)
+                .forEach(car -> request.addWritesBuilder()
+                        .setId("car-" + car)
+                        .setSeq(own)
+                        .setLon(lon)
+                        .setLat(50));
+        nodes.ports(gateway).writes().write(request.build(), reply -> {
+            for (int car = 0; car < CARS; car++) {
+                if (reply.getOutcomes(car) == Outcome.APPLIED) {
+                    seqsBySnapshot
+                            .computeIfAbsent("car-" + car, id -> new TreeMap<>())
+                            .merge(reply.getSnapshots(car), own, Math::max);
+                }
+            }
+        });
+    }
+
+    void move(String gateway, double lon) {
+        report(gateway, lon);
+        world.runFor(millis(1_000));
+        assertThat(seqs(gateway).values()).hasSize(CARS).containsOnly(seq);
+    }
+
+    List<Member> members(String gateway) {
+        Query all = Query.newBuilder()
+                .setCircle(Circle.newBuilder().setLon(10).setLat(50).setMeters(1e6))
+                .build();
+        List<Answer> answers = new ArrayList<>();
+        nodes.ports(gateway).queries().query(all, new Reply<>() {
+            @Override
+            public void done(Answers parts) {
+                answers.add(parts.decoded());
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                throw new AssertionError(reason);
+            }
+        });
+        world.runUntil(() -> !answers.isEmpty(), millis(10_000));
+        return answers.get(0).getMembersList();
+    }
+
+    Map<String, Long> seqs(String gateway) {
+        return members(gateway).stream().collect(Collectors.toMap(Member::getId, Member::getSeq));
+    }
+
+    void putFence(String gateway, String name, double lon) {
+        change(
+                gateway,
+                FenceOp.newBuilder()
+                        .setPut(Fence.newBuilder()
+                                .setName(name)
+                                .setVersion(1)
+                                .setChannel("all")
+                                .setCircle(Circle.newBuilder()
+                                        .setLon(lon)
+                                        .setLat(50)
+                                        .setMeters(100))));
+    }
+
+    void change(String gateway, FenceOp.Builder op) {
+        List<FenceResult> results = new ArrayList<>();
+        nodes.ports(gateway).fences().change(List.of(op.build()), results::addAll);
+        world.runFor(millis(1_000));
+        assertThat(results).extracting(FenceResult::getOutcome).containsExactly(Outcome.APPLIED);
+    }
+
+    /** Counts the events after a cursor, by kind and fence. The last cursor goes to the consumer. */
+    Map<String, Integer> events(String gateway, String after, Consumer<String> cursor) {
+        Map<String, Integer> counts = new TreeMap<>();
+        FencePort.Events events = nodes.ports(gateway)
+                .fences()
+                .events(EventsRequest.newBuilder()
+                        .setChannel("all")
+                        .setAfter(after)
+                        .build());
+        for (int batch = 0; batch < 30; batch++) {
+            FencePort.EventBatch next = nodes.<FencePort.EventBatch>ask(
+                            reply -> events.next(new FencePort.EventsReply(reply, gone -> {
+                                throw new AssertionError(gone);
+                            })))
+                    .orElseThrow();
+            try {
+                next.forEach((bytes, from, to, at) -> {
+                    FenceEvent event = FenceEvent.parser().parseFrom(bytes, from, to - from);
+                    counts.merge(event.getKind() + " " + event.getFence(), 1, Integer::sum);
+                });
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            cursor.accept(next.cursor());
+        }
+        events.close();
+        return counts;
+    }
+
+    Map<String, Integer> events(String gateway) {
+        return events(gateway, "", cursor -> {});
+    }
+
+    /** All other nodes lose power. */
+    void leaveOnly(String... survivors) {
+        names.stream()
+                .filter(node -> !List.of(survivors).contains(node))
+                .forEach(node -> world.node(node).powerLoss());
+    }
+
+    RecoverReply look(String through) {
+        return Operator.recover(world, () -> nodes.ports(through).admin(), "");
+    }
+
+    RecoverReply confirm(String through, String plan) {
+        return Operator.recover(world, () -> nodes.ports(through).admin(), plan);
+    }
+
+    RecoverReply recover(String through) {
+        RecoverReply done = confirm(through, look(through).getPlan());
+        assertThat(done.getClusterId()).as(done.getRefusal()).isNotEmpty().isNotEqualTo(formerId);
+        assertThat(awaitWhole(through, done.getSurvivorsCount()).getClusterId()).isEqualTo(done.getClusterId());
+        return done;
+    }
+}
