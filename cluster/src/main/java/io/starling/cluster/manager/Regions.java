@@ -3,6 +3,7 @@ package io.starling.cluster.manager;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Relays;
+import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.memory.MemoryGauge;
 import io.starling.cluster.memory.NodeMemory;
@@ -17,17 +18,22 @@ import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionReport;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells placement who the hosts are, and keeps what its last round found. */
 final class Regions {
     /** Below this, a host's part would not be worth its messages. */
     private static final double LEAST_CAPACITY = 0.25;
+
+    /** About what a node's copies cost, beside its regions. */
+    private static final double LEDGER_PER_REGIONS = 0.6;
 
     /** Of the nodes' budgets. Data that was stored under other limits, or on more nodes, can take more than writes may add. */
     private static final double NO_TWINS_FROM_SHARE = 1.5;
@@ -113,6 +119,8 @@ final class Regions {
                 .sum();
         double left = 1 - freeHosts / Math.max(1, 2 * centralHosts);
         boolean zoned = Spread.count(able, NodeRecord::getZone) > 1;
+        Map<String, Long> keepers = configuration.membersAmong(configuration.keepers()).stream()
+                .collect(Collectors.groupingBy(NodeRecord::getZone, Collectors.counting()));
         List<Host> hosts = new ArrayList<>();
         for (NodeRecord node : able) {
             boolean slow = node.getDrain() == NodeRecord.Drain.NONE && node.getHealth() == NodeRecord.Health.SLOW;
@@ -123,7 +131,7 @@ final class Regions {
                     node.getHosts(),
                     node.getMachine(),
                     zoned ? node.getZone() : relays.groupOf(Configuration.name(node)),
-                    !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left,
+                    !central.test(node) ? 1 : left < LEAST_CAPACITY ? 0 : left * leftByCopies(node, keepers),
                     roomBytes,
                     roll.of(node).map(contact -> contact.memory().marginBytes()).orElse(0L),
                     slow ? NodeRecord.Drain.BRIEF : node.getDrain(),
@@ -131,5 +139,15 @@ final class Regions {
                     roll.of(node).map(Contact::host).orElse(null)));
         }
         return hosts;
+    }
+
+    /** Each of three zones keeps a copy of everything, so the nodes of a small one have less time for regions. */
+    private double leftByCopies(NodeRecord node, Map<String, Long> keepersByZone) {
+        if (keepersByZone.size() != Replicas.COPIES || !configuration.keepers().contains(Configuration.name(node))) {
+            return 1;
+        }
+        double copies =
+                (double) Collections.max(keepersByZone.values()) / keepersByZone.getOrDefault(node.getZone(), 1L);
+        return 1 / (1 + LEDGER_PER_REGIONS * (copies - 1));
     }
 }

@@ -9,7 +9,6 @@ import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
-import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.Set;
@@ -103,44 +102,6 @@ class LargeClusterTest {
         cluster.world.runFor(World.millis(150));
 
         assertThat(cluster.status(0).orElseThrow().getNodesCount()).isEqualTo(7);
-    }
-
-    @Test
-    void busyGatewaysGetHelp() {
-        var cluster = new TestCluster(36, TestCluster::name, node -> "", 36);
-        cluster.await(s -> gateways(s).size() == 8);
-        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
-        cluster.await(s -> gateways(s).size() == 12);
-        cluster.world.nodes().forEach(node -> node.busy(slot -> 0));
-        cluster.await(s -> gateways(s).size() == 11);
-    }
-
-    @Test
-    void gatewaysWithManyWritesGetHelp() {
-        var cluster = new TestCluster(36, TestCluster::name, node -> "", 36);
-        cluster.await(s -> gateways(s).size() == 8);
-        cluster.world.network().tap((from, to, message) -> {
-            if (!message.getMember().hasHeartbeat()) {
-                return message;
-            }
-            var inflated = message.toBuilder();
-            inflated.getMemberBuilder().getHeartbeatBuilder().getWritesBuilder().setPerSecond(1_000_000);
-            return inflated.build();
-        });
-
-        cluster.await(s -> gateways(s).size() == 12);
-    }
-
-    @Test
-    void aRoleGrowsToAThirdOfTheNodesAndOntoNoneThatHasAnother() {
-        var cluster = new TestCluster(45, TestCluster::name, node -> "z" + node % 3, 45);
-        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
-        cluster.world.runFor(World.millis(40_000));
-        ClusterStatus status = cluster.await(s -> s.getProblemsCount() == 0);
-        assertThat(gateways(status))
-                .hasSize(15)
-                .doesNotContainAnyElementsOf(ledgerNodes(status))
-                .doesNotContainAnyElementsOf(voters(status));
     }
 
     @Test

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Finds which resource of which node is full, for people to read. Nothing is decided by it. */
+/** Finds which resource of which node is full. */
 public final class Shortages {
     public static final List<String> RESOURCES = List.of("link", "disk", "cpu");
 
@@ -50,6 +50,11 @@ public final class Shortages {
         return byNode.keySet().stream()
                 .filter(node -> of(node).contains(resource))
                 .toList();
+    }
+
+    /** As far as the node itself can tell. To wait for a single peer says more about that one. */
+    public static boolean hasFullLink(Heartbeat beat) {
+        return beat.getVitals().getBackloggedCount() > 1 && !lacksCpu(beat);
     }
 
     private static boolean lacksCpu(Heartbeat beat) {

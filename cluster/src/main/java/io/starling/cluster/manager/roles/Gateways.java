@@ -3,6 +3,7 @@ package io.starling.cluster.manager.roles;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.NodeRecord;
@@ -104,8 +105,10 @@ public final class Gateways {
     private double load(NodeRecord node) {
         Heartbeat beat = beatOf(node);
         return Math.max(
-                beat.getVitals().getGateway().getBusy() / MOST_BUSY,
-                beat.getWrites().getPerSecond() / MOST_WRITES_PER_SECOND);
+                Headcount.ofFull(Shortages.hasFullLink(beat)),
+                Math.max(
+                        beat.getVitals().getGateway().getBusy() / MOST_BUSY,
+                        beat.getWrites().getPerSecond() / MOST_WRITES_PER_SECOND));
     }
 
     private boolean mayStandBy(NodeRecord node, boolean enoughOthers, long nowNanos) {

@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * How many nodes should be gateways, or keep copies. Each of them costs every cut more messages, so their number follows
- * the load and not the size of the cluster.
+ * the load and not the size of the cluster. Under enough load, every large node has every role.
  */
 final class Headcount {
     private static final double SHRINK_BELOW = 0.25;
@@ -18,8 +18,8 @@ final class Headcount {
     private static final long GROW_NANOS = SECONDS.toNanos(12);
 
     private static final long SHRINK_NANOS = SECONDS.toNanos(30);
-    /** Gateways, ledger nodes and all else may each have this part of the large nodes. */
-    private static final int ROLES = 3;
+    /** Among smaller nodes, this part of the large ones is left to replace those that are lost. */
+    private static final int SPARE_PARTS = 3;
 
     private final int least;
     private double load;
@@ -57,16 +57,26 @@ final class Headcount {
                 load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
         reviewedNanos = nowNanos;
         if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
-            NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());
-            long asLarge = able.stream()
-                    .filter(node -> Spread.LARGEST.compare(node, smallest) <= 0)
-                    .count();
-            long wanted = Math.min(asLarge / ROLES, (long) Math.ceil(next * Math.max(1.5, load)));
-            next = wanted > next ? (int) (wanted + step - 1) / step * step : next;
+            int wanted = (int) Math.ceil(next * Math.max(1.5, load) / step);
+            next = Math.max(next, Math.min(wanted, most(holders, able) / step) * step);
         } else if (load < SHRINK_BELOW && nowNanos - resizedNanos > SHRINK_NANOS) {
             next = Math.max(least, (next - 1) / step * step);
         }
         resizedNanos = next == Math.max(least, count) ? resizedNanos : nowNanos;
         return next;
+    }
+
+    /** The load of a node whose link or disk is full. Nothing tells by how much, nor how near it is before that. */
+    static double ofFull(boolean isFull) {
+        return isFull ? 2 : 0;
+    }
+
+    /** A role never grows onto a smaller node. */
+    private static int most(List<NodeRecord> holders, Collection<NodeRecord> able) {
+        NodeRecord smallest = holders.stream().max(Spread.LARGEST).orElse(NodeRecord.getDefaultInstance());
+        int asLarge = (int) able.stream()
+                .filter(node -> Spread.LARGEST.compare(node, smallest) <= 0)
+                .count();
+        return asLarge - Math.min(able.size() - asLarge, asLarge / SPARE_PARTS);
     }
 }

@@ -1,6 +1,7 @@
 package io.starling.cluster.manager.roles;
 
 import io.starling.cluster.manager.members.Roll;
+import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.DoubleStream;
 
 /** Chooses the nodes that keep copies. */
 final class LedgerNodes {
@@ -18,6 +20,8 @@ final class LedgerNodes {
     private static final int LEAST = 6;
 
     private static final double MOST_BUSY = 0.5;
+    /** A node under more load wakes more threads, and seems little busier. These rows take a fifth of a gigabit link. */
+    private static final double MOST_ROWS_PER_SECOND = 1_500_000;
     /** Of a node's memory for data, which its regions need too. */
     private static final double MOST_FULL = 0.5;
 
@@ -62,9 +66,11 @@ final class LedgerNodes {
         int step = Spread.count(configuration.recentMembers(), NodeRecord::getZone) == Replicas.COPIES
                 ? Replicas.COPIES
                 : 1;
+        double rows = Replicas.COPIES * writesPerSecond() / Math.max(1, holders.size());
         int count = Math.min(
                 Shards.COUNT,
-                headcount.review(configuration.ledgerNodes(), step, holders, able, this::load, situation));
+                headcount.review(
+                        configuration.ledgerNodes(), step, holders, able, node -> load(node, rows), situation));
         if (count != configuration.ledgerNodes()) {
             change.setLedgerNodes(count);
         }
@@ -107,11 +113,23 @@ final class LedgerNodes {
                 .isPresent();
     }
 
-    private double load(NodeRecord node) {
+    private double load(NodeRecord node, double rowsPerSecond) {
         return roll.of(node)
-                .map(contact -> Math.max(
-                        contact.beat().getLedger().getBusy() / MOST_BUSY,
-                        contact.memory().ledgerShare() / MOST_FULL))
+                .map(contact -> DoubleStream.of(
+                                rowsPerSecond / MOST_ROWS_PER_SECOND,
+                                contact.beat().getLedger().getBusy() / MOST_BUSY,
+                                contact.memory().ledgerShare() / MOST_FULL,
+                                Headcount.ofFull(contact.beat().getLedger().getDiskSaturated()
+                                        || Shortages.hasFullLink(contact.beat())))
+                        .max()
+                        .orElseThrow())
                 .orElse(0.0);
+    }
+
+    private double writesPerSecond() {
+        return configuration.gateways().stream()
+                .flatMap(gateway -> roll.of(gateway).stream())
+                .mapToDouble(gateway -> gateway.beat().getWrites().getPerSecond())
+                .sum();
     }
 }

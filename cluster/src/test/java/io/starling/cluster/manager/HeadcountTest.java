@@ -1,0 +1,101 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.ledgerNodes;
+import static io.starling.cluster.manager.TestCluster.name;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.Heartbeat;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** How far the roles spread under load. */
+class HeadcountTest {
+    @Test
+    void busyGatewaysGetHelpFromNodesWithoutAnotherRoleUntilTheyAreIdle() {
+        var cluster = zoned(36);
+        cluster.await(s -> gateways(s).size() == 8);
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
+
+        ClusterStatus status = cluster.await(s -> gateways(s).size() >= 12);
+        int most = gateways(status).size();
+
+        assertThat(gateways(status))
+                .hasSizeLessThanOrEqualTo(15)
+                .doesNotContainAnyElementsOf(ledgerNodes(status))
+                .doesNotContainAnyElementsOf(status.getNodesList().stream()
+                        .filter(NodeStatus::getVoter)
+                        .map(NodeStatus::getName)
+                        .toList());
+        cluster.world.nodes().forEach(node -> node.busy(slot -> 0));
+        cluster.await(s -> gateways(s).size() == most - 1);
+    }
+
+    @Test
+    void manyWritesGiveEveryNodeEveryRole() {
+        var cluster = zoned(15);
+        cluster.await(s -> gateways(s).size() == 8 && ledgerNodes(s).size() == 6);
+
+        report(cluster, beat -> beat.getWritesBuilder().setPerSecond(1_000_000));
+
+        cluster.await(s -> gateways(s).size() == 15 && ledgerNodes(s).size() == 15 && s.getProblemsCount() == 0);
+    }
+
+    @Test
+    void fullLinksSpreadBothRolesButOneSlowPeerDoesNot() {
+        var cluster = zoned(12);
+        report(cluster, beat -> beat.getVitalsBuilder().addBacklogged("slow"));
+        cluster.world.runFor(millis(25_000));
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(gateways(status)).hasSize(8);
+        assertThat(ledgerNodes(status)).hasSize(6);
+
+        report(cluster, beat -> beat.getVitalsBuilder().addBacklogged("one").addBacklogged("other"));
+
+        cluster.await(s -> gateways(s).size() == 12 && ledgerNodes(s).size() == 12);
+    }
+
+    @Test
+    void aNodeThatIsAloneInItsZoneGetsTheFewestRegions() {
+        var cluster = zoned(5);
+        cluster.place(200_000, 10);
+        cluster.world.runFor(millis(20_000));
+
+        ClusterStatus status = cluster.await(s -> s.getProblemsCount() == 0);
+
+        assertThat(objectsOf(status, name(2))).isPositive().isLessThan(2 * 200_000 / 6);
+    }
+
+    private static long objectsOf(ClusterStatus status, String node) {
+        return status.getRegionsList().stream()
+                .filter(region -> region.getOwner().equals(node))
+                .mapToLong(region -> region.getObjects())
+                .sum();
+    }
+
+    private static TestCluster zoned(int nodes) {
+        return new TestCluster(nodes, TestCluster::name, node -> "z" + node % 3, nodes);
+    }
+
+    private static void report(TestCluster cluster, Consumer<Heartbeat.Builder> change) {
+        cluster.world.network().tap((from, to, message) -> {
+            if (!message.getMember().hasHeartbeat()) {
+                return message;
+            }
+            var changed = message.toBuilder();
+            change.accept(changed.getMemberBuilder().getHeartbeatBuilder());
+            return changed.build();
+        });
+    }
+
+    private static List<String> gateways(ClusterStatus status) {
+        return status.getNodesList().stream()
+                .filter(node -> !node.getApi().isEmpty() && !node.getStandby())
+                .map(NodeStatus::getName)
+                .toList();
+    }
+}
