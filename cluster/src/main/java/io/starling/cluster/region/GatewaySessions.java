@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A host's sessions, one for each gateway at most. It gives each result to the session that its tag names. */
 final class GatewaySessions implements PartialSink {
     private static final long MOST_SILENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final int WEIGHT_OF_LATE_SILENCE = 5;
     private static final long MOST_UNHEARD_BYTES = 32L << 20;
     private static final int HEAP_PARTS_FOR_QUERIES = 4;
     private static final int HEAP_PARTS_FOR_UNHEARD = 8;
@@ -64,9 +65,12 @@ final class GatewaySessions implements PartialSink {
         closeIf(each -> !members.contains(each.gateway));
     }
 
-    /** Called at each of the host's reports. Ends the sessions that their gateway has forgotten. */
+    /**
+     * Called at each of the host's reports. Ends the sessions that their gateway has forgotten. A gateway whose frames
+     * are late keeps asking for them if it lives, and to merge them for long costs more than to start its parts again.
+     */
     void closeAbandoned() {
-        all().forEach(each -> each.silentTicks++);
+        all().forEach(each -> each.silentTicks += each.frame.isLate() ? WEIGHT_OF_LATE_SILENCE : 1);
         closeIf(each -> each.silentTicks * RegionHost.REPORT_NANOS > MOST_SILENT_NANOS);
     }
 

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.RegionMessage;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Either end of a session between a gateway and a host. It numbers the messages and keeps them until the other end has
@@ -13,6 +14,11 @@ import java.util.ArrayDeque;
  * seen makes any leave again, once for each gap, so a loss shows only with the next message or signal.
  */
 public final class Session {
+    /** An idle link is given at once what it has shown that it can carry in this time. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int MOST_GROWTH = 8;
+
     private record Kept(RegionMessage message, long nanos) {}
 
     private final Env env;
@@ -27,6 +33,11 @@ public final class Session {
     private int attempt = 1;
     private long received;
     private int missedAttempt;
+
+    // When a message last found the link idle, how much has been sent since, and how much may be without more room.
+    private long burstNanos;
+    private long burstBytes;
+    private long mostBurstBytes;
 
     public Session(Env env, Address peer, long gatewayIncarnation, long id) {
         this.env = env;
@@ -45,7 +56,7 @@ public final class Session {
 
     /** Whether a message would leave at once. If not, the actor gets a turn when that has changed. */
     public boolean hasRoom() {
-        return waiting.isEmpty() && env.hasRoom(peer, Traffic.LIVE);
+        return waiting.isEmpty() && linkHasRoom();
     }
 
     /** Whether some messages wait for room. */
@@ -77,9 +88,10 @@ public final class Session {
 
     /** Sends the messages that have waited, as far as there is room. */
     public void flush() {
-        while (!waiting.isEmpty() && env.hasRoom(peer, Traffic.LIVE)) {
+        while (!waiting.isEmpty() && linkHasRoom()) {
             RegionMessage message = waiting.getFirst().message;
             underWay.add(waiting.removeFirst());
+            addToBurst(message.getSerializedSize());
             post(message.toBuilder(), message.getNumber() > posted ? Traffic.LIVE : Traffic.REPEAT);
             posted = Math.max(posted, message.getNumber());
         }
@@ -123,6 +135,22 @@ public final class Session {
 
     public long unheardBytes() {
         return unheardBytes;
+    }
+
+    /** A backlog leaves only when the turn ends, so its room alone would keep a busy actor late on the widest link. */
+    private boolean linkHasRoom() {
+        return env.hasRoom(peer, Traffic.LIVE)
+                || (burstBytes < mostBurstBytes && env.nanos() - burstNanos < BURST_NANOS);
+    }
+
+    private void addToBurst(int bytes) {
+        if (env.backlog(peer, Traffic.LIVE) == 0 && env.hasRoom(peer, Traffic.LIVE)) {
+            long now = env.nanos();
+            mostBurstBytes = burstBytes * BURST_NANOS / Math.max(BURST_NANOS / MOST_GROWTH, now - burstNanos);
+            burstNanos = now;
+            burstBytes = 0;
+        }
+        burstBytes += bytes;
     }
 
     private void forget(ArrayDeque<Kept> messages, long heard) {
