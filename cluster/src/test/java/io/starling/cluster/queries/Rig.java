@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /** A real gateway, real hosts and real feeds, with a scripted ledger and sequencer. Nodes get views at their own pace. */
 final class Rig {
@@ -238,14 +239,18 @@ final class Rig {
         }
     }
 
-    private void replace(Box box, Box... pieces) {
+    void replace(Box box, Box... pieces) {
+        replace(box, this::anyHost, pieces);
+    }
+
+    void replace(Box box, Supplier<String> host, Box... pieces) {
         List<Long> from = serving().stream()
                 .filter(region -> Boxes.of(region.getBounds()).equals(box))
                 .map(Region::getId)
                 .toList();
         List<Long> to = new ArrayList<>();
         for (Box piece : pieces) {
-            to.add(build(piece, anyHost()));
+            to.add(build(piece, host.get()));
         }
         swaps.add(new Swap(from, to));
         publishView();

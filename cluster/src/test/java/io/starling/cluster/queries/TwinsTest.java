@@ -8,6 +8,8 @@ import static io.starling.cluster.queries.Callers.watchMany;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.bounds.Boxes;
+import io.starling.model.geo.Box;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -16,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A gateway moves parts between twins by itself. The view never changes in these tests. */
+/** A gateway moves parts between twins by itself.  */
 class TwinsTest {
     private final Callers callers = new Callers();
 
@@ -66,6 +68,19 @@ class TwinsTest {
         assertThat(subscriber.allFresh()).isTrue();
         assertThat(subscriber.mostBehindMicros).isLessThan(160_000);
         assertThat(subscriber.resets).isEqualTo(NAMES);
+    }
+
+    @Test
+    void aHostThatIsLostJustAsItsOnlyBoxIsDividedLosesItsPartsToo() {
+        Rig rig = new Rig(10, OBJECTS);
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        rig.world.node("h0").pause();
+        subscriber.watch("q", square(0, 0, 12), false, 0);
+        rig.world.runFor(millis(50));
+        Box box = rig.firstBox();
+        rig.replace(box, () -> "h1", Boxes.below(box, true, Town.STEP_E7), Boxes.from(box, true, Town.STEP_E7));
+        rig.world.runFor(millis(400));
+        assertThat(subscriber.allFresh()).isTrue();
     }
 
     @Test

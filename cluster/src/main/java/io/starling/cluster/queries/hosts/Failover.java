@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.env.Env;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
-import java.util.List;
 import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -126,8 +125,7 @@ final class Failover {
     private static @Nullable HostLink quickestTwin(HostLink link, RegionMap map, long nowNanos) {
         HostLink quickest = null;
         for (Route route : link.routes) {
-            Twins twins = map.twinsOf(route.box);
-            for (Route twin : twins == null ? List.<Route>of() : twins.routes()) {
+            for (Route twin : map.standIns(route.box)) {
                 if (!twin.link.equals(link)) {
                     // A twin's own twins are not asked in turn, or the doubt would keep itself alive.
                     if (link.isWanted(nowNanos)) {

@@ -62,6 +62,16 @@ public final class RegionMap {
         return byBox.get(box);
     }
 
+    /** The regions that could take a box's queries: its twins, or those of the boxes that were drawn in its place. */
+    List<Route> standIns(Box box) {
+        Twins twins = byBox.get(box);
+        return twins != null
+                ? twins.routes()
+                : tile(box::overlaps).stream()
+                        .flatMap(heir -> heir.routes().stream())
+                        .toList();
+    }
+
     public Collection<Twins> all() {
         return byBox.values();
     }
