@@ -74,6 +74,45 @@ class ResizeTest extends TwoGateways implements WatchListener {
         assertThat(gateways.get(0).queries() + gateways.get(1).queries()).isEqualTo(QUERIES);
     }
 
+    @Test
+    void aDeadGatewayIsLeftDuringTheElectionAndAllOthersShareItsQueries() {
+        watchAtFour();
+        gateways.get(1).mute = true; // A pause of the collector puts it on probation.
+        pass(80);
+        gateways.get(1).mute = false;
+        pass(200);
+
+        gateways.get(0).mute = true;
+        for (int heartbeats = 0; heartbeats < 2; heartbeats++) {
+            time.advance(75);
+            gateways.forEach(Gateway::publish);
+        }
+        assertThat(gateways).extracting(Gateway::queries).containsExactly(0, 500, 500, 500);
+    }
+
+    @Test
+    void theFirstGatewayThatIsBackAfterAnOutageDoesNotGetAllQueries() {
+        watchAtFour();
+        for (int millis = 0; millis < 3000; millis += 100) {
+            gateways.forEach(gateway -> gateway.scripted.subscribers.forEach(stream -> stream.fail("No majority")));
+            time.advance(100);
+        }
+        pass(1000);
+        assertThat(queries).noneMatch(StandingQuery::isStale);
+        assertThat(gateways).allSatisfy(gateway -> assertThat(gateway.queries()).isLessThan(QUERIES / 2));
+    }
+
+    private void watchAtFour() {
+        List.of(first, second, ScriptedGateway.inProcess(), ScriptedGateway.inProcess())
+                .forEach(each -> join(each, 0));
+        StarlingClient client = connect(options(first));
+        pass(500);
+        IntStream.range(0, QUERIES)
+                .forEach(number -> queries.add(
+                        client.watch("q" + number, Queries.nearest(0, 0, 1).build(), this)));
+        pass(4000);
+    }
+
     @Override
     public void onResult(StandingQuery query, Changes changes) {
         QueryResult result = query.result();
@@ -124,6 +163,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
     private final class Gateway {
         final ScriptedGateway scripted;
         boolean draining;
+        boolean mute;
         private final int lagRounds;
         private final Map<Subscriber, Stream> streams = new HashMap<>();
 
@@ -139,7 +179,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
         }
 
         void publish() {
-            for (Subscriber subscriber : scripted.subscribers) {
+            for (Subscriber subscriber : mute ? List.<Subscriber>of() : scripted.subscribers) {
                 streams.computeIfAbsent(subscriber, unused -> new Stream()).publish(subscriber, snapshot - lagRounds);
             }
         }

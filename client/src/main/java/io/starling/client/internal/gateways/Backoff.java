@@ -10,6 +10,9 @@ public final class Backoff {
     private static final long FIRST_NANOS = 20 * Loop.MILLI;
     private static final long LONGEST_NANOS = 500 * Loop.MILLI;
 
+    /** With its jitter. */
+    public static final long MOST_NANOS = LONGEST_NANOS + LONGEST_NANOS / 2;
+
     private record Wait(int failures, long untilNanos) {}
 
     private final Loop loop;

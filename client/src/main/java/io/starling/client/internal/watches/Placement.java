@@ -55,10 +55,18 @@ final class Placement {
         }
         // An equal share for each, so that an empty stream does not get all of a lost one's.
         boolean many = homeless.size() > MOST_WAITING;
-        for (int turn = 0; !homeless.isEmpty(); turn++) {
-            KeptQuery query = homeless.remove();
-            if (!query.shown.closed) {
-                (many ? targets.get(turn % targets.size()) : leastLoaded(targets)).register(query);
+        // Streams that ended together come back one after another, and the first must leave the others their share.
+        int share = many && streams.stream().allMatch(stream -> stream.isNew(now))
+                ? MOST_WAITING + openQueries / Math.max(1, wanted.size())
+                : Integer.MAX_VALUE;
+        for (int turn = 0; !homeless.isEmpty() && !targets.isEmpty(); turn++) {
+            WatchStream target = many ? targets.get(turn % targets.size()) : leastLoaded(targets);
+            if (target.queries.size() >= share) {
+                targets.remove(target);
+            } else if (homeless.element().shown.closed) {
+                homeless.remove();
+            } else {
+                target.register(homeless.remove());
             }
         }
     }
@@ -124,7 +132,11 @@ final class Placement {
                 best.add(stream);
             }
         }
-        return new ArrayList<>(standings.probation.trusted(best, stream -> stream.gateway));
+        List<WatchStream> trusted = standings.probation.trusted(List.copyOf(best), stream -> stream.gateway);
+        // A lost stream's queries are too many to spare a gateway that was late, and yet good enough to keep its own.
+        best.removeIf(
+                stream -> !trusted.contains(stream) && (homeless.size() <= MOST_WAITING || stream.queries.isEmpty()));
+        return best;
     }
 
     private void move(WatchStream from, List<WatchStream> targets, int most) {

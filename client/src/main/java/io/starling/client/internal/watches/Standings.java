@@ -18,6 +18,9 @@ final class Standings {
     /** A stream that still moves may be catching up after a pause, so it may lag by more. */
     private static final long SLOW_NANOS = 180 * Loop.MILLI;
 
+    /** A gateway speaks every 100 ms at least, even while the cuts pause. So leaving it need not wait for an election. */
+    private static final long MUTE_NANOS = 130 * Loop.MILLI;
+
     /** The share of the queries that may flee at once, and that is earned back in a tick. */
     private static final double MOST_FLEEING = 0.4;
 
@@ -69,7 +72,9 @@ final class Standings {
             if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
                 probation.impose(stream.gateway);
             }
-            boolean leftBehind = !stream.queries.isEmpty() && !isCatchingUp(stream, now) && isLeftBehind(stream, now);
+            boolean leftBehind = !stream.queries.isEmpty()
+                    && !isCatchingUp(stream, now)
+                    && (isLeftBehind(stream, now) || isMute(stream, now));
             if (leftBehind && stream.isDelivering()) {
                 // It lags behind a large result, which would take as long anywhere else.
                 List<KeptQuery> light = stream.lightQueries();
@@ -118,6 +123,12 @@ final class Standings {
                                 && other.isFresh(now)
                                 && lagNanos(other) < Front.LATE_NANOS
                                 && lagNanos >= other.pings.roundTripNanos() * 3 / 4);
+    }
+
+    private boolean isMute(WatchStream stream, long now) {
+        return loop.awakeNanosSince(stream.heardNanos()) >= MUTE_NANOS
+                && median(other -> other.isFresh(now) ? other.heardNanos() : Pings.NEVER) - stream.heardNanos()
+                        >= Front.LATE_NANOS;
     }
 
     private boolean hasFallenSilent(WatchStream stream, long now) {

@@ -7,6 +7,7 @@ import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.WatchOp;
 import io.starling.client.StandingQuery;
 import io.starling.client.StreamProgress;
+import io.starling.client.internal.gateways.Backoff;
 import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Link;
@@ -74,6 +75,7 @@ final class WatchStream extends Link {
 
     private final BitSet toldStale = new BitSet();
 
+    private long firstHeardNanos = Long.MAX_VALUE;
     private int feeding;
     private int unreportedResults;
     private boolean reportedStale = true;
@@ -88,6 +90,11 @@ final class WatchStream extends Link {
 
     boolean speaks(long now) {
         return wasHeard() && now - heardNanos() < QUIET_NANOS;
+    }
+
+    /** Whether it has spoken for less time than the client may wait between two attempts to reach a gateway. */
+    boolean isNew(long now) {
+        return now - Backoff.MOST_NANOS < firstHeardNanos;
     }
 
     /** Whether this gateway could keep a query fresh, to judge by its own pongs. */
@@ -205,6 +212,7 @@ final class WatchStream extends Link {
 
     @Override
     protected void onMessage(byte[] message, int length) throws IOException {
+        firstHeardNanos = Math.min(firstHeardNanos, heardNanos());
         frame.open(message, length);
         synchronized (watcher.resultLock) {
             frame.receipts.forEach(this::onReceipt);
