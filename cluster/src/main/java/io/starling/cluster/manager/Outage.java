@@ -19,9 +19,16 @@ final class Outage {
     private final Configuration configuration;
     private final Roll roll;
 
+    /**
+     * A new cluster's empty regions take a moment, so it is ready only with them. Any later hole in the map holds up no
+     * write, and only the queries that touch it.
+     */
+    private boolean isFirstMap;
+
     Outage(Configuration configuration, Roll roll) {
         this.configuration = configuration;
         this.roll = roll;
+        isFirstMap = configuration.regions().isEmpty();
     }
 
     void review(Reconfiguration.Builder change, Round regions) {
@@ -30,6 +37,7 @@ final class Outage {
                 .boxed()
                 .toList();
         boolean out = !configuration.outage().isEmpty();
+        isFirstMap &= regions.holes();
         String outage = "";
         var differing = new DifferingCopies(configuration, roll);
         differing.plan(change);
@@ -50,7 +58,7 @@ final class Outage {
                                                     .shards()
                                                     .get(unserved.get(0))
                                                     .getReplicasList()));
-        } else if (regions.holes() && (out || servesNothing())) {
+        } else if (regions.holes() && (hasNoHosts() || (out && isFirstMap))) {
             outage = "The regions are loading.";
         }
         if (!outage.equals(configuration.outage())) {
@@ -87,10 +95,7 @@ final class Outage {
                                 .isPresent());
     }
 
-    private boolean servesNothing() {
-        return configuration.members().stream().allMatch(node -> node.getHosts() == 0)
-                || configuration.regions().stream()
-                        .noneMatch(record ->
-                                configuration.isMember(record.getRegion().getOwner()));
+    private boolean hasNoHosts() {
+        return configuration.members().stream().allMatch(node -> node.getHosts() == 0);
     }
 }
