@@ -9,7 +9,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in the Raft group. It runs on the sequencer's actor, and calls its {@link Machine} there. */
-public interface Consensus {
+public interface Consensus extends Lead {
     void onMessage(String fromNode, ConsensusMessage message);
 
     /** Hears of a node whose data belongs to another cluster. Its group is never joined. */
@@ -21,30 +21,9 @@ public interface Consensus {
     /** All that this node's log holds, committed or not. */
     StoredLog stored();
 
-    /** Appends an entry if this node leads. The entry may be lost: only {@link Machine#apply} tells that it was not. */
-    void propose(ByteString entry);
-
     /** The node that seems to lead, which is a hint and no proof. A voter names a new leader at its first message. */
     @Nullable
     String leader();
-
-    /** The nodes that vote, as far as this node knows. */
-    List<String> voters();
-
-    /** On the leader: the voters that are not up to date, and the nodes that are about to get or lose a vote. */
-    List<String> laggingVoters();
-
-    /**
-     * On the leader, moves the voters towards these nodes, one safe step at a time. It may be called often. A leader
-     * that is not among them hands over first.
-     */
-    void steerTo(List<String> wanted);
-
-    /** On the leader, passes the lead to this voter. Nothing happens unless that voter is up to date. */
-    void handOver(String toNode);
-
-    /** On the leader, tells a new member how far the log has come. It remembers that, which dates its folder. */
-    void introduceTo(String node);
 
     /** Prepares for the end of the process. It never calls back if most voters are out of reach. */
     void leave(Runnable done);

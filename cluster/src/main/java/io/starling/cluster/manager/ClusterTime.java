@@ -63,10 +63,23 @@ final class ClusterTime {
             // Of two middle clocks the earlier is taken, since only a clock that is ahead can expire anything.
             advice.setWallOffsetMicros(walls[(walls.length - 1) / 2]);
         }
-        if (!started && advice.hasMajorityNanos()) {
+        if (!started && (advice.hasMajorityNanos() || haveKeptTime(voters))) {
             start(advice, walls, voters.size(), nowNanos);
             started = advice.hasStartOffsetMicros();
         }
+    }
+
+    /** Whether the cutter has been told the time, which is all that its first cuts wait for. */
+    boolean hasStarted() {
+        return started;
+    }
+
+    private boolean haveKeptTime(List<String> voters) {
+        long keepers = voters.stream()
+                .flatMap(voter -> roll.of(voter).stream())
+                .filter(voter -> voter.hasAnswered() && voter.beat().getTime() != 0)
+                .count();
+        return keepers > Math.max(1, voters.size() / 2);
     }
 
     private void start(Advice.Builder advice, long[] walls, int voters, long nowNanos) {
@@ -81,7 +94,8 @@ final class ClusterTime {
         }
         // Two that disagree are not enough: a start from a clock that is behind would make the next restart jump ahead.
         boolean undecided = walls.length == 2 && voters > 2 && walls[1] - walls[0] > AGREEING_MICROS;
-        if (advice.hasWallOffsetMicros()
+        if (advice.hasMajorityNanos()
+                && advice.hasWallOffsetMicros()
                 && !undecided
                 && (walls.length == voters || nowNanos - startNanos > WAIT_NANOS)) {
             advice.setStartOffsetMicros(advice.getWallOffsetMicros());

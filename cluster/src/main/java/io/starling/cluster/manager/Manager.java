@@ -25,7 +25,9 @@ public final class Manager implements Actor {
 
     @Override
     public void onMessage(Address from, Envelope message) {
-        if (message.hasLeader()) {
+        if (message.getLeader().hasRehearse()) {
+            Rehearsal.run(env, settings, message.getLeader().getRehearse());
+        } else if (message.hasLeader()) {
             onSequencer(message.getLeader());
         } else if (message.hasKeepAlive()) {
             KeepAlives.send(env, from);

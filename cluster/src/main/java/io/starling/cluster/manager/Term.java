@@ -67,6 +67,10 @@ final class Term {
     private OptionalLong majorityNanos = OptionalLong.empty();
     private boolean changing;
     private boolean hurried;
+
+    /** It takes long to poll a large cluster, so that waits for the first cut, or for the first tick. */
+    private boolean pollsAll;
+
     private @Nullable ByteString status;
     private long statusDueNanos;
     private long lostDueNanos;
@@ -101,8 +105,8 @@ final class Term {
         time = new ClusterTime(roll, news, now);
         views = new Views(configuration);
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
-        // The cuts wait for the first answers, and for nothing else.
-        poll();
+        // The cuts wait for the voters' answers, and for nothing else.
+        news.getVotersList().forEach(voter -> poll(voter, false));
         planner = new Planner(
                 configuration, roll, views, settings.name(), env.incarnation(), env.level(), env.random(), now);
         env.schedule(TICK_NANOS, this::tick);
@@ -239,13 +243,16 @@ final class Term {
     private void tick() {
         if (!stopped) {
             env.schedule(TICK_NANOS, this::tick);
+            pollsAll = true;
             work();
         }
     }
 
     private void work() {
         hurried = false;
-        poll();
+        if (pollsAll) {
+            poll();
+        }
         long now = env.nanos();
         majorityNanos =
                 soleVoter.obstacle().isPresent() ? OptionalLong.empty() : roll.majorityNanos(recentSize(now), now);
@@ -254,6 +261,10 @@ final class Term {
                 .setGrowthLimit(planner.fullness.growthLimit());
         majorityNanos.ifPresent(advice::setMajorityNanos);
         time.advise(advice, news.getVotersList(), now);
+        if (!pollsAll && time.hasStarted()) {
+            pollsAll = true;
+            env.execute(this::poll);
+        }
         advice.setHostLagMicros(planner.pace.hostLagMicros());
         tell(advice);
         if (majorityNanos.isPresent() && news.hasTimeOffsetMicros() && !changing) {
@@ -290,26 +301,28 @@ final class Term {
             lostDueNanos = env.nanos() + LOST_POLL_NANOS;
             configuration.losses().forEach(loss -> due.add(Configuration.name(loss.getNode())));
         }
-        for (String node : due) {
-            var poll = Poll.newBuilder()
-                    .setCluster(configuration.cluster())
-                    .setOnlyForMembers(due.size() > known.size() && !known.contains(node))
-                    .setLevel(env.level().current())
-                    .setTerm(id)
-                    .setSentNanos(env.nanos())
-                    .setStep(news.getStep())
-                    .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
-                    .addAllVoters(news.getVotersList());
-            roll.of(node)
-                    .ifPresent(contact -> views.newerThan(node, contact.beat().getView())
-                            .ifPresent(view -> poll.setView(view)
-                                    .setIncarnation(contact.node().getPeer().getIncarnation())));
-            NodeRecord member = configuration.member(node);
-            if (member != null && Configuration.isGateway(member)) {
-                addAges(poll);
-            }
-            send(node, MemberMessage.newBuilder().setPoll(poll));
+        due.forEach(node -> poll(node, due.size() > known.size() && !known.contains(node)));
+    }
+
+    private void poll(String node, boolean onlyForMembers) {
+        var poll = Poll.newBuilder()
+                .setCluster(configuration.cluster())
+                .setOnlyForMembers(onlyForMembers)
+                .setLevel(env.level().current())
+                .setTerm(id)
+                .setSentNanos(env.nanos())
+                .setStep(news.getStep())
+                .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
+                .addAllVoters(news.getVotersList());
+        roll.of(node)
+                .ifPresent(contact -> views.newerThan(node, contact.beat().getView())
+                        .ifPresent(view -> poll.setView(view)
+                                .setIncarnation(contact.node().getPeer().getIncarnation())));
+        NodeRecord member = configuration.member(node);
+        if (member != null && Configuration.isGateway(member)) {
+            addAges(poll);
         }
+        send(node, MemberMessage.newBuilder().setPoll(poll));
     }
 
     private void addAges(Poll.Builder poll) {

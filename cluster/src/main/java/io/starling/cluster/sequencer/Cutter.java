@@ -2,7 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.consensus.Lead;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
@@ -50,7 +50,7 @@ final class Cutter {
 
     private final Env env;
     private final ClusterState state;
-    private final Consensus consensus;
+    private final Lead consensus;
     private final CutMeters meters;
     private final SnapshotClock clock;
     private final DowntimeJudge downtime;
@@ -61,6 +61,7 @@ final class Cutter {
     private final ManagerLink manager;
     private final Timetable timetable;
     private final Timer timer;
+    private final long electedNanos;
 
     private @Nullable Proposal proposal;
     /** Of the cut before the one that is being applied. Read barriers rest on it. */
@@ -73,21 +74,22 @@ final class Cutter {
 
     private record Proposal(long nonce, long previous, long majorityAgeNanos, Map<String, Long> asked) {}
 
-    Cutter(Env env, ClusterState state, Consensus consensus, Pulses pulses, CutMeters meters) {
+    Cutter(Env env, ClusterState state, Lead consensus, Pulses pulses, CutMeters meters, String lostLeader) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
         this.meters = meters;
         clock = new SnapshotClock(state);
         disks = new LedgerDisks(state);
-        logs = new GatewayLogs(state, disks, env.random(), env.nanos());
+        logs = new GatewayLogs(state, disks, env.random(), lostLeader, env.nanos());
         downtime = new DowntimeJudge(state, logs);
         watermarks = new Watermarks(state);
         timetable = new Timetable(env.nanos());
         audit = new Audit(env, state, this::growthLimit, () -> timetable.wantBy(env.nanos()));
         manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, audit);
         timer = new Timer(env, this::advance);
-        publishedNanos = env.nanos();
+        electedNanos = env.nanos();
+        publishedNanos = electedNanos;
         previousSnapshot = state.snapshot();
     }
 
@@ -156,8 +158,7 @@ final class Cutter {
         long dueNanos = proposal != null ? proposedNanos + RETRY_NANOS : nextDueNanos(now);
         if (dueNanos - now > 0) {
             timer.setAt(dueNanos);
-        } else if (advice.hasMajorityNanos()
-                && now - advice.getMajorityNanos() < Lease.TERM_NANOS
+        } else if (now - (advice.hasMajorityNanos() ? advice.getMajorityNanos() : electedNanos) < Lease.TERM_NANOS
                 && clock.offsetMicros().isPresent()) {
             propose(advice, now);
         }
@@ -211,7 +212,10 @@ final class Cutter {
                 .setCommit(commit);
         manager.change().ifPresent(entry::setReconfiguration);
         watermarks.plan(entry, nowNanos);
-        proposal = new Proposal(entry.getNonce(), state.snapshot(), nowNanos - advice.getMajorityNanos(), asked);
+        // Until most members have answered a new leader, its cuts renew no lease, and gateways use what is left of
+        // theirs.
+        long majorityAgeNanos = advice.hasMajorityNanos() ? nowNanos - advice.getMajorityNanos() : 2 * Lease.TERM_NANOS;
+        proposal = new Proposal(entry.getNonce(), state.snapshot(), majorityAgeNanos, asked);
         proposedNanos = nowNanos;
         timer.setAt(nowNanos + RETRY_NANOS);
         consensus.propose(entry.build().toByteString());

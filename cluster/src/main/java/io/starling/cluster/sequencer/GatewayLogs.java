@@ -34,7 +34,11 @@ final class GatewayLogs {
     private final RandomGenerator random;
     private final Map<String, Gateway> gateways = new HashMap<>();
 
-    GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random, long nowNanos) {
+    private final String lostLeader;
+    private OptionalLong firstCutNanos = OptionalLong.empty();
+
+    GatewayLogs(ClusterState state, LedgerDisks disks, RandomGenerator random, String lostLeader, long nowNanos) {
+        this.lostLeader = lostLeader;
         this.state = state;
         this.disks = disks;
         this.random = random;
@@ -241,6 +245,16 @@ final class GatewayLogs {
         }
         Progress.compare(hearing, snapshot, roundNanos, nowNanos);
         Progress.compare(storing, snapshot, roundNanos, nowNanos);
+        // An election has made all late, and gives them a rush of work. Only its cause is blamed for that.
+        firstCutNanos = OptionalLong.of(firstCutNanos.orElse(nowNanos));
+        if (nowNanos - firstCutNanos.getAsLong() < Progress.PATIENCE_NANOS) {
+            gateways.forEach((node, gateway) -> {
+                if (!node.equals(lostLeader)) {
+                    gateway.hearing.excuse(nowNanos);
+                    gateway.storing.excuse(nowNanos);
+                }
+            });
+        }
     }
 
     /** It is 0 unless the log is open. */

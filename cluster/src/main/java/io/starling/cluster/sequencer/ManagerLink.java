@@ -2,7 +2,7 @@ package io.starling.cluster.sequencer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.starling.cluster.consensus.Consensus;
+import io.starling.cluster.consensus.Lead;
 import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -24,7 +24,7 @@ final class ManagerLink {
 
     private final Env env;
     private final ClusterState state;
-    private final Consensus consensus;
+    private final Lead consensus;
     private final Pulses pulses;
     private final SnapshotClock clock;
     private final GatewayLogs logs;
@@ -41,7 +41,7 @@ final class ManagerLink {
     ManagerLink(
             Env env,
             ClusterState state,
-            Consensus consensus,
+            Lead consensus,
             Pulses pulses,
             SnapshotClock clock,
             GatewayLogs logs,

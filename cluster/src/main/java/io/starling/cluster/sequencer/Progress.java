@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class Progress {
     /** With the time between cuts and the way to a subscriber, this must leave room within 500 ms. */
-    private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(280);
+    static final long PATIENCE_NANOS = MILLISECONDS.toNanos(280);
 
     /** After all were late, they do not catch up at quite the same moment. */
     private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(50);

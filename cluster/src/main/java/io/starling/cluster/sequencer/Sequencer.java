@@ -13,7 +13,9 @@ import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.LogRemains;
+import io.starling.cluster.wire.Rehearse;
 import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
@@ -33,6 +35,8 @@ public final class Sequencer implements Actor {
 
     private ClusterState state = new ClusterState();
     private @Nullable Cutter cutter;
+    private boolean rehearsed;
+    private String lastLeader = "";
 
     public Sequencer(Env env, NodeSettings settings) {
         this.env = env;
@@ -83,6 +87,10 @@ public final class Sequencer implements Actor {
     public void onIdle() {
         if (cutter != null) {
             cutter.advance();
+        } else {
+            String leader = consensus.leader();
+            lastLeader = leader == null || leader.equals(env.self().node()) ? lastLeader : leader;
+            rehearseIfDue();
         }
     }
 
@@ -116,7 +124,23 @@ public final class Sequencer implements Actor {
         return bytes.isEmpty() ? new ClusterState() : ClusterState.of(parse(StateImage.parser(), bytes));
     }
 
-    private static <T> T parse(Parser<T> parser, ByteString bytes) {
+    /** A sole voter always leads, and nobody takes over from one of two. */
+    private void rehearseIfDue() {
+        if (!rehearsed
+                && state.commit().getWritersCount() > 0
+                && consensus.voters().size() > 2
+                && consensus.voters().contains(env.self().node())) {
+            rehearsed = true;
+            var script = Rehearse.newBuilder().setState(state.image()).addAllVoters(consensus.voters());
+            env.send(
+                    new Address(env.self().node(), Address.MANAGER),
+                    Envelope.newBuilder()
+                            .setLeader(LeaderMessage.newBuilder().setRehearse(script))
+                            .build());
+        }
+    }
+
+    static <T> T parse(Parser<T> parser, ByteString bytes) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
@@ -160,8 +184,9 @@ public final class Sequencer implements Actor {
                 cutter = null;
             }
             if (leading) {
+                rehearsed = true;
                 LOG.info("Leading the sequencer from step {}", state.number());
-                cutter = new Cutter(env, state, consensus, pulses, meters);
+                cutter = new Cutter(env, state, consensus, pulses, meters, lastLeader);
             }
         }
     }

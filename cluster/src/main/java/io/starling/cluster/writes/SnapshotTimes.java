@@ -32,9 +32,12 @@ final class SnapshotTimes {
         add(heard, new Moment(notice.getSnapshot(), nowNanos));
         if (notice.hasAskedNanos() && (cut.getFloor() == 0 || notice.getAskedNanos() - cut.getAskedNanos() > 0)) {
             add(asked, new Moment(notice.getSnapshot(), notice.getAskedNanos()));
+            long earlierAgeNanos = cut.getFloor() == 0
+                    ? Long.MAX_VALUE
+                    : cut.getMajorityAgeNanos() + (notice.getAskedNanos() - cut.getAskedNanos());
             cut.setFloor(notice.getPrevious())
                     .setAskedNanos(notice.getAskedNanos())
-                    .setMajorityAgeNanos(notice.getMajorityAgeNanos());
+                    .setMajorityAgeNanos(Math.min(earlierAgeNanos, notice.getMajorityAgeNanos()));
         }
         while (!asked.isEmpty() && asked.getFirst().snapshot <= notice.getSettled()) {
             cut.setCoveredNanos(asked.removeFirst().nanos);
