@@ -95,8 +95,11 @@ public final class Border implements Spawner {
                     actor.onMessage(from, message);
                 }
             } else if (message.getCluster() == own) {
-                level.raiseTo(message.getLevel());
-                actor.onMessage(from, message);
+                // Nothing of an unknown level is read. The agent's next message then stops the node.
+                if (message.getLevel() <= level.newest() || message.hasMember()) {
+                    level.raiseTo(message.getLevel());
+                    actor.onMessage(from, message);
+                }
             } else {
                 actor.onForeign(from, message);
             }

@@ -83,7 +83,7 @@ final class BatchIntake {
         }
         for (WriteBatch part : message.getBatchesList()) {
             if (!DiskFormat.isKnown(part.getFormat())) {
-                turnAway(part);
+                turnAway(DiskFormat.mismatch(part));
                 continue;
             }
             boolean decided =
@@ -143,11 +143,11 @@ final class BatchIntake {
         return Math.min(MOST_WAITING_BYTES, mostBytes / 2);
     }
 
-    /** The node neither stores it nor vouches for it. If others commit it, this node's copies stop before its step. */
-    private void turnAway(WriteBatch unknown) {
+    /** The node neither stores nor vouches for a batch or step that it does not know. If others commit it, this node's copies stop before it. */
+    void turnAway(String mismatch) {
         if (!hasTurnedAway) {
             hasTurnedAway = true;
-            LoggerFactory.getLogger(BatchIntake.class).error("{}", DiskFormat.mismatch(unknown));
+            LoggerFactory.getLogger(BatchIntake.class).error("{}", mismatch);
         }
     }
 

@@ -119,7 +119,9 @@ final class LedgerRecovery {
     }
 
     private void replay(LogFact fact) {
-        if (fact.hasStep()) {
+        if (!DiskFormat.isKnown(fact.getStep().getLevel())) {
+            throw new IllegalStateException(DiskFormat.mismatch(fact.getStep()));
+        } else if (fact.hasStep()) {
             backlog.add(fact.getStep());
         }
         if (!DiskFormat.isKnown(fact.getBatch().getFormat())) {

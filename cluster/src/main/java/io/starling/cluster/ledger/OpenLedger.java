@@ -6,6 +6,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.catalog.Catalog;
+import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.table.Table;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CopyReport;
@@ -178,7 +179,9 @@ final class OpenLedger {
         }
         long before = backlog.head().getNumber();
         for (Step step : message.getSteps().getStepsList()) {
-            if (backlog.add(step)) {
+            if (!DiskFormat.isKnown(step.getLevel())) {
+                intake.turnAway(DiskFormat.mismatch(step));
+            } else if (backlog.add(step)) {
                 log.add(LogFact.newBuilder().setStep(step));
                 stepper.onNews();
             }

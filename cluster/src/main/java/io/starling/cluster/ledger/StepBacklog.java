@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
@@ -85,11 +84,6 @@ final class StepBacklog {
 
     /** Returns whether the step is news. */
     boolean add(Step step) {
-        Invariant.check(
-                DiskFormat.isKnown(step.getLevel()),
-                "Step %d is of level %d, which this release does not know. Run the release that made it.",
-                step.getNumber(),
-                step.getLevel());
         Step known = step.getNumber() <= base.getNumber() ? step : step(step.getNumber());
         if (known != null) {
             Invariant.check(

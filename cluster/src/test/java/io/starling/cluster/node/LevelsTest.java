@@ -109,7 +109,9 @@ class LevelsTest {
     void aCopyStopsAtAStepOfALevelThatItDoesNotKnow() {
         nodes.world.network().tap((from, to, message) -> message);
         SEEDS.forEach(node -> run(node, NEW));
-        assertThatThrownBy(this::awaitSettled).hasStackTraceContaining("is of level " + NEW);
+        nodes.world.runFor(millis(5_000));
+        assertThat(nodes.status("a").orElseThrow().getShardsList())
+                .allMatch(shard -> shard.getReplicasCount() == 3 && shard.getCopies() == 0);
     }
 
     private void assertRefuses(int release, int level) {

@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.rows;
 
 import io.starling.cluster.env.Level;
+import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
 
 /** The number that each file and each batch of rows carries, which is a {@link Level}. {@link RowRule} lists what it decides. */
@@ -13,6 +14,11 @@ public final class DiskFormat {
     /** A copy that guessed what the rows of any other format mean would silently differ from its peers. */
     public static boolean isKnown(int format) {
         return format >= 0 && format <= Level.ofThisRelease();
+    }
+
+    public static String mismatch(Step step) {
+        return "Step %d is of level %d, but this release knows up to level %d. Run the release that made it."
+                .formatted(step.getNumber(), step.getLevel(), Level.ofThisRelease());
     }
 
     /** Says in words that this batch is not of a known format. */
