@@ -1,8 +1,6 @@
 """The bench, as it runs against a test bed."""
-import collections
 import os
 import pathlib
-import re
 import subprocess
 import threading
 
@@ -10,15 +8,10 @@ import common
 from testbed import Cluster
 
 
-# It is numbered from the start of the warm-up.
-Second = collections.namedtuple("Second", "number applied failed stale")
-
-
 class Load:
     def __init__(self, cluster: Cluster, seconds: float, options: list[str]):
         self.log: pathlib.Path = cluster.folder / "bench.log"
         self.measuring, self.measured = threading.Event(), threading.Event()
-        self.seconds: list[Second] = []
         self.bench = subprocess.Popen(
             [os.environ["BENCH"], "bench", "--server", ",".join(node.api for node in cluster.gateways()), "--json",
              "--trace", "--seconds", str(round(seconds)), *options],
@@ -35,8 +28,6 @@ class Load:
                     self.measuring.set()
                 elif line.startswith("Measured"):
                     self.measured.set()
-                elif found := re.search(r"(\d+) s +(\d+) applied +(\d+) not.* ([\d.]+) city", line):
-                    self.seconds.append(Second(*map(float, found.groups())))
         self.measuring.set()
         self.measured.set()
 

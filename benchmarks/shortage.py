@@ -11,13 +11,15 @@ import harms
 import testbed
 from caps import Resource
 from harms import Fault
-from load import Load, Second
+from load import Load
 from testbed import Cluster
 
 NEED_SECONDS = 6
 CALM_SECONDS = 6
 COUNTED = ["ledger_images_total", "ledger_pulled_batches_total", "replans_total", "host_failovers_total",
            "region_session_resets_total", "transport_dropped_messages_total"]
+
+Tenth = collections.namedtuple("Tenth", "end unapplied stale")
 
 
 @dataclasses.dataclass
@@ -88,17 +90,12 @@ class Shortage:
             return False
         table = common.Table("Fault", "Depth", "Length s", "Applied meanwhile %", "Applied after %", "Fresh after s",
                              "City-seconds", "Whole after s", "New leaders")
-        origin = figures["window"][0] / 1000 - known.warmup + 1  # The end of second 0
-
-        def within(began: float, ended: float) -> list[Second]:
-            return [second for second in load.seconds if began + 1 <= origin + second.number <= ended]
-
         for span in spans:
-            trouble = [origin + second.number for second in within(span.began, span.over) if not is_fresh(second)]
-            fresh = max([span.ended, *trouble])
-            table.add(*span.case, percent(within(span.began, span.ended)), percent(within(span.ended, span.over)),
+            meanwhile, after = tenths(figures, span.began, span.ended), tenths(figures, span.ended, span.over)
+            fresh = max([span.ended, *(tenth.end for tenth in after if tenth.unapplied or tenth.stale)])
+            table.add(*span.case, percent(meanwhile), percent(after),
                       fresh - span.ended if fresh < span.over - 1 else None,
-                      sum(second.stale for second in within(span.began - 1, span.over)), span.whole_after,
+                      sum(tenth.stale for tenth in meanwhile + after) / 10, span.whole_after,
                       len(span.leaders - leaders))
             leaders = span.leaders
         print(table, f"{figures['wrong']} of {figures['checked']} answers were wrong.", sep="\n")
@@ -111,10 +108,14 @@ def sent(counts: collections.Counter[str]) -> list[str]:
     return [f"{labels[2]} {labels[1]} {count / 1e6:.0f}" for labels, count in found if labels and count >= 1e6]
 
 
-def is_fresh(second: Second) -> bool:
-    return second.failed == 0 and second.stale <= 0.0001
+def tenths(figures: dict, began: float, ended: float) -> list[Tenth]:
+    """Those that end between these times."""
+    shares = zip(figures["unappliedPerMilleByTenth"], figures["stalePerMilleByTenth"])
+    whole = (Tenth(figures["window"][0] / 1000 + number / 10, unapplied / 1000, stale / 1000)
+             for number, (unapplied, stale) in enumerate(shares, 1))
+    return [tenth for tenth in whole if began < tenth.end <= ended]
 
 
-def percent(seconds: list[Second]) -> float | str:
-    due = sum(second.applied + second.failed for second in seconds)
-    return 100 * sum(second.applied for second in seconds) / due if due else ""
+def percent(some: list[Tenth]) -> float | str:
+    """Of the writes that were due then, those that ever applied."""
+    return 100 - 100 * sum(tenth.unapplied for tenth in some) / len(some) if some else ""

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LateTags {
     private static final long AGE_MILLIS = TimeUnit.DAYS.toMillis(1);
+    private static final double RETRY_SECONDS = 0.1;
 
     private final Stage stage;
     private final StarlingClient client;
@@ -49,8 +50,17 @@ final class LateTags {
                 .setTtlSeconds(1);
     }
 
-    /** A write that applies after this has given up on it is older than all that follow, and so changes nothing. */
+    /** No later write makes up for a tag or a mark, so results would be stale for 10 s if it gave one up. */
     private Outcome send(Write write) {
+        Outcome outcome = attempt(write);
+        while ((outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)
+                && stage.clock().await(stage.clock().now() + RETRY_SECONDS)) {
+            outcome = attempt(write);
+        }
+        return outcome;
+    }
+
+    private Outcome attempt(Write write) {
         return client.write(write)
                 .thenApply(WriteResult::outcome)
                 .completeOnTimeout(Outcome.UNKNOWN, 1, TimeUnit.SECONDS)

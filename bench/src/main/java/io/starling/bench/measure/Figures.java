@@ -123,7 +123,9 @@ public final class Figures {
         put(json, "waitsMetFromMs", millisAfter(from, waits.metFrom(from, Limit.ALL)));
         put(json, "freshFromMs", millisAfter(from, waits.metFrom(from, Limit.OF_FRESHNESS)));
         ArrayNode stale = json.putArray("stalePerMilleByTenth");
-        waits.staleShares().forEach(share -> stale.add((int) Math.ceil(1000 * share)));
+        waits.lateShares(Limit.STALE_SHARE).forEach(share -> stale.add((int) Math.ceil(1000 * share)));
+        ArrayNode unapplied = json.putArray("unappliedPerMilleByTenth");
+        waits.lateShares(Limit.APPLIED).forEach(share -> unapplied.add((int) Math.ceil(1000 * share)));
         ArrayNode trouble = json.putArray("troubleMs");
         for (Stretch stretch : waits.trouble()) {
             trouble.addArray()

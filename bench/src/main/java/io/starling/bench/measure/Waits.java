@@ -88,11 +88,10 @@ final class Waits {
         return stretches;
     }
 
-    /** The stale share of each tenth. */
-    DoubleStream staleShares() {
+    /** The share that missed the limit, in each tenth. */
+    DoubleStream lateShares(Limit limit) {
         return IntStream.range(0, tenths.length)
-                .mapToDouble(i -> (double) sum(late, Limit.STALE_SHARE, i, i + 1)
-                        / Math.max(1, sum(due, Limit.STALE_SHARE, i, i + 1)));
+                .mapToDouble(i -> (double) sum(late, limit, i, i + 1) / Math.max(1, sum(due, limit, i, i + 1)));
     }
 
     long mostWritesInATenth() {
