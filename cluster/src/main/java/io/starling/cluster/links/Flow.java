@@ -7,13 +7,14 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What one actor sends to one other with one precedence. The actor's thread adds to it, and the link's takes away. */
 public final class Flow {
-    static final int ROOM_BYTES = 64 << 10;
+    private static final int MOST_ROOM_BYTES = 64 << 10;
 
     private final Flows owner;
     private final Address to;
     private final Traffic precedence;
     private final AtomicLong waitingBytes;
     private final AtomicBoolean wantsRoom = new AtomicBoolean();
+    private volatile long roomBytes = MOST_ROOM_BYTES;
 
     /** @param freeBytes so many may wait before they count as a backlog */
     Flow(Flows owner, Address to, Traffic precedence, long freeBytes) {
@@ -39,9 +40,14 @@ public final class Flow {
         waitingBytes.addAndGet(bytes);
     }
 
+    /** What waits here cannot be merged any more, so on a narrow link little may. */
+    void onWindow(long bytes) {
+        roomBytes = Math.min(MOST_ROOM_BYTES, bytes);
+    }
+
     /** So many bytes have left, or were given up. */
     public void onGone(long bytes) {
-        if (waitingBytes.addAndGet(-bytes) < ROOM_BYTES && wantsRoom.compareAndSet(true, false)) {
+        if (waitingBytes.addAndGet(-bytes) < roomBytes && wantsRoom.compareAndSet(true, false)) {
             owner.onRoom(to);
         }
     }
@@ -55,10 +61,10 @@ public final class Flow {
     }
 
     public boolean hasRoom() {
-        if (backlog() < ROOM_BYTES) {
+        if (backlog() < roomBytes) {
             return true;
         }
         wantsRoom.set(true);
-        return backlog() < ROOM_BYTES; // It may have drained before the wish was seen.
+        return backlog() < roomBytes; // It may have drained before the wish was seen.
     }
 }

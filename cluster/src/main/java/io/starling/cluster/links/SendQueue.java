@@ -22,6 +22,9 @@ public final class SendQueue<M> {
 
     private static final int LEAST_PIECE_BYTES = 4 << 10;
     private static final int RECEIPTS_PER_WINDOW = 4;
+
+    /** Live messages may have so many more in flight while the link shows no queue. On a narrow one they would be a long queue. */
+    private static final int TRUSTED_BYTES = 56 << 10;
     /** Longer than a round's burst takes on a link that keeps up. */
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
@@ -49,10 +52,11 @@ public final class SendQueue<M> {
     private final String peer;
     private final Map<Flow, Line> lines = new LinkedHashMap<>();
     private final ArrayDeque<Line> urgent = new ArrayDeque<>(1);
-    private final Level live = new Level(new Window(32 << 10, TimeUnit.MILLISECONDS.toNanos(25)));
+    private final Level live = new Level(new Window(2 * LEAST_PIECE_BYTES, TimeUnit.MILLISECONDS.toNanos(25)));
     private final Level repair = new Level(new Window(12 << 10, TimeUnit.MILLISECONDS.toNanos(6)));
     private final RoundTrip roundTrip = new RoundTrip();
     private final ArrayDeque<Ask> asks = new ArrayDeque<>(1);
+    private int trustedBytes = TRUSTED_BYTES;
     private int swampedSlots;
     private long heldBytes;
     private boolean full;
@@ -95,10 +99,10 @@ public final class SendQueue<M> {
                 line.carry(Integer.MAX_VALUE);
             }
         }
-        setFull(live.pump(roundTrip.unloadedNanos(), 0, nowNanos), nowNanos);
+        setFull(live.pump(roundTrip.unloadedNanos(), 0, trustedBytes, nowNanos), nowNanos);
         if (!isResting(nowNanos)) {
             // If all of a rest counted, the window would grow to make up for it.
-            repair.pump(roundTrip.leastNanos() + restNanos / 2, roundTrip.queuedNanos(), nowNanos);
+            repair.pump(roundTrip.leastNanos() + restNanos / 2, roundTrip.queuedNanos(), 0, nowNanos);
         }
     }
 
@@ -110,6 +114,7 @@ public final class SendQueue<M> {
             live.onDelivered(ask.liveBytes, nowNanos);
             repair.onDelivered(ask.repairBytes, nowNanos);
             boolean queued = roundTrip.queuedNanos() > LATE_NANOS;
+            trustedBytes = queued ? trustedBytes / 2 : (int) Math.min(TRUSTED_BYTES, trustedBytes + ask.liveBytes / 8);
             if (queued && ask.liveBytes > 0) {
                 late = true;
                 node.onLate(nowNanos);
@@ -138,7 +143,7 @@ public final class SendQueue<M> {
 
     /** Asks for a receipt. By itself that finds out whether a connection that is being waited for still exists. */
     public void ask(long nowNanos) {
-        boolean light = live.flyingBytes < live.window.leastBytes * 3 / 2;
+        boolean light = live.flyingBytes < live.window.leastBytes;
         asks.add(new Ask(nowNanos, live.unaskedBytes, repair.unaskedBytes, light));
         live.unaskedBytes = 0;
         repair.unaskedBytes = 0;
@@ -239,18 +244,23 @@ public final class SendQueue<M> {
         }
 
         /** Returns whether something is left waiting for the window. */
-        boolean pump(long roundTripNanos, long queuedNanos, long nowNanos) {
+        boolean pump(long roundTripNanos, long queuedNanos, int moreBytes, long nowNanos) {
             if (turns.isEmpty()) {
                 return false;
             }
-            long mostBytes = window.bytes(roundTripNanos, queuedNanos, nowNanos);
-            long askBytes = Math.max(window.leastBytes / 2, mostBytes / RECEIPTS_PER_WINDOW);
+            long mostBytes = moreBytes + window.bytes(roundTripNanos, queuedNanos, nowNanos);
+            long leastAskBytes = (moreBytes + window.leastBytes) / 2;
             for (int passedOver = 0; passedOver < turns.size() && flyingBytes < mostBytes; ) {
+                // A small first piece shows how long the link takes without this sender's own queue.
+                long askBytes = full && flyingBytes == 0
+                        ? LEAST_PIECE_BYTES
+                        : Math.max(leastAskBytes, mostBytes / RECEIPTS_PER_WINDOW);
                 Line line = turns.remove();
                 if ((swampedSlots & bitOf(line.flow.to().slot())) != 0) {
                     passedOver++;
                 } else {
                     passedOver = 0;
+                    line.flow.onWindow(mostBytes);
                     int bytes = line.carry(Math.max(LEAST_PIECE_BYTES, Math.min(askBytes, mostBytes - flyingBytes)));
                     flyingBytes += bytes;
                     unaskedBytes += bytes;
@@ -262,7 +272,7 @@ public final class SendQueue<M> {
                     ask(nowNanos);
                 }
             }
-            if (unaskedBytes >= Math.min(window.leastBytes / 2, mostBytes)) {
+            if (unaskedBytes >= (flyingBytes < mostBytes ? leastAskBytes : 1)) {
                 ask(nowNanos);
             }
             return !turns.isEmpty() && flyingBytes >= mostBytes;

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results on a way that is too narrow for them. The subscriber checks them against a full scan. */
 class SlowWayTest {
@@ -31,9 +30,6 @@ class SlowWayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "under 10 Mbit/s the links' own buffers hold seconds of results, which nothing can merge",
-            withExceptions = AssertionError.class)
     void aVeryNarrowLinkRecoversAsSoon() {
         assertThat(afterASqueeze(false, 0).allFresh()).isTrue();
     }

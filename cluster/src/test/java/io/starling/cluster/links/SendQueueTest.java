@@ -1,0 +1,50 @@
+package io.starling.cluster.links;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Traffic;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A link of any width, whose receiver gets to run only now and then. */
+class SendQueueTest implements SendQueue.Wire<String> {
+    private static final int BYTES_PER_MILLI = 10_000;
+
+    private int asks;
+
+    @ParameterizedTest(name = "every {0} ms")
+    @ValueSource(ints = {20, 50, 150})
+    void aPeerThatIsShortOfCpuStillGetsAllThatIsSent(int apartMillis) {
+        var queue = new SendQueue<>(this, new FullLinks(0), "b");
+        Flow flow = new Flows(new Address("a", Address.LEDGER), task -> {}, () -> (from, message) -> {})
+                .to(new Address("b", Address.FIRST_HOST), Traffic.LIVE);
+
+        for (int now = 1; now <= 3000; now++) {
+            flow.onQueued(BYTES_PER_MILLI);
+            queue.add(flow, "", BYTES_PER_MILLI, () -> false);
+            if (now % apartMillis == 0) {
+                queue.onReceipt(new Receipt(asks, 0, false), millis(now));
+                asks = 0;
+            }
+            queue.pump(millis(now));
+        }
+
+        assertThat(flow.backlog()).isZero();
+    }
+
+    @Override
+    public void ask(boolean late) {
+        asks++;
+    }
+
+    @Override
+    public void carry(Flow flow, String message, int offset, int bytes) {}
+
+    @Override
+    public void wakeAfter(long nanos) {}
+
+    @Override
+    public void discard(String message) {}
+}
