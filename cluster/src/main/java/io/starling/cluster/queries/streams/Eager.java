@@ -1,5 +1,8 @@
 package io.starling.cluster.queries.streams;
 
+import static io.starling.cluster.sources.WatermarkTimes.STALE_NANOS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Progress;
 import io.starling.cluster.cuts.Snapshots;
@@ -13,6 +16,9 @@ import java.util.BitSet;
  * which leaves out the queries of the hosts that have not.
  */
 final class Eager implements Progression {
+    /** A late progress may wait for a part in so many of its lateness. */
+    private static final int PARTS_OF_LATENESS = 5;
+
     private final Timeline timeline;
     private final Coverage coverage;
     private final Outlet outlet;
@@ -45,8 +51,11 @@ final class Eager implements Progression {
         newlyStale.andNot(toldStale);
         toldStale.and(stale); // Storing the new set in this old object would make work for the collector.
         toldStale.or(stale);
-        LongSortedSet reached = newlyReached();
-        if (overdue || allStale != toldAllStale || !newlyStale.isEmpty() || outlet.hasNews() || lead > snapshot) {
+        LongSortedSet reached = newlyReached(nowNanos);
+        if (overdue
+                || allStale != toldAllStale
+                || !newlyStale.isEmpty()
+                || ((outlet.hasNews() || lead > snapshot) && isWorthTelling(lead, snapshot, nowNanos))) {
             reached.add(lead);
         }
         toldAllStale = allStale;
@@ -61,6 +70,7 @@ final class Eager implements Progression {
                 sent = true;
             }
         }
+        outlet.sendThrough(timeline.newest(), null, nowNanos);
         return sent;
     }
 
@@ -91,11 +101,18 @@ final class Eager implements Progression {
     }
 
     /** Each host's newest snapshot, the anchors on its way there, and the snapshots of the results. */
-    private LongSortedSet newlyReached() {
+    private LongSortedSet newlyReached(long nowNanos) {
         LongSortedSet reached = new LongAVLTreeSet();
-        outlet.results.forEachSnapshot(reached::add);
+        outlet.results.forEachSnapshot(each -> {
+            if (isWorthTelling(each, each, nowNanos)) {
+                reached.add(each);
+            }
+        });
         for (Coverage.Tie tie : coverage.ties()) {
             long newest = tie.newest();
+            if (!isWorthTelling(newest, tie.told, nowNanos)) {
+                continue;
+            }
             for (long each = newest; each > tie.told && each >= tie.from; each = tie.reported.before(each)) {
                 if (each == newest || Snapshots.isAnchor(each)) {
                     reached.add(each);
@@ -104,6 +121,15 @@ final class Eager implements Progression {
             tie.told = newest;
         }
         return reached;
+    }
+
+    /**
+     * A progress takes a bit for each query, and late hosts are seldom level, so each needs its own. The later a snapshot is,
+     * the larger the step must therefore be, or a full link would get ever fuller.
+     */
+    private boolean isWorthTelling(long reached, long told, long nowNanos) {
+        long lateNanos = Math.min(timeline.ageNanos(reached, nowNanos), STALE_NANOS) - STALE_NANOS / 4;
+        return NANOSECONDS.toMicros(lateNanos) / PARTS_OF_LATENESS <= Math.max(0, reached - told);
     }
 
     private BitSet findStale(long nowNanos) {
