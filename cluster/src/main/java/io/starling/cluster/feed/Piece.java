@@ -56,6 +56,7 @@ final class Piece {
 
     void clear() {
         bytes.clear();
+        in.open(bytes.bytes, 0, 0);
         sets.clear();
         begun = false;
     }

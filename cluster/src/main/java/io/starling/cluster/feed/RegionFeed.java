@@ -232,6 +232,9 @@ public final class RegionFeed {
                 finish(piece);
             }
         }
+        // They would keep their buffers from the collector.
+        object.idBytes = NO_ROWS.array();
+        object.labels = null;
     }
 
     private void drop(long shards, RegionSink sink) {

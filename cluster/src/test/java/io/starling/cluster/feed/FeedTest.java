@@ -12,6 +12,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedData;
+import io.starling.cluster.wire.FeedRows;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
 import io.starling.model.ObjectState;
@@ -600,6 +601,43 @@ class FeedTest {
 
     @Test
     void aRegionKeepsNoLargeBufferOfRowsThatItHasApplied() {
+        var object = new ObjectState();
+        object.idBytes = new byte[8];
+        object.idLength = object.idBytes.length;
+        object.labels = ByteString.copyFrom(new byte[1 << 20]);
+        ByteString piece = RegionFeedTest.piece(sorter -> sorter.putNamed(0, sorter.addNamed(object, 1, true)));
+        long[] through = new long[Shards.COUNT];
+        var feed = new RegionFeed(Box.GLOBE, 1, through);
+        for (int shard = 0; shard < 8; shard++) {
+            through[shard] = 1;
+            feed.addContents(FeedRows.newBuilder()
+                    .setShard(shard)
+                    .setSnapshot(1)
+                    .setNextSlot(1)
+                    .setRows(piece)
+                    .build());
+        }
+        List<ObjectState> given = new ArrayList<>();
+        feed.loadUpTo(1);
+        feed.load(Long.MAX_VALUE, new RegionSink() {
+            @Override
+            public void put(ObjectState row) {
+                assertThat(row.idBytes.length).as("the buffer of one piece").isLessThan(2 << 20);
+                given.add(row);
+            }
+
+            @Override
+            public void remove(int key) {}
+
+            @Override
+            public void removeIf(IntPredicate key) {}
+        });
+
+        assertThat(given).hasSize(8).allMatch(row -> row.idBytes.length == 0 && row.labels == null);
+    }
+
+    @Test
+    void norDoesItsQueue() {
         var queue = new RowQueue();
         var rows = new Bytes(new byte[2 << 20], 0, 2 << 20);
         for (int i = 0; i < 8; i++) {

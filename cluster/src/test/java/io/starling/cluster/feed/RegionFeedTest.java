@@ -106,7 +106,7 @@ class RegionFeedTest implements RegionSink {
         feed.load(Long.MAX_VALUE, this);
     }
 
-    private static ByteString piece(Consumer<RowSorter> rows) {
+    static ByteString piece(Consumer<RowSorter> rows) {
         var sorter = new RowSorter();
         var out = new Buffer();
         sorter.addPieces(1);
