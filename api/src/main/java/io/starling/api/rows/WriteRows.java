@@ -99,7 +99,7 @@ public final class WriteRows {
         }
     }
 
-    private static ByteString text(Sheet sheet, int column, int row) {
+    public static ByteString text(Sheet sheet, int column, int row) {
         long cell = sheet.get(column, row, 0);
         return ByteString.copyFrom(sheet.texts(), Sheet.textStart(cell), Sheet.textLength(cell));
     }

@@ -25,11 +25,8 @@ import java.util.function.IntSupplier;
  * so until the audit has caught up with its debts.
  */
 public final class Audit {
-    private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+    static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
     private static final long GATHER_NANOS = MILLISECONDS.toNanos(4);
-
-    /** A node hands its next debts over only when earlier ones are gone. Results must not turn fresh in between. */
-    private static final long NEXT_DEBTS_NANOS = MILLISECONDS.toNanos(100);
 
     /** A node sends again what is not taken. */
     private static final int MOST_OPEN = 16_384;
@@ -145,12 +142,12 @@ public final class Audit {
         for (Debt debt : debts) {
             if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
                 var added = new Open(debtor, debt, state.snapshot(), env.nanos());
-                // It may have waited behind debts that have just been paid, which says nothing of this one.
-                added.unpaid = debt.getBelated() && debtors.containsKey(debtor.node());
+                // It may have waited behind debts that have just been paid, or wait for a rest to end.
+                added.unpaid = rests() || (debt.getBelated() && debtors.containsKey(debtor.node()));
                 open.put(debt.getToken(), added);
                 if (debt.getRow().isEmpty()) {
                     onUnpaid(added);
-                    staleUntilNanos = added.lapseNanos - staleUntilNanos > 0 ? added.lapseNanos : staleUntilNanos;
+                    restFor(added);
                 } else {
                     unasked.add(added);
                 }
@@ -160,9 +157,15 @@ public final class Audit {
         keepGoing();
     }
 
+    private void restFor(Open debt) {
+        if (debt.debt.getRow().isEmpty() && !debt.debt.getLeavesRoom() && debt.lapseNanos - staleUntilNanos > 0) {
+            staleUntilNanos = debt.lapseNanos;
+        }
+    }
+
     /** No answer matters while results stay stale anyway, and the links may be too full for the cuts already. */
     private boolean rests() {
-        return staleUntilNanos - env.nanos() > NEXT_DEBTS_NANOS;
+        return staleUntilNanos - env.nanos() > Debts.AUDIT_NANOS;
     }
 
     private void askAboutNewOnes() {
@@ -175,13 +178,19 @@ public final class Audit {
 
     private void settle(List<Long> tokens) {
         Map<Debtor, DebtMessage.Builder> receipts = new LinkedHashMap<>();
+        boolean withdrawn = false;
         for (long token : tokens) {
             Open paid = open.remove(token);
             if (paid != null) {
+                withdrawn |= paid.debt.getRow().isEmpty();
                 receipts.computeIfAbsent(paid.debtor, debtor -> DebtMessage.newBuilder())
                         .addPaid(token);
                 perRound = Math.min(MOST_PER_ROUND, perRound + Sieve.ASKS_PER_PAYMENT);
             }
+        }
+        if (withdrawn) {
+            staleUntilNanos = env.nanos();
+            open.values().forEach(this::restFor);
         }
         receipts.forEach((debtor, receipt) -> send(debtor.sender, receipt.setDebtor(debtor.behind)));
     }
@@ -201,7 +210,8 @@ public final class Audit {
                 .map(debt -> debt.debtor.node())
                 .distinct()
                 .forEach(node -> debtors.put(node, now));
-        debtors.values().removeIf(nanos -> now - nanos >= NEXT_DEBTS_NANOS);
+        // A node hands its next debts over only when earlier ones are gone. Results must not turn fresh in between.
+        debtors.values().removeIf(nanos -> now - nanos >= Debts.AUDIT_NANOS);
         open.values().removeIf(debt -> now - debt.lapseNanos >= 0);
         unasked.removeIf(debt -> now - debt.lapseNanos >= 0);
         askAboutNewOnes();

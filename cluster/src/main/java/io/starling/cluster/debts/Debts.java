@@ -26,7 +26,7 @@ public final class Debts {
     /** A sender who has not tried again for this long has given the write up. */
     public static final long GIVEN_UP_NANOS = SECONDS.toNanos(10);
 
-    private static final long AUDIT_NANOS = MILLISECONDS.toNanos(500) - GRACE_NANOS;
+    static final long AUDIT_NANOS = MILLISECONDS.toNanos(500) - GRACE_NANOS;
     private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
     /**
@@ -51,6 +51,11 @@ public final class Debts {
     public record Owed(int shard, ByteString row) {
         /** Stands for a write that is late, but that this node cannot name. */
         public static final Owed UNNAMED = new Owed(0, ByteString.EMPTY);
+
+        /** The same for one that still waits for a slow cluster, and for one that its sender has dropped. */
+        public static final Owed HELD = new Owed(1, ByteString.EMPTY);
+
+        public static final Owed DROPPED = new Owed(2, ByteString.EMPTY);
     }
 
     private record Entry(long token, Owed owed, long dueNanos, long lapseNanos) {
@@ -64,6 +69,7 @@ public final class Debts {
                     .setShard(owed.shard)
                     .setRow(owed.row)
                     .setLeftNanos(lapseNanos - nowNanos)
+                    .setLeavesRoom(owed.equals(Owed.DROPPED))
                     .setBelated(nowNanos - dueNanos > AUDIT_NANOS);
         }
     }
@@ -77,6 +83,7 @@ public final class Debts {
     private long lastToken;
     private int waitingBytes;
     private boolean droppedAny;
+    private long staleUntilNanos;
     private boolean ticking;
 
     // Only the actor's thread changes these.
@@ -97,6 +104,12 @@ public final class Debts {
         receiptNanos = env.nanos();
         lastToken = env.incarnation();
         resendNanos = env.nanos();
+        staleUntilNanos = env.nanos();
+    }
+
+    /** Whether a shortage here makes results stale until this time, whatever else is added. Any thread may ask. */
+    public synchronized boolean isStaleUntil(long nanos) {
+        return staleUntilNanos - nanos >= 0;
     }
 
     /** Any thread may ask. */
@@ -115,6 +128,9 @@ public final class Debts {
             var entry = new Entry(++lastToken, owed, dueNanos, lapseNanos);
             waiting.add(entry);
             waitingBytes += entry.bytes();
+            if (owed.row.isEmpty() && !owed.equals(Owed.DROPPED) && !isStaleUntil(lapseNanos)) {
+                staleUntilNanos = lapseNanos;
+            }
         }
         while (waitingBytes > MOST_WAITING_BYTES) {
             takeOldest();
@@ -124,6 +140,21 @@ public final class Debts {
             ticking = true;
             env.execute(this::tick);
         }
+    }
+
+    /** No write of this unnamed kind is late any more. If that word is lost, its debts lapse as usual. */
+    public void withdraw(Owed kind) {
+        synchronized (this) {
+            int before = waiting.size();
+            waiting.removeIf(entry -> entry.owed.equals(kind));
+            waitingBytes -= OVERHEAD_BYTES * (before - waiting.size());
+        }
+        List<Long> tokens = handed.values().stream()
+                .filter(entry -> entry.owed.equals(kind))
+                .map(Entry::token)
+                .toList();
+        tokens.forEach(handed::remove);
+        way.send(DebtMessage.newBuilder().addAllPaid(tokens));
     }
 
     /** That node leads now, or has been elected again. */

@@ -1,6 +1,7 @@
 package io.starling.cluster.debts;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static io.starling.cluster.debts.Audit.ROUND_NANOS;
+import static io.starling.cluster.debts.Debts.AUDIT_NANOS;
 
 import io.starling.cluster.debts.Debts.Owed;
 import io.starling.cluster.env.Address;
@@ -50,11 +51,6 @@ public final class Sieve {
     /** One for each copy. */
     private static final int TRIES = 3;
 
-    private static final long TICK_NANOS = MILLISECONDS.toNanos(20);
-
-    /** The usual time for a check. */
-    private static final long CHECK_NANOS = MILLISECONDS.toNanos(100);
-
     private static final class Asked {
         final Owed owed;
         final Bundle bundle;
@@ -78,7 +74,6 @@ public final class Sieve {
     private final PriorityQueue<Bundle> kept =
             new PriorityQueue<>((one, other) -> Long.signum(one.lateNanos - other.lateNanos));
     private long keptBytes;
-    private long staleUntilNanos;
     private boolean ticking;
 
     // Only the actor's thread uses these.
@@ -110,21 +105,21 @@ public final class Sieve {
         this.copies = copies;
         this.growthLimit = growthLimit;
         mostKeptBytes = Math.min(MOST_KEPT_BYTES, env.room().limitBytes() / ROOM_PARTS);
-        staleUntilNanos = env.nanos();
         excusedUntilNanos = env.nanos();
         turnNanos = env.nanos();
         lastToken = env.incarnation();
     }
 
-    /** Whether results are stale until this time whatever is added. Any thread may ask. */
-    public synchronized boolean isStaleUntil(long nanos) {
-        return staleUntilNanos - nanos >= 0;
+    /** Whether all that was added has been found paid, or has lapsed. Any thread may ask. */
+    public synchronized boolean isEmpty() {
+        return !ticking;
     }
 
     /** Takes what {@link Debts#add} does, but any number. Returns what to run if they apply after all. Any thread may call it. */
     public Runnable add(List<Owed> writes, long dueNanos, long lapseNanos) {
         long now = env.nanos();
-        var bundle = new Bundle(writes, dueNanos, now + Math.max(dueNanos - now + TICK_NANOS, CHECK_NANOS), lapseNanos);
+        var bundle =
+                new Bundle(writes, dueNanos, now + Math.max(dueNanos - now + ROUND_NANOS, AUDIT_NANOS), lapseNanos);
         if (debts.count() + writes.size() <= FEW_DEBTS && bundle.bytes() <= MOST_ASKED_BYTES) {
             handOn(writes, dueNanos, lapseNanos);
         } else if (bundle.hasNext()) {
@@ -140,18 +135,18 @@ public final class Sieve {
     /** The age of the oldest write in doubt, or 0. Only the actor's thread may ask. */
     public synchronized long doubtNanos() {
         long now = env.nanos();
-        if (!ticking) {
-            return 0;
+        if (!ticking || rests(now)) {
+            return ticking ? Debts.GRACE_NANOS : 0;
         }
         return Stream.concat(askedBundles.keySet().stream(), kept.stream().filter(Bundle::hasNext))
                 .mapToLong(bundle -> now - bundle.dueNanos + Debts.GRACE_NANOS)
-                .filter(ageNanos -> ageNanos < Debts.GRACE_NANOS + CHECK_NANOS)
+                .filter(ageNanos -> ageNanos < Debts.GRACE_NANOS + AUDIT_NANOS)
                 .reduce(0, Math::max);
     }
 
     private void handOn(List<Owed> writes, long dueNanos, long lapseNanos) {
         debts.add(writes, dueNanos, lapseNanos);
-        long auditedNanos = dueNanos + CHECK_NANOS;
+        long auditedNanos = dueNanos + AUDIT_NANOS;
         if (auditedNanos - env.nanos() > 0 && !writes.isEmpty()) {
             keep(new Bundle(writes, dueNanos, auditedNanos, auditedNanos));
         }
@@ -161,10 +156,9 @@ public final class Sieve {
         if (keptBytes + bundle.bytes() <= mostKeptBytes) {
             kept.add(bundle);
             charge(bundle.bytes());
-        } else if (!bundle.isHandedOn() && !isStaleUntil(bundle.lapseNanos)) {
+        } else if (!bundle.isHandedOn() && !debts.isStaleUntil(bundle.lapseNanos)) {
             // A little longer, so that the refusals which follow need not be read.
-            staleUntilNanos = bundle.lapseNanos + CHECK_NANOS;
-            debts.add(List.of(Owed.UNNAMED), bundle.dueNanos, staleUntilNanos);
+            debts.add(List.of(Owed.UNNAMED), bundle.dueNanos, bundle.lapseNanos + AUDIT_NANOS);
         }
         if (!ticking) {
             ticking = true;
@@ -184,8 +178,16 @@ public final class Sieve {
                 count(paid, -1);
             }
         }
-        takeOverdue(ASKS_PER_PAYMENT * (before - asked.size())).forEach(each -> ask(each.getKey(), each.getValue()));
-        askAboutMore();
+        if (!rests(env.nanos())) {
+            takeOverdue(ASKS_PER_PAYMENT * (before - asked.size()))
+                    .forEach(each -> ask(each.getKey(), each.getValue()));
+            askAboutMore();
+        }
+    }
+
+    /** No answer matters while results stay stale anyway, and the writes need what a check would take. */
+    private boolean rests(long nowNanos) {
+        return debts.isStaleUntil(nowNanos + 2 * AUDIT_NANOS);
     }
 
     /** The leader has answered. A node that was out of touch gets time to catch up. */
@@ -199,7 +201,7 @@ public final class Sieve {
     /** It goes on for as long as the backlog shrinks fast. */
     private void excuse(long nowNanos) {
         excusedUntilNanos = nowNanos + Debts.GRACE_NANOS;
-        excusedBehindNanos = behindNanos(nowNanos) - CHECK_NANOS;
+        excusedBehindNanos = behindNanos(nowNanos) - AUDIT_NANOS;
     }
 
     /**
@@ -208,19 +210,30 @@ public final class Sieve {
      */
     public void onTurn() {
         long now = env.nanos();
-        if (now - turnNanos > 2 * CHECK_NANOS && !wasBehind) {
+        if (now - turnNanos > 2 * AUDIT_NANOS && !wasBehind) {
             excusedUntilNanos = now + Debts.GRACE_NANOS;
         }
         turnNanos = now;
     }
 
     private boolean isInTouch() {
-        return silentTicks * TICK_NANOS <= CHECK_NANOS;
+        return silentTicks * ROUND_NANOS <= AUDIT_NANOS;
     }
 
     private void tick() {
         onTurn();
-        long now = env.nanos();
+        if (rests(env.nanos())) {
+            silentTicks = 0;
+            dropSpent();
+        } else {
+            review(env.nanos());
+        }
+        if (goesOnTicking()) {
+            env.schedule(ROUND_NANOS, this::tick);
+        }
+    }
+
+    private void review(long now) {
         silentTicks = asked.isEmpty() ? 0 : silentTicks + 1;
         reviewAsked(now);
         askOtherCopies();
@@ -233,10 +246,7 @@ public final class Sieve {
             excusedBehindNanos = 0;
         }
         if (wasBehind && isInTouch() && now - excusedUntilNanos >= 0) {
-            debts.add(List.of(Owed.UNNAMED), now, now + CHECK_NANOS);
-        }
-        if (goesOnTicking()) {
-            env.schedule(TICK_NANOS, this::tick);
+            debts.add(List.of(Owed.UNNAMED), now, now + AUDIT_NANOS);
         }
     }
 
@@ -250,7 +260,7 @@ public final class Sieve {
             Asked each = entry.getValue();
             Bundle bundle = each.bundle;
             boolean lapsed = nowNanos - bundle.lapseNanos >= 0;
-            boolean due = ++each.ticks > TRIES && bundle.dueNanos - nowNanos <= 2 * TICK_NANOS;
+            boolean due = ++each.ticks > TRIES && bundle.dueNanos - nowNanos <= 2 * ROUND_NANOS;
             boolean goes = room > 0 && due && !lapsed && !bundle.isHandedOn();
             if (goes) {
                 handOn(List.of(each.owed), bundle.dueNanos, bundle.lapseNanos);
@@ -318,12 +328,16 @@ public final class Sieve {
         }
     }
 
-    private synchronized @Nullable Asked takeNext() {
+    private synchronized void dropSpent() {
         long now = env.nanos();
         while (!kept.isEmpty() && (!kept.element().hasNext() || now - kept.element().lapseNanos >= 0)) {
             charge(-kept.remove().bytes());
         }
-        boolean isTime = !kept.isEmpty() && kept.element().lateNanos - now <= Debts.GRACE_NANOS;
+    }
+
+    private synchronized @Nullable Asked takeNext() {
+        dropSpent();
+        boolean isTime = !kept.isEmpty() && kept.element().lateNanos - env.nanos() <= Debts.GRACE_NANOS;
         return isTime && askedBytes < MOST_ASKED_BYTES ? new Asked(kept.element()) : null;
     }
 

@@ -43,6 +43,7 @@ public final class Writes {
     private String whyNotAll = "";
     private long heldNanos;
     private long droppedNanos;
+    private long givenUpNanos;
     private long holdingNanos;
     private long sender;
 
@@ -90,6 +91,9 @@ public final class Writes {
             } else if (field.number() == WriteRequest.DROPPED_MS_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 droppedNanos = millisAsNanos(field);
+            } else if (field.number() == WriteRequest.GIVEN_UP_MS_FIELD_NUMBER
+                    && field.type() == WireFormat.WIRETYPE_VARINT) {
+                givenUpNanos = millisAsNanos(field);
             } else if (field.number() == WriteRequest.HOLDING_MS_FIELD_NUMBER
                     && field.type() == WireFormat.WIRETYPE_VARINT) {
                 holdingNanos = millisAsNanos(field);
@@ -209,6 +213,12 @@ public final class Writes {
         return this;
     }
 
+    /** The same for the time that its sender has held it back. */
+    public Writes heldFor(long nanos) {
+        heldNanos = nanos;
+        return this;
+    }
+
     public Stamp stamp() {
         return stamp;
     }
@@ -236,6 +246,11 @@ public final class Writes {
     /** 0 if it does not say what its sender holds back. */
     public long sender() {
         return sender;
+    }
+
+    /** Unless it is 0, the writes must not apply: their sender gave them up so long ago, and only wants them checked. */
+    public long givenUpNanos() {
+        return givenUpNanos;
     }
 
     public int count() {

@@ -1,5 +1,7 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.debts.Debts;
+import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
@@ -11,7 +13,6 @@ import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link to the cutter. Each beat sends the batch that has gathered, and says how far the log is complete. */
@@ -24,7 +25,8 @@ final class Beats {
     private final GatewayLog log;
     private final SnapshotTimes times;
     private final SourceDesk sources;
-    private final LongSupplier doubtNanos;
+    private final Sieve sieve;
+    private final HeldWrites held;
     private final Rhythm rhythm;
 
     private volatile Intake intake;
@@ -46,8 +48,10 @@ final class Beats {
             GatewayLog log,
             SnapshotTimes times,
             SourceDesk sources,
-            LongSupplier doubtNanos) {
-        this.doubtNanos = doubtNanos;
+            Sieve sieve,
+            HeldWrites held) {
+        this.sieve = sieve;
+        this.held = held;
         this.env = env;
         this.requests = requests;
         this.log = log;
@@ -110,7 +114,7 @@ final class Beats {
     private void beat() {
         // Whatever was handed over before this time is in the requests by now.
         long handedNanos = intake.handedNanos();
-        long doubt = doubtNanos.getAsLong(); // So is what a sender has stopped holding back by now.
+        long heldNanos = held.ageNanos(env.nanos()); // So is what a sender has stopped holding back by now.
         requests.drainTo(log);
         log.send();
         long now = env.nanos();
@@ -119,10 +123,13 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setCutOff(times.isCutOff())
-                .setDoubtNanos(doubt)
+                .setDoubtNanos(Math.max(heldNanos, sieve.doubtNanos()))
                 .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);
+        if (Math.max(heldNanos, log.longestWaitNanos()) < Debts.GRACE_NANOS / 2) {
+            held.onNoneLate(handedNanos);
+        }
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
         sent = beat.getSent();
         if (emptyBeats > 0 && emptyBeats <= MOST_EMPTY_BEATS) {

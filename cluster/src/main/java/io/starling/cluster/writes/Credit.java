@@ -2,6 +2,8 @@ package io.starling.cluster.writes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.starling.cluster.cuts.Lease;
+
 /**
  * For how long a write may be under way from each hop on, which gives that hop its {@link io.starling.api.flow.Window}.
  * An earlier hop gets more than a later one, so that the later never runs dry. Any thread may ask.
@@ -15,11 +17,14 @@ final class Credit {
     /** Live writes wait behind what is under way of a load. */
     private static final long LOAD_NANOS = LIVE_NANOS / 2;
 
-    /** A longer round trip is mostly a stall, so the estimate rises by only a part in so many of the time that passes. */
+    /** The distance rises by only a part in so many of the time that passes, since a longer round trip is mostly a stall. */
     private static final int RISE_PARTS = 50;
 
-    /** From a beat to the cut that answers it. A write takes about two without any queue. */
+    /** From a beat to the cut that answers it, of late. A write takes about two of these, however few writes there are. */
     private volatile long roundTripNanos;
+
+    /** What that is while no node is short of anything. */
+    private volatile long distanceNanos;
 
     private volatile long slowNanos;
     private volatile boolean wasSlow;
@@ -30,8 +35,10 @@ final class Credit {
     }
 
     void onRoundTrip(long nanos, long nowNanos) {
-        roundTripNanos = Math.min(nanos, roundTripNanos + (nowNanos - measuredNanos) / RISE_PARTS);
+        distanceNanos = Math.min(nanos, distanceNanos + (nowNanos - measuredNanos) / RISE_PARTS);
         measuredNanos = nowNanos;
+        // On slow disks it grows with the credit, which must stop well before leases run out.
+        roundTripNanos = Math.max(distanceNanos, (roundTripNanos + Math.min(nanos, Lease.TERM_NANOS / 4)) / 2);
     }
 
     long ofSendersNanos() {
@@ -39,12 +46,12 @@ final class Credit {
     }
 
     long ofBatchesNanos(boolean live) {
-        return (live ? LIVE_NANOS : LOAD_NANOS) + 2 * roundTripNanos;
+        return live ? LIVE_NANOS + 2 * roundTripNanos : LOAD_NANOS + 2 * distanceNanos;
     }
 
     /** A live write has been at this gateway for so long. */
     void onWaited(long nanos, long nowNanos) {
-        if (nanos > SENDERS_NANOS / 5 + 2 * roundTripNanos) {
+        if (nanos > SENDERS_NANOS / 5 + 2 * distanceNanos) {
             slowNanos = nowNanos;
             wasSlow = true;
         }

@@ -1,6 +1,7 @@
 package io.starling.cluster.writes;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.WriteReply;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Env;
@@ -50,9 +51,10 @@ final class Entrance implements Piece.Listener {
             Packers packers,
             RequestQueue queue,
             MissingWrites missing,
+            HeldWrites held,
             Credit credit) {
         this.credit = credit;
-        held = new HeldWrites(credit);
+        this.held = held;
         this.env = env;
         this.limits = limits;
         this.lease = lease;
@@ -83,16 +85,20 @@ final class Entrance implements Piece.Listener {
         long sentNanos = now - ageNanos;
         boolean heldByCluster = credit.wasSlowSince(sentNanos - Math.min(request.heldNanos(), Stamp.LATE_NANOS));
         long readyNanos = heldByCluster ? sentNanos - request.heldNanos() : sentNanos;
-        if (readyNanos != sentNanos && arrival.isAwaited()) {
-            missing.onHeldBack(readyNanos, now);
+        if (arrival.isAwaited()) {
+            held.onRequest(request, readyNanos, sentNanos, now);
         }
-        if (request.droppedNanos() > 0
-                && arrival.isAwaited()
-                && credit.wasSlowSince(sentNanos - request.droppedNanos() - Stamp.LATE_NANOS)) {
-            missing.onHeldBack(now - Debts.GRACE_NANOS, now);
-        }
-        if (request.sender() != 0 && arrival.isAwaited()) {
-            held.onWord(request, sentNanos, now);
+        if (request.givenUpNanos() > 0) {
+            boolean takes = arrival.isAwaited() && held.countsDropped(request, sentNanos);
+            if (takes) {
+                missing.onRefused(request, now - Debts.GRACE_NANOS, now - request.givenUpNanos());
+            }
+            reply.accept(WriteReply.newBuilder()
+                    .setNumber(request.number())
+                    .setTakenOver(takes)
+                    .build()
+                    .toByteString());
+            return;
         }
         if (count == 0) {
             reply.accept(newReply(request).finish());
@@ -125,11 +131,6 @@ final class Entrance implements Piece.Listener {
                 stampTime,
                 refusal.orElse(givenUp ? PAST_DEADLINE : behindFailure.orElse(OVERLOADED)),
                 outage.isPresent() ? UNAVAILABLE_RETRY_MS : Piece.RETRY_AFTER_MS));
-    }
-
-    /** See {@link HeldWrites#ageNanos}. */
-    long heldNanos() {
-        return held.ageNanos(env.nanos());
     }
 
     private EncodedReply newReply(Writes request) {

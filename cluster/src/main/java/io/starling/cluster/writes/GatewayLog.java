@@ -46,6 +46,7 @@ final class GatewayLog {
     private int limit = GrowthLimit.ANY;
 
     private long probedNanos;
+    private long committedNanos;
     private long ended;
     private long sent;
     /** The last batch of this log with a live write. */
@@ -65,6 +66,7 @@ final class GatewayLog {
         loads = new Lane(false, credit);
         lanes = List.of(live, loads);
         probedNanos = env.nanos();
+        committedNanos = probedNanos - Debts.GRACE_NANOS;
     }
 
     boolean isIdle() {
@@ -111,6 +113,7 @@ final class GatewayLog {
             batch.committed = true;
             batch.lane.onCommitted(batch.ticket, times.newest());
             probedNanos = env.nanos();
+            committedNanos = probedNanos;
         }
         log = record;
         if (record.getSealed()) {
@@ -218,6 +221,19 @@ final class GatewayLog {
         unanswered.stream().filter(batch -> batch.lane.live).forEach(batch -> batch.pieces.forEach(action));
     }
 
+    /** Of those pieces, since they were ready at their senders. */
+    long longestWaitNanos() {
+        long now = env.nanos();
+        long[] longest = {0};
+        forEachUnanswered(piece -> longest[0] = Math.max(longest[0], now - piece.request.readyNanos));
+        return longest[0];
+    }
+
+    /** The node may not serve. Where cuts are only slow, they still commit what it has let in, so that keeps its chance. */
+    void refuseAll(String why) {
+        fail(env.nanos() - committedNanos < Debts.GRACE_NANOS ? PATIENCE_NANOS : 0, why);
+    }
+
     void expire() {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
         if (log != null) {
@@ -237,7 +253,7 @@ final class GatewayLog {
     }
 
     /** Gives up on the requests that are at least this old, and on the batches that depend on them. */
-    void fail(long ageNanos, String why) {
+    private void fail(long ageNanos, String why) {
         long now = env.nanos();
         common.refuse(ageNanos, why);
         boolean givenUp = false;

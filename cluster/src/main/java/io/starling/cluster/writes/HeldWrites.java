@@ -1,34 +1,63 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.debts.Debts;
+import io.starling.cluster.debts.Debts.Owed;
+import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Since when each sender holds writes back for want of credit. Pongs wait for those writes. A sender says so as soon as
- * it begins or ends, so the writes count as held, and grow older, until its next word. Any thread may call.
+ * The writes that a slow cluster holds back, here or at their senders, and those that senders have dropped for that reason.
+ * Pongs wait for them, and results are stale once they are late. A sender says so as soon as it begins or ends, so its writes
+ * count as held, and grow older, until its next word. Any thread may call.
  */
 final class HeldWrites {
     private record Hold(long readyNanos, long heardNanos) {}
 
     private final Credit credit;
+    private final Debts debts;
+    private final Sieve sieve;
     private final Map<Long, Hold> bySender = new HashMap<>();
 
-    HeldWrites(Credit credit) {
+    /** When the leader was last told of each kind of late write, and when any was last seen. */
+    private final Map<Owed, Long> toldNanos = new HashMap<>();
+
+    private long lateNanos;
+
+    HeldWrites(Credit credit, Debts debts, Sieve sieve) {
         this.credit = credit;
+        this.debts = debts;
+        this.sieve = sieve;
     }
 
-    /** Takes a request that names its sender. */
-    synchronized void onWord(Writes request, long sentNanos, long nowNanos) {
-        long ageNanos = request.droppedNanos() > 0
-                ? request.droppedNanos() + Stamp.LATE_NANOS
-                : Math.min(request.holdingNanos(), Stamp.LATE_NANOS);
-        if (ageNanos == 0) {
-            bySender.remove(request.sender());
-        } else {
-            bySender.put(request.sender(), new Hold(sentNanos - ageNanos, nowNanos));
+    /** Takes what any request that results wait for says of its sender. */
+    void onRequest(Writes request, long readyNanos, long sentNanos, long nowNanos) {
+        long droppedNanos = request.droppedNanos() == 0 ? 0 : request.droppedNanos() + Stamp.LATE_NANOS;
+        long holdingNanos = request.sender() != 0 ? request.holdingNanos() : sentNanos - readyNanos;
+        long ageNanos = Math.max(droppedNanos, Math.min(holdingNanos, Stamp.LATE_NANOS));
+        if (request.sender() != 0 || ageNanos != 0) {
+            onWord(request.sender(), ageNanos, sentNanos, nowNanos);
+        }
+        if (readyNanos != sentNanos) {
+            onWaiting(readyNanos, nowNanos);
+        }
+        if (countsDropped(request, sentNanos)) {
+            onLate(Owed.DROPPED, nowNanos);
+        }
+    }
+
+    /** Whether its sender has dropped writes, and this gateway may have been the cause. */
+    boolean countsDropped(Writes request, long sentNanos) {
+        return request.droppedNanos() > 0 && credit.wasSlowSince(sentNanos - request.droppedNanos() - Stamp.LATE_NANOS);
+    }
+
+    /** Writes that were ready at this time still wait. That is said several times a second. */
+    void onWaiting(long readyNanos, long nowNanos) {
+        if (nowNanos - readyNanos >= Debts.GRACE_NANOS) {
+            onLate(Owed.HELD, nowNanos);
         }
     }
 
@@ -42,5 +71,32 @@ final class HeldWrites {
             }
         }
         return ageNanos;
+    }
+
+    /** Of all that had reached this machine by then, nothing is nearly late. Only the actor's thread may call it. */
+    synchronized void onNoneLate(long handedNanos) {
+        if (!toldNanos.isEmpty() && handedNanos - lateNanos > 0 && sieve.isEmpty()) {
+            toldNanos.keySet().forEach(debts::withdraw);
+            toldNanos.clear();
+        }
+    }
+
+    /** Senders without a name share one entry, which none of them may make younger. */
+    private synchronized void onWord(long sender, long ageNanos, long sentNanos, long nowNanos) {
+        if (ageNanos == 0) {
+            bySender.remove(sender);
+        } else if (sender != 0 || ageNanos + nowNanos - sentNanos >= Debts.GRACE_NANOS) {
+            bySender.put(sender, new Hold(sentNanos - ageNanos, nowNanos));
+        }
+    }
+
+    /** A sender's word travels behind its writes, so the next may take as long as the grace. */
+    private synchronized void onLate(Owed kind, long nowNanos) {
+        lateNanos = nowNanos;
+        Long told = toldNanos.get(kind);
+        if (told == null || nowNanos - told >= Debts.GRACE_NANOS / 4) {
+            toldNanos.put(kind, nowNanos);
+            debts.add(List.of(kind), nowNanos, nowNanos + Debts.GRACE_NANOS);
+        }
     }
 }

@@ -13,9 +13,6 @@ final class MissingWrites {
     /** So many stand for a request that results wait for anyway, during the time that it spent on its way here. */
     private static final int FEW_WRITES = 2;
 
-    /** A sender's word that it is held back travels behind its writes, so the next may take this long. */
-    private static final long HELD_NANOS = Debts.GRACE_NANOS;
-
     private final Debts debts;
     private final Sieve sieve;
     private final Packers packers;
@@ -23,29 +20,18 @@ final class MissingWrites {
     /** So that other writes are picked each time. */
     private final AtomicInteger turn = new AtomicInteger();
 
-    private long heldNanos;
-
-    MissingWrites(Debts debts, Sieve sieve, Packers packers, long nowNanos) {
-        heldNanos = nowNanos;
+    MissingWrites(Debts debts, Sieve sieve, Packers packers) {
         this.debts = debts;
         this.sieve = sieve;
         this.packers = packers;
     }
 
     /** The request was not let in, so its writes have not been checked. */
-    void onRefused(Writes request, long sentNanos, long nowNanos) {
-        if (!sieve.isStaleUntil(lapseNanos(nowNanos))) {
+    void onRefused(Writes request, long sentNanos, long failedNanos) {
+        if (!debts.isStaleUntil(lapseNanos(failedNanos))) {
             SortedRows rows = packers.pack(request, true, new EncodedReply(request, () -> 0));
-            owe(rows, sentNanos, nowNanos);
+            owe(rows, sentNanos, failedNanos);
             packers.recycle(rows, request.count());
-        }
-    }
-
-    /** Writes that were ready at this time still wait, here or with their sender. That is said several times a second. */
-    synchronized void onHeldBack(long readyNanos, long nowNanos) {
-        if (nowNanos - readyNanos >= Debts.GRACE_NANOS && nowNanos - heldNanos >= HELD_NANOS / 4) {
-            heldNanos = nowNanos;
-            debts.add(List.of(Owed.UNNAMED), nowNanos, nowNanos + HELD_NANOS);
         }
     }
 

@@ -50,6 +50,7 @@ public final class WriteRouter implements Actor, WritePort {
     private final OfferedRate rate;
     private final RequestQueue requests;
     private final Credit credit;
+    private final HeldWrites held;
     private final CopyLinks links;
     private final CommonRows common;
     private final GatewayLog log;
@@ -77,18 +78,19 @@ public final class WriteRouter implements Actor, WritePort {
         debts = new Debts(env, () -> shardMap.shardsByNode().keySet());
         packers = new Packers(env);
         sieve = new Sieve(env, debts, shardMap::copies, () -> growthLimit);
-        missing = new MissingWrites(debts, sieve, packers, env.nanos());
+        missing = new MissingWrites(debts, sieve, packers);
         credit = new Credit(env.nanos());
+        held = new HeldWrites(credit, debts, sieve);
         requests = new RequestQueue(env, this::onArrivals);
         spaces = new SpaceDesk(env, shardMap);
         sources = new SourceDesk(env, lease, this::wantCut, spaces.accounts::isDeleted);
         entrance = new Entrance(
-                env, new SpaceLimits(env, spaces.accounts, sources), lease, packers, requests, missing, credit);
+                env, new SpaceLimits(env, spaces.accounts, sources), lease, packers, requests, missing, held, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
         log = new GatewayLog(common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
 
-        beats = new Beats(env, requests, log, times, sources, () -> Math.max(sieve.doubtNanos(), entrance.heldNanos()));
+        beats = new Beats(env, requests, log, times, sources, sieve, held);
         reads = new LedgerReads(env, shardMap, lease);
     }
 
@@ -292,7 +294,7 @@ public final class WriteRouter implements Actor, WritePort {
         sieve.onTurn();
         // After a pause of its own, the cuts that tell what became of its writes may be waiting to be read.
         if (env.nanos() - tickDueNanos < TICK_NANOS) {
-            lease.refusal(env.nanos()).ifPresent(reason -> log.fail(0, reason));
+            lease.refusal(env.nanos()).ifPresent(log::refuseAll);
         }
         log.expire();
         links.tick();
@@ -302,8 +304,7 @@ public final class WriteRouter implements Actor, WritePort {
         log.forEachUnanswered(piece -> {
             credit.onWaited(now - piece.request.admittedNanos, now);
             if (staleUntilNanos - now > 0) {
-                missing.onHeldBack(
-                        piece.request.readyNanos, now); // To name the writes would only fill the links further.
+                held.onWaiting(piece.request.readyNanos, now); // To name the writes would only fill the links further.
             } else {
                 missing.onUnanswered(piece, now, TICK_NANOS, mayBeSealed);
             }

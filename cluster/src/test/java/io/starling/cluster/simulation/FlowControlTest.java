@@ -17,6 +17,7 @@ import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** A Java client writes more to three nodes than some link carries. Its writes are removals, which make no feeds. */
@@ -44,6 +45,7 @@ class FlowControlTest {
     private int cars;
 
     private boolean sendsTags = true;
+    private boolean keepsTags;
     private long seq;
 
     FlowControlTest() {
@@ -142,6 +144,40 @@ class FlowControlTest {
     }
 
     @Test
+    void butNotIfTheClusterHasThoseTagsAlready() {
+        StarlingClient client = connect(Duration.ZERO);
+        cars = 5000;
+        keepsTags = true;
+        write(client, 1);
+        narrowAll(NARROW_MBIT);
+        write(client, 4);
+        assertThat(outcomes).containsKey(Outcome.REFUSED);
+        narrowAll(100);
+
+        sendsTags = false;
+        write(client, 1);
+        write(client, 1);
+
+        assertCalm();
+    }
+
+    @Test
+    void resultsAreFreshAsSoonAsTheLastDroppedWriteIsMadeGood() {
+        StarlingClient client = dropTagsInAnOverload();
+        world.runFor(millis(1000));
+        var all = new WriteBuffer();
+        for (int car = 0; car < cars; car++) {
+            all.update("car-" + car, ++seq, 13, 52).tags(List.of("free"));
+        }
+
+        assertThat(staleCuts).endsWith(true);
+        client.write(all, results -> {});
+        world.runFor(millis(300));
+
+        assertThat(staleCuts).endsWith(false);
+    }
+
+    @Test
     void orUntilTheTimeForARetryIsOver() {
         dropTagsInAnOverload();
         staleCuts.clear();
@@ -224,7 +260,7 @@ class FlowControlTest {
         for (int tick = 0; tick < 100 * seconds; tick++) {
             var buffer = new WriteBuffer();
             for (int i = 0; i < WRITES_PER_SECOND / 100; i++) {
-                world.random().nextBytes(id);
+                (keepsTags ? new SplittableRandom(seq % cars) : world.random()).nextBytes(id);
                 String text = HexFormat.of().formatHex(id);
                 if (cars == 0) {
                     buffer.add(Writes.remove(text, 1).build());

@@ -1,15 +1,27 @@
 package io.starling.client.internal.writes;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live writes that were given up unsent in an overload, and that no later write has made good. No node has seen them, so
  * only the client can say for how long results lack them. Like a node's debts, they lapse when nobody tries them again.
+ *
+ * <p>A later report without tags makes good all but the tags. The cluster may well have those already, which only a node can
+ * find out. So such writes are {@linkplain Overtaken handed over} to one.
  */
 final class DroppedWrites {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -18,13 +30,24 @@ final class DroppedWrites {
     private static final int PERIODS = 41;
 
     private static final int LEAST_SLOTS = 1024;
-    private static final int SLOT_BYTES = 2 * Long.BYTES + Integer.BYTES;
+    private static final int SLOT_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
     // A write makes good the older ones to its object that have its own rank, or a lower one.
     private static final int REPORT = 0;
     private static final int REPORT_WITH_TAGS = 1;
     private static final int REMOVAL = 2;
+
+    private static final int MOST_TAGS_BYTES = 8 << 20;
+    private static final int BYTES_PER_TAGS = 100;
+
+    /** Dropped reports of which only the tags may be missing, as one request. */
+    static final class Overtaken {
+        final List<Write> writes = new ArrayList<>();
+        private final List<Long> keys = new ArrayList<>();
+        private int bytes;
+        private int newestPeriod;
+    }
 
     private final int mostSlots;
     private final long startNanos;
@@ -35,6 +58,12 @@ final class DroppedWrites {
     /** For each slot the period of its last drop. It is 0 if the slot is free, and 1 once the write is made good. */
     private int[] droppedIn = {};
 
+    /** For each slot the tags of its highest seq, if it had any and there was room for them. */
+    private @Nullable Tags[] tags = {};
+
+    private final Map<ByteString, Tags> distinctTags = new HashMap<>();
+    private int tagsBytes;
+    private Overtaken overtaken = new Overtaken();
     private int used;
 
     /** How many are missing from each of the last periods, as a ring, and from all. */
@@ -54,6 +83,9 @@ final class DroppedWrites {
         lapse(nowNanos);
         if (missing == 0 && used > 0) {
             allocate(0);
+            distinctTags.clear();
+            tagsBytes = 0;
+            overtaken = new Overtaken();
         }
         return missing == 0 ? 0 : Math.min(nowNanos - missingSinceNanos + PERIOD_NANOS, PERIODS * PERIOD_NANOS);
     }
@@ -67,11 +99,13 @@ final class DroppedWrites {
         long key = key(submission, index, rank(submission.sheet(), index));
         long seq = submission.sheet().get(Columns.SEQ, index, 0);
         int slot = find(key);
+        Tags newest = tagsOf(submission.sheet(), index);
         if (isMissing(droppedIn[slot])) {
+            newest = seq > entries[2 * slot + 1] ? newest : tags[slot];
             seq = Math.max(seq, entries[2 * slot + 1]);
             count(droppedIn[slot], -1);
         }
-        put(slot, key, seq, period);
+        put(slot, key, seq, period, newest);
         count(period, 1);
     }
 
@@ -79,14 +113,81 @@ final class DroppedWrites {
     void onSettled(Submission submission, int from, int to) {
         Sheet sheet = submission.sheet();
         for (int index = from; index < to && missing > 0; index++) {
-            for (int rank = rank(sheet, index); rank >= REPORT; rank--) {
-                int slot = find(key(submission, index, rank));
-                if (isMissing(droppedIn[slot]) && entries[2 * slot + 1] <= sheet.get(Columns.SEQ, index, 0)) {
-                    count(droppedIn[slot], -1);
-                    droppedIn[slot] = 1;
-                }
+            long seq = sheet.get(Columns.SEQ, index, 0);
+            int own = rank(sheet, index);
+            for (int rank = own; rank >= REPORT; rank--) {
+                makeGood(key(submission, index, rank), seq);
+            }
+            if (own == REPORT && tagsBytes > 0 && overtaken.bytes < Batch.MAX_BYTES / 2) {
+                overtake(key(submission, index, REPORT_WITH_TAGS), seq, sheet, index);
             }
         }
+    }
+
+    /** They stay missing until {@link #onHandedOver}. Without that, their objects' next reports overtake them again. */
+    Optional<Overtaken> takeOvertaken() {
+        Overtaken taken = overtaken;
+        if (taken.writes.isEmpty()) {
+            return Optional.empty();
+        }
+        overtaken = new Overtaken();
+        return Optional.of(taken);
+    }
+
+    /** None of them was dropped more lately than this. */
+    long leastAgeNanos(Overtaken some) {
+        return Math.max(0, period - some.newestPeriod - 1) * PERIOD_NANOS;
+    }
+
+    /** A node keeps results stale for as long as they lack these. */
+    void onHandedOver(Overtaken some) {
+        for (int i = 0; i < some.keys.size() && missing > 0; i++) {
+            makeGood(some.keys.get(i), some.writes.get(i).getSeq());
+        }
+    }
+
+    private void makeGood(long key, long seq) {
+        int slot = find(key);
+        if (isMissingUpTo(slot, seq)) {
+            count(droppedIn[slot], -1);
+            droppedIn[slot] = 1;
+        }
+    }
+
+    /** The later report lends its id and its place, which cannot count under an older seq. */
+    private void overtake(long key, long seq, Sheet sheet, int row) {
+        int slot = find(key);
+        Tags dropped = tags[slot];
+        if (dropped != null && isMissingUpTo(slot, seq)) {
+            Write write = Packing.spelled(sheet, row).toBuilder()
+                    .setSeq(entries[2 * slot + 1])
+                    .setTags(dropped)
+                    .build();
+            overtaken.writes.add(write);
+            overtaken.keys.add(key);
+            overtaken.bytes += write.getSerializedSize();
+            overtaken.newestPeriod = Math.max(overtaken.newestPeriod, droppedIn[slot]);
+        }
+    }
+
+    private boolean isMissingUpTo(int slot, long seq) {
+        return isMissing(droppedIn[slot]) && entries[2 * slot + 1] <= seq;
+    }
+
+    private @Nullable Tags tagsOf(Sheet sheet, int row) {
+        if (rank(sheet, row) != REPORT_WITH_TAGS) {
+            return null;
+        }
+        ByteString own = WriteRows.text(sheet, Columns.LIST, row);
+        if (tagsBytes < MOST_TAGS_BYTES && !distinctTags.containsKey(own)) {
+            try {
+                distinctTags.put(own, Tags.parseFrom(own));
+            } catch (InvalidProtocolBufferException unreadable) {
+                return null;
+            }
+            tagsBytes += BYTES_PER_TAGS + own.size();
+        }
+        return distinctTags.get(own);
     }
 
     private static int rank(Sheet sheet, int row) {
@@ -126,11 +227,17 @@ final class DroppedWrites {
     private void makeRoom() {
         long[] oldEntries = entries;
         int[] oldPeriods = droppedIn;
+        @Nullable Tags[] oldTags = tags;
         long kept = Arrays.stream(oldPeriods).filter(this::isMissing).count();
         allocate((int) Math.min(mostSlots, Math.max(LEAST_SLOTS, 4 * Long.highestOneBit(kept))));
         for (int old = 0; old < oldPeriods.length && 2 * kept <= droppedIn.length; old++) {
             if (isMissing(oldPeriods[old])) {
-                put(find(oldEntries[2 * old]), oldEntries[2 * old], oldEntries[2 * old + 1], oldPeriods[old]);
+                put(
+                        find(oldEntries[2 * old]),
+                        oldEntries[2 * old],
+                        oldEntries[2 * old + 1],
+                        oldPeriods[old],
+                        oldTags[old]);
             }
         }
     }
@@ -138,10 +245,12 @@ final class DroppedWrites {
     private void allocate(int slots) {
         entries = new long[2 * slots];
         droppedIn = new int[slots];
+        tags = new Tags[slots];
         used = 0;
     }
 
-    private void put(int slot, long key, long seq, int droppedPeriod) {
+    private void put(int slot, long key, long seq, int droppedPeriod, @Nullable Tags ownTags) {
+        tags[slot] = ownTags;
         used += droppedIn[slot] == 0 ? 1 : 0;
         entries[2 * slot] = key;
         entries[2 * slot + 1] = seq;

@@ -65,7 +65,7 @@ public final class Packing {
         return gathered;
     }
 
-    private static Write spelled(Sheet rows, int row) {
+    static Write spelled(Sheet rows, int row) {
         try {
             return Write.parseFrom(WriteRows.spell(rows, row));
         } catch (InvalidProtocolBufferException impossible) {

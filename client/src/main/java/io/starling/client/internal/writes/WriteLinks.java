@@ -114,6 +114,8 @@ final class WriteLinks {
         }
     }
 
+    private record Handover(long number, Runnable onTaken) {}
+
     private final Loop loop;
     private final Packing packing = new Packing();
     private final Directory directory;
@@ -142,6 +144,7 @@ final class WriteLinks {
     private long holdingSinceNanos = NEVER;
     private long lastNumber;
     private int turn;
+    private int handovers;
     private @Nullable Failure trouble;
 
     WriteLinks(Loop loop, Directory directory, Settings settings, Listener listener) {
@@ -187,6 +190,21 @@ final class WriteLinks {
                 link.toldHeldNanos = now;
                 link.beat(heldNanos, now);
             }
+        }
+    }
+
+    /** Offers a gateway the dropped writes that only a node can judge, unless one has yet to answer for the last. */
+    void handOver(DroppedWrites dropped) {
+        long now = loop.now();
+        if (droppedNanos == 0 || links.stream().anyMatch(link -> link.handover != null && link.isLive(now))) {
+            return;
+        }
+        List<WriteLink> able = links.stream()
+                .filter(link -> link.isLive(now) && link.creditNanos > 0 && link.hasCredit())
+                .toList();
+        if (!able.isEmpty()) {
+            dropped.takeOvertaken()
+                    .ifPresent(some -> able.get(++handovers % able.size()).handOver(dropped, some, now));
         }
     }
 
@@ -273,6 +291,7 @@ final class WriteLinks {
         private long newestNumber;
         private long unansweredBytes;
         private boolean toldHolding;
+        private @Nullable Handover handover;
 
         /** When the heartbeats were sent that have had no reply. */
         private final Queue<Long> beats = new ArrayDeque<>();
@@ -330,6 +349,15 @@ final class WriteLinks {
             beats.add(now);
             var heartbeat = WriteRequest.newBuilder().setSent(0).setHeldMs(toMillis(heldNanos));
             send(Slices.of(tellMissing(heartbeat, now).build().toByteArray()));
+        }
+
+        void handOver(DroppedWrites dropped, DroppedWrites.Overtaken some, long now) {
+            handover = new Handover(++lastNumber, () -> dropped.onHandedOver(some));
+            var request = WriteRequest.newBuilder()
+                    .setNumber(lastNumber)
+                    .addAllWrites(some.writes)
+                    .setGivenUpMs(Math.max(1, toMillis(dropped.leastAgeNanos(some))));
+            send(Slices.of(tellMissing(request, now).build().toByteArray()));
         }
 
         private WriteRequest.Builder tellMissing(WriteRequest.Builder request, long now) {
@@ -395,6 +423,13 @@ final class WriteLinks {
         @Override
         protected void onMessage(byte[] message, int length) throws IOException {
             WriteReply reply = Packing.unpack(WriteReply.parser().parseFrom(message, 0, length));
+            if (handover != null && handover.number == reply.getNumber()) {
+                if (reply.getTakenOver()) {
+                    handover.onTaken.run();
+                }
+                handover = null;
+                return;
+            }
             packingRead = Math.max(packingRead, reply.getPacking());
             Request request = unanswered.get(reply.getNumber());
             Batch batch = request == null ? null : request.batch;

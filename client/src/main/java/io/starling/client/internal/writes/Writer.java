@@ -254,6 +254,9 @@ public final class Writer implements WriteLinks.Listener {
         overdue.forEach(batch -> giveUp(batch, now));
         seal();
         tellMissing(now);
+        if (!overload.lasts(now)) {
+            links.handOver(dropped);
+        }
     }
 
     private void tellMissing(long now) {
