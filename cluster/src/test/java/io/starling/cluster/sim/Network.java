@@ -220,6 +220,7 @@ public final class Network {
     private final Map<Traffic, Map<String, Long>> sentBytes = new EnumMap<>(Traffic.class);
     int givenUp;
     private Tap tap = (from, to, message) -> message;
+    private Tap magnifier = tap;
     private long minDelayNanos = 50_000;
     private long maxDelayNanos = 300_000;
     private double lossChance;
@@ -229,6 +230,11 @@ public final class Network {
 
     Network(World world) {
         this.world = world;
+    }
+
+    /** Has the hosts report so many times the objects and queries that they have, so that a small load is worth many. */
+    public void magnifyRegions(int times) {
+        magnifier = new Magnifier(times);
     }
 
     public void tap(Tap tap) {
@@ -339,7 +345,7 @@ public final class Network {
     void send(SimEnv sender, Address to, Envelope sent, Traffic traffic) {
         Flow flow = sender.flows.to(to, traffic);
         Address from = sender.self();
-        Envelope message = tap.pass(from, to, sent);
+        Envelope message = tap.pass(from, to, magnifier.pass(from, to, sent));
         if (message == null) {
             linkOf(sender, to).lose(flow, 0);
             return;

@@ -161,6 +161,10 @@ public final class SimNode implements Platform {
         running().codes.values().forEach(code -> code.ranNanos *= times);
     }
 
+    public List<Env> actors() {
+        return process == null ? List.of() : List.copyOf(process.actors.values());
+    }
+
     /** The environment of an actor that runs now. */
     public Env env(int slot) {
         return Objects.requireNonNull(running().actors.get(slot), "No actor has that slot");

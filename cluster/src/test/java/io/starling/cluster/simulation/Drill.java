@@ -1,6 +1,7 @@
 package io.starling.cluster.simulation;
 
 import static io.starling.cluster.sim.World.millis;
+import static java.util.stream.Collectors.joining;
 
 import io.starling.cluster.env.Platform;
 import io.starling.cluster.sim.SimNode;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** A cluster at the full load, on machines whose work takes time, which suffers one {@link Mishap} after another. */
 final class Drill {
@@ -45,6 +47,7 @@ final class Drill {
     private final Set<String> relays = new HashSet<>();
     private final Map<SimNode, Platform.Usage> usage = new HashMap<>();
     private final Map<SimNode, Long> packets = new HashMap<>();
+    private final MessageCounts counts = new MessageCounts();
     private long spanStartNanos;
 
     /** Returns once the cluster carries the load, or has had its time to get there. */
@@ -55,8 +58,10 @@ final class Drill {
             if (Wire.isRelay(from) && !from.node().equals(to.node())) {
                 relays.add(from.node());
             }
+            counts.add(from, to, message);
             return message;
         });
+        world.network().magnifyRegions(standsFor);
         cluster = new Cluster(world, layout, standsFor);
         faults = new Faults(cluster, event -> {});
         waits = new Waits(world);
@@ -70,6 +75,22 @@ final class Drill {
         settle();
         world.nodes().forEach(node -> node.age(AGE));
         cluster.prices.chargeForYouth();
+    }
+
+    /** From now on each second is a span, which comes with its messages and its busiest actors. */
+    void trace(BiConsumer<Span, String> reader) {
+        counts.take();
+        world.after(SECOND, () -> {
+            String busiest = world.nodes().stream()
+                    .flatMap(node -> node.actors().stream())
+                    .sorted(Comparator.comparingDouble(actor -> -actor.busy()))
+                    .limit(5)
+                    .map(actor -> "%s/%d %.2f"
+                            .formatted(actor.self().node(), actor.self().slot(), actor.busy()))
+                    .collect(joining(", "));
+            reader.accept(endSpan(world.nanos() / SECOND + " s"), "    " + counts.take() + "\n    busiest: " + busiest);
+            trace(reader);
+        });
     }
 
     Span calm(int seconds) {

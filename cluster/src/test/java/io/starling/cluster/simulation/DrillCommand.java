@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,6 +45,9 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--region-nodes", description = "Lets only so many nodes have regions.")
     int regionNodes = Integer.MAX_VALUE;
 
+    @Option(names = "--trace", description = "Prints a row for each second, with its messages and busiest actors.")
+    boolean trace;
+
     public static void main(String[] args) {
         System.exit(new CommandLine(new DrillCommand()).execute(args));
     }
@@ -83,8 +87,16 @@ final class DrillCommand implements Callable<Integer> {
                 "a second",
                 "at");
         var drill = new Drill(seed, new Layout(nodes, regionNodes), standsFor);
-        print(drill.calm(seconds));
-        parsed.forEach(mishap -> drill.suffer(mishap, seconds).forEach(DrillCommand::print));
+        Consumer<Drill.Span> printer =
+                trace ? span -> System.out.println("That was: " + span.what()) : DrillCommand::print;
+        if (trace) {
+            drill.trace((second, details) -> {
+                print(second);
+                System.out.println(details);
+            });
+        }
+        printer.accept(drill.calm(seconds));
+        parsed.forEach(mishap -> drill.suffer(mishap, seconds).forEach(printer));
         return 0;
     }
 

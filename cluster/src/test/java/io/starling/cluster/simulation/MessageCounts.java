@@ -1,0 +1,52 @@
+package io.starling.cluster.simulation;
+
+import static java.util.stream.Collectors.joining;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.wire.Envelope;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Counts the messages between nodes by their kind. */
+final class MessageCounts {
+    private static final int SHOWN = 10;
+
+    private final Map<String, Integer> counts = new HashMap<>();
+
+    void add(Address from, Address to, Envelope message) {
+        if (!from.node().equals(to.node())) {
+            counts.merge(kindOf(from, to, message), 1, Integer::sum);
+        }
+    }
+
+    /** Names the commonest, and starts anew. */
+    String take() {
+        String text = counts.entrySet().stream()
+                .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+                .limit(SHOWN)
+                .map(entry -> entry.getValue() + " " + entry.getKey().toLowerCase(Locale.ROOT))
+                .collect(joining(", "));
+        counts.clear();
+        return text;
+    }
+
+    private static String kindOf(Address from, Address to, Envelope message) {
+        return switch (message.getBodyCase()) {
+            case MEMBER -> message.getMember().getBodyCase().name();
+            case FEED -> message.getFeed().getBodyCase().name();
+            case REGION -> message.getRegion().getBodyCase().name();
+            case BUNDLE ->
+                message.getBundle().hasNote()
+                        ? "note"
+                        : message.getBundle().getPrecedence() != 0
+                                ? "prompt bundle"
+                                : from.slot() >= Address.FIRST_HOST
+                                        ? "from host"
+                                        : to.slot() >= Address.FIRST_HOST
+                                                ? "to host"
+                                                : Wire.isRelay(to) ? "to relay" : "from relay";
+            default -> message.getBodyCase().name();
+        };
+    }
+}
