@@ -32,6 +32,9 @@ final class Pace {
     /** Where hosts share a core, each must have its turn in every round, with time to spare. */
     private static final long MILLIS_PER_HOST_OF_CORE = 3;
 
+    /** So many nodes in reserve take as much of a core as one host. */
+    private static final int IDLE_NODES_PER_HOST = 8;
+
     private static final long MOST_MILLIS = 100;
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
@@ -59,17 +62,18 @@ final class Pace {
                 .map(RegionRecord::getPath)
                 .distinct()
                 .count();
-        // Each host that is not in reserve has a box or more.
-        long hosts = nodes.stream()
+        long able = nodes.stream()
                 .filter(node -> node.getHosts() > 0)
                 .map(Configuration::name)
                 .distinct()
-                .limit(boxes)
                 .count();
+        // Each host that is not in reserve has a box or more.
+        long hosts = Math.min(able, boxes);
+        long sharing = hosts + (able - hosts) / IDLE_NODES_PER_HOST;
         // The nodes of a local cluster each pose as a machine, but their address gives them away.
         int cores = Math.min(coresBy(NodeRecord::getMachine, nodes), coresBy(Pace::addressOf, nodes));
         long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
-        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, hosts - cores) / Math.max(1, cores);
+        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
         return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
     }
 

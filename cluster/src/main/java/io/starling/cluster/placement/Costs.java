@@ -23,16 +23,14 @@ final class Costs {
      * The first map is drawn before the load shows. It has a box for each of a host's first threads, and up to so many
      * more: the fewer threads there are, the more of the load each will have.
      */
-    private static final double SPARE_BOXES = 32;
+    static final double SPARE_BOXES = 32;
 
     private static final double MOST_SPARE_BOXES = 128;
-
-    private static final int FIRST_THREADS = 4;
 
     /** The counts of the whole fleet weigh as much as this share of each of the first threads. */
     private static final double COUNTED_BUSY = 0.04;
 
-    private static final double OBJECTS_PER_QUERY = 10;
+    static final double OBJECTS_PER_QUERY = 10;
 
     /** The time of fewer queries says little about that of the next. */
     private static final double QUERIES_TO_PRICE = 10_000;
@@ -51,6 +49,7 @@ final class Costs {
     private static final double MOST_SLOWNESS = 4;
 
     private final Draft draft;
+    private final Reserve reserve;
     private double objects;
     private double load;
     private double size;
@@ -69,6 +68,7 @@ final class Costs {
 
     Costs(Draft draft) {
         this.draft = draft;
+        reserve = new Reserve(draft);
     }
 
     void measure(double seconds) {
@@ -78,16 +78,17 @@ final class Costs {
         for (Tile tile : draft.tiles.values()) {
             measure(tile, pull, isTakingOver(tile));
         }
+        reserve.review();
         speed = 0;
         hosts = 0;
         threads = 0;
         firstThreads = 0;
         for (Worker worker : draft.workers) {
-            if (worker.stays()) {
+            if (worker.works()) {
                 speed += worker.speed();
                 hosts += worker.host.capacity();
                 threads += worker.capacity();
-                firstThreads += worker.host.capacity() * Math.min(FIRST_THREADS, worker.host.threads());
+                firstThreads += worker.firstThreads();
             }
         }
         price();
@@ -310,7 +311,7 @@ final class Costs {
                 busy += copy.report != null && copy.isReady() ? copy.report.getBusy() : 0;
             }
             busy /= worker.host.threads();
-            if (worker.stays()) {
+            if (worker.works()) {
                 latest.add(busy);
                 gaps.add(Math.abs(busy - worker.busy));
             }

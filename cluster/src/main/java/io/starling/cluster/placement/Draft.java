@@ -54,8 +54,10 @@ final class Draft {
         this.lastRegion = lastRegion;
         written.clear();
         dropped.clear();
+        Set<Peer> known = byId.keySet();
         listWorkers(hosts, nowNanos);
         arrange(gather(regions, nowNanos));
+        workers.forEach(worker -> worker.inReserve &= worker.copies.isEmpty() || known.contains(worker.host.process()));
     }
 
     /** The boxes under the path, in the order of the tree. */
@@ -92,6 +94,7 @@ final class Draft {
         written.put(lastRegion, copy.record);
         tile.copies.add(copy);
         worker.copies.add(copy);
+        worker.inReserve = false;
         tile.reweigh();
         return copy;
     }

@@ -34,7 +34,9 @@ final class Levelling {
 
     void level(double seconds) {
         for (Worker worker : draft.workers) {
-            if (isJudged(worker)) {
+            if (worker.inReserve) {
+                empty(worker);
+            } else if (isJudged(worker)) {
                 double level = worker.level() / costs.fairLevel();
                 worker.heavy.add((level - 1) / costs.tolerance() - 1, seconds);
                 worker.light.add((1 / (1 + 2 * costs.tolerance()) - level) / costs.tolerance(), seconds);
@@ -90,6 +92,24 @@ final class Levelling {
         }
     }
 
+    private void empty(Worker giver) {
+        giver.heavy.clear();
+        giver.light.clear();
+        for (Copy copy : giver.copies) {
+            Tile tile = copy.tile;
+            Predicate<Worker> takes = worker -> worker.works()
+                    && isJudged(worker)
+                    && siting.hasRoom(worker, tile.cost.bytes)
+                    && budget.allows(worker);
+            Worker taker = isFree(tile) && budget.allowsLoading()
+                    ? siting.choose(tile, twinsOf(copy), copy.load, takes)
+                    : null;
+            if (taker != null) {
+                take(new Step(copy, taker, null, tile.fraction(copy), 0));
+            }
+        }
+    }
+
     private static List<Worker> twinsOf(Copy copy) {
         return Redundancy.holders(copy.tile, other -> other.keeps() && !other.equals(copy));
     }
@@ -136,8 +156,11 @@ final class Levelling {
     private boolean relieve(Worker giver, List<Worker> candidates) {
         boolean heavy = isHeavy(giver);
         double highest = giver.level() - costs.fairLevel() * costs.tolerance() * (heavy ? 1 : 2);
-        Predicate<Worker> takes = taker ->
-                taker.level() < highest && (heavy || isLight(taker)) && isJudged(taker) && budget.allows(taker);
+        Predicate<Worker> takes = taker -> !taker.inReserve
+                && taker.level() < highest
+                && (heavy || isLight(taker))
+                && isJudged(taker)
+                && budget.allows(taker);
         if (candidates.stream().noneMatch(takes)) {
             return false;
         }

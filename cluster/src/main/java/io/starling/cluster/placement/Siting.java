@@ -125,7 +125,7 @@ final class Siting {
                             + (stuck[worker.number] || tile.failed.contains(worker) || !hasRoom(worker, tile.cost.bytes)
                                     ? LAST_RESORT
                                     : 0);
-            score += LAST_RESORT * excess(worker, tile.cost.bytes);
+            score += LAST_RESORT * excess(worker, tile.cost.bytes) + (worker.inReserve ? LAST_RESORT / 2 : 0);
             if (score < bestScore
                     && allowed.test(worker)
                     && (!apart || isApartFromAny(worker, others))

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** A host, with what has been learnt about it and what it will carry once the steps under way are done. */
 final class Worker {
+    /** Only so many of a host's threads get boxes before the load shows that it needs more. */
+    private static final int FIRST_THREADS = 4;
+
     Host host;
 
     /** Its place among this round's hosts, and the numbers of its machine and zone. */
@@ -27,6 +30,9 @@ final class Worker {
 
     /** The time that its regions have lately taken, as a share of each of its threads. */
     double busy;
+
+    /** Whether the load is too small to be worth its rounds. */
+    boolean inReserve = true;
 
     final Evidence heavy = new Evidence();
     final Evidence light = new Evidence();
@@ -51,6 +57,11 @@ final class Worker {
         return host.drain() == Drain.NONE && host.capacity() > 0;
     }
 
+    /** Whether the map is drawn for it. */
+    boolean works() {
+        return stays() && !inReserve;
+    }
+
     /** Whether it may be given work. */
     boolean takes() {
         return stays() && !host.silent();
@@ -66,9 +77,17 @@ final class Worker {
         return host.report() == null ? 0 : host.report().getBusy();
     }
 
+    double usedCores() {
+        return host.report() == null ? 0 : host.threads() * host.report().getCpu();
+    }
+
     /** In threads. */
     double capacity() {
         return host.threads() * host.capacity();
+    }
+
+    double firstThreads() {
+        return Math.min(FIRST_THREADS, host.threads()) * host.capacity();
     }
 
     /** A host that should have nothing may still be all that is left. */

@@ -68,6 +68,7 @@ class RelaysTest {
     @Test
     void manyHostsAreReachedThroughAFewRelaysThatMayFail() {
         var cluster = new TestCluster(NODES, node -> "machine" + node / 2, node -> "");
+        cluster.world.network().magnifyRegions(200);
         cluster.place(3000, 10);
         cluster.await(s -> loadedNodes(s) >= NODES - 9);
         Set<String> relays = new TreeSet<>();

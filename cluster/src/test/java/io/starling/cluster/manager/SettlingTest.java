@@ -21,6 +21,8 @@ class SettlingTest {
     private static final int LEAST_HOSTS = 69;
 
     private static final int OBJECTS = 6_000;
+    /** So many are worth all hosts. */
+    private static final int STANDS_FOR = 50;
 
     private final SplittableRandom random = new SplittableRandom(36);
 
@@ -28,6 +30,7 @@ class SettlingTest {
     void aCrowdOfSmallRegionsSettlesAtAboutTwoBoxesForEachHost() {
         var cluster = new TestCluster(NODES);
         cluster.world.network().tap(this::withNoise);
+        cluster.world.network().magnifyRegions(STANDS_FOR);
         cluster.place(OBJECTS, 10);
         cluster.world.runFor(World.millis(40_000));
         long lastRegion = lastRegion(cluster.await(s -> true));
@@ -42,7 +45,7 @@ class SettlingTest {
                 .values();
         assertThat(objectsByHost)
                 .hasSizeGreaterThanOrEqualTo(LEAST_HOSTS)
-                .allMatch(objects -> objects > 0 && objects < 3 * OBJECTS / NODES);
+                .allMatch(objects -> objects > 0 && objects < 3 * OBJECTS / NODES * STANDS_FOR);
     }
 
     private static long lastRegion(ClusterStatus status) {

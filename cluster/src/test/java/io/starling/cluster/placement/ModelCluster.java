@@ -354,6 +354,7 @@ final class ModelCluster {
                 report.getRegionsBuilderList()
                         .forEach(r -> r.setBusy(done * r.getBusy()).setRowsBusy(done * r.getRowsBusy()));
                 member.report = report.setBusy(member.starved ? 1 : (float) (done * member.elapsed()))
+                        .setCpu((float) (done * member.busy))
                         .build();
                 member.heard = true;
             }

@@ -68,6 +68,53 @@ class PlacementTest {
     }
 
     @Test
+    void aFleetTakesAsManyHostsAsItIsWorth() {
+        var cluster = new ModelCluster(SEED, 300, 1, 3, 3);
+        cluster.traffic.city(0, 8e4, 6e3);
+        cluster.settle();
+        assertThat(loadedMembers(cluster)).hasSizeBetween(30, 40);
+        assertThat(loadedMembers(cluster)).extracting(member -> member.machine).doesNotHaveDuplicates();
+        assertThat(cluster.lastRegion).as("regions built").isLessThan(200);
+        assertApart(cluster, 2, member -> member.zone);
+
+        List.copyOf(cluster.members.values()).forEach(cluster::restart);
+        cluster.elect();
+        cluster.settle();
+        assertThat(loadedMembers(cluster)).hasSizeBetween(30, 40);
+
+        cluster.lose(loadedMembers(cluster).subList(0, 10)::contains);
+        cluster.settle();
+        assertThat(loadedMembers(cluster)).hasSizeBetween(30, 50);
+
+        cluster.traffic.city(0, 2e6, 1e5);
+        cluster.await(10, () -> loadedMembers(cluster).size() == cluster.members.size());
+
+        cluster.traffic.clear().city(0, 8e4, 6e3);
+        cluster.await(60, () -> loadedMembers(cluster).size() <= 100);
+    }
+
+    @Test
+    void aFewDearQueriesCallUpTheReserve() {
+        var cluster = new ModelCluster(SEED, 100, 1);
+        cluster.traffic.city(0, 8e4, 0);
+        cluster.settle();
+        cluster.traffic.crowd(0, 30_000, 0, 5e3, 20, 200);
+        cluster.await(30, () -> loadedMembers(cluster).size() > 60);
+    }
+
+    @Test
+    void theReserveTakesTheTwinsThatNoOtherHostIsFarEnoughFor() {
+        var cluster = new ModelCluster(SEED, 80, 1);
+        cluster.traffic.city(0, 8e4, 6e3);
+        cluster.settle();
+        for (int node = 0; node < 40; node++) {
+            cluster.start("far" + node, "far" + node, "z1");
+        }
+        cluster.settle();
+        assertApart(cluster, 2, member -> member.zone);
+    }
+
+    @Test
     void aCrowdIsNotSpreadToTwinsThatAreAsLate() {
         var cluster = loaded(5, 1);
         var before = Map.copyOf(cluster.regions);
@@ -494,6 +541,12 @@ class PlacementTest {
                                 .distinct()
                                 .count()
                         >= places);
+    }
+
+    private static List<Member> loadedMembers(ModelCluster cluster) {
+        return cluster.members.values().stream()
+                .filter(member -> member.busy > 0)
+                .toList();
     }
 
     private static Set<Box> boxesOf(ModelCluster cluster, Member member) {

@@ -40,6 +40,7 @@ class ManyMachinesTest {
     @Test
     void queriesAreSoonFreshAfterALossAndStayFreshAtTheReturn() {
         world.network().delay(millis(1) / 4, millis(2));
+        world.network().magnifyRegions(500 * MACHINES * NODES_EACH);
         world.network().tap((from, to, message) -> {
             history.steps.observe(message);
             if (to.slot() == Address.RELAY && message.hasBundle()) {

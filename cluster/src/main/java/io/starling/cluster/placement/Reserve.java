@@ -1,0 +1,103 @@
+package io.starling.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+
+/**
+ * Decides how many hosts the load is worth, and keeps the others in reserve. A host with any region pays for every round,
+ * and one without pays for none.
+ *
+ * <p>The map is drawn for the hosts that are not in reserve. Their number changes by a factor of two or more, so a load
+ * that grows or wavers has it drawn seldom. A host in reserve gets a copy only if no other is fit for it.
+ */
+final class Reserve {
+    /** So many threads work however small the load is, since it may come all at once. */
+    static final double LEAST_THREADS = 32;
+
+    /** With fewer objects, or what its queries weigh in objects, a thread spends more on its rounds than on their rows. */
+    private static final double OBJECTS_PER_THREAD = 6000;
+
+    /** Dear queries are worth a thread for each such share of a core. Waits for a core do not count: more hosts would add to them. */
+    private static final double CPU_PER_THREAD = 0.25;
+
+    /** Without zones, each group of a relay counts as one. A group with any work costs all gateways and ledger nodes messages. */
+    private static final int ZONES_AT_ONCE = 4;
+
+    private final Draft draft;
+
+    Reserve(Draft draft) {
+        this.draft = draft;
+    }
+
+    void review() {
+        double objects = 0;
+        boolean known = true;
+        for (Tile tile : draft.tiles.values()) {
+            Cost cost = tile.cost;
+            objects += cost.objects + Costs.OBJECTS_PER_QUERY * cost.queries;
+            known &= cost.known;
+        }
+        double cores = draft.workers.stream().mapToDouble(Worker::usedCores).sum();
+        double needed = Math.max(objects / OBJECTS_PER_THREAD, cores / CPU_PER_THREAD);
+        // After a restart, only the number of boxes tells what the load was.
+        double least = Math.max(LEAST_THREADS, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES);
+        double wanted = Math.max(least, 2 * needed);
+        double working = threadsOf(Worker::works);
+        if (working < Math.max(least, needed)) {
+            resize(working, threadsOf(Worker::stays) < 2 * wanted ? Double.POSITIVE_INFINITY : wanted);
+        } else if (known && working > 2 * wanted) {
+            resize(working, wanted);
+        }
+    }
+
+    private double threadsOf(Predicate<Worker> which) {
+        return draft.workers.stream()
+                .filter(which)
+                .mapToDouble(Worker::firstThreads)
+                .sum();
+    }
+
+    private void resize(double working, double wanted) {
+        boolean grows = working < wanted;
+        if (grows && draft.workers.stream().noneMatch(worker -> worker.inReserve && worker.takes())) {
+            return;
+        }
+        double chosen = grows ? working : 0;
+        for (Worker worker : bestFirst()) {
+            if (worker.inReserve == grows) {
+                worker.inReserve = chosen >= wanted;
+                chosen += worker.firstThreads();
+            }
+        }
+    }
+
+    /** Any first few are spread over zones and machines. Among equals, those that have most already come first. */
+    private List<Worker> bestFirst() {
+        List<Worker> workers =
+                new ArrayList<>(draft.workers.stream().filter(Worker::takes).toList());
+        workers.sort(Comparator.comparing((Worker worker) -> worker.inReserve)
+                .thenComparingDouble(worker -> -worker.load)
+                .thenComparingDouble(worker -> -worker.capacity()));
+        takeTurns(workers, worker -> worker.machine, Integer.MAX_VALUE);
+        takeTurns(workers, worker -> worker.zone, ZONES_AT_ONCE);
+        return workers;
+    }
+
+    /** So many places take turns until they have no more workers, and then the next ones. */
+    private void takeTurns(List<Worker> workers, ToIntFunction<Worker> placeOf, int atOnce) {
+        int size = draft.workers.size();
+        int[] seen = new int[size];
+        int[] batches = new int[size];
+        int[] turns = new int[size];
+        int places = 0;
+        for (Worker worker : workers) {
+            int place = placeOf.applyAsInt(worker);
+            batches[place] = seen[place] == 0 ? places++ / atOnce : batches[place];
+            turns[worker.number] = batches[place] * size + seen[place]++;
+        }
+        workers.sort(Comparator.comparingInt(worker -> turns[worker.number]));
+    }
+}
