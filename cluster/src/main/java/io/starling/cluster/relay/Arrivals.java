@@ -3,8 +3,8 @@ package io.starling.cluster.relay;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.wire.Envelope;
-import java.util.HashMap;
-import java.util.Map;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Drops a message that a later one has overtaken, as can happen when the way between two actors changes. */
@@ -12,14 +12,14 @@ final class Arrivals {
     private static final long FORGET_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     /** A run of a process. The messages of the run before it may still be on their way. */
-    private record Sender(Address address, long incarnation, long precedence) {}
+    private static final class Run {
+        /** By its actor's slot and the precedence. */
+        final long[] orders = new long[(Address.FIRST_HOST + 1) << 2];
 
-    private static final class Last {
-        long number;
         long nanos;
     }
 
-    private final Map<Sender, Last> bySender = new HashMap<>();
+    private final Long2ObjectMap<Run> byIncarnation = new Long2ObjectOpenHashMap<>();
 
     /** Messages are in order only within one precedence. */
     static long orderOf(long count, Traffic traffic) {
@@ -30,17 +30,17 @@ final class Arrivals {
         if (message.getOrder() == 0) {
             return true;
         }
-        Last last = bySender.computeIfAbsent(
-                new Sender(from, message.getIncarnation(), message.getOrder() & 3), sender -> new Last());
-        last.nanos = nowNanos;
-        if (message.getOrder() <= last.number) {
+        Run run = byIncarnation.computeIfAbsent(message.getIncarnation(), (long unused) -> new Run());
+        run.nanos = nowNanos;
+        int at = from.slot() << 2 | (int) (message.getOrder() & 3);
+        if (message.getOrder() <= run.orders[at]) {
             return false;
         }
-        last.number = message.getOrder();
+        run.orders[at] = message.getOrder();
         return true;
     }
 
     void forgetSilent(long nowNanos) {
-        bySender.values().removeIf(last -> nowNanos - last.nanos > FORGET_NANOS);
+        byIncarnation.values().removeIf(run -> nowNanos - run.nanos > FORGET_NANOS);
     }
 }
