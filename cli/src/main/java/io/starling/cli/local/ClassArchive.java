@@ -73,8 +73,7 @@ final class ClassArchive {
     private static Launch rehearsing(String roles, String jvmFlag) {
         return new Launch(
                 List.of("--cluster", "rehearsal", "--roles", roles),
-                Map.of("STARLING_NODE_SIZE", "small", "STARLING_JAVA_OPTS", "-XX:ActiveProcessorCount=1 " + jvmFlag),
-                false);
+                Map.of("STARLING_NODE_SIZE", "small", "STARLING_JAVA_OPTS", "-XX:ActiveProcessorCount=1 " + jvmFlag));
     }
 
     private static Process start(String subcommand, String api, List<String> options) throws IOException {

@@ -8,6 +8,5 @@ import java.util.Map;
  *
  * @param options more options for {@code starling node}
  * @param environment the variables by which the launcher picks the JVM's flags
- * @param yields whether it runs at the lowest priority
  */
-record Launch(List<String> options, Map<String, String> environment, boolean yields) {}
+record Launch(List<String> options, Map<String, String> environment) {}

@@ -34,9 +34,6 @@ record LocalNode(Path folder) {
     Process start(List<String> options, Launch launch) throws IOException {
         OwnerOnly.restrict(Files.createDirectories(folder));
         var command = new ArrayList<>(List.of("sh", "-c", "trap '' HUP INT; exec \"$@\"", "sh"));
-        if (launch.yields()) {
-            command.addAll(List.of("nice", "-n", "19"));
-        }
         command.addAll(List.of(launcher(), "node", "--dir", data().toString()));
         command.addAll(List.of("--log", folder.resolve("log").toString()));
         command.addAll(options);

@@ -38,7 +38,7 @@ record Machine(int cores, long memoryMb) {
     }
 
     /**
-     * Shares the machine out. In a crowd, the few nodes that all the others wait for go first, and the others only own
+     * Shares the machine out. In a crowd, a few nodes have the central roles, and the others only own
      * regions. Each of those hears from every ledger node at each cut, so there are no more than the copies need.
      */
     Launch launchOf(int node, int nodes, String jvmFlag) {
@@ -48,7 +48,9 @@ record Machine(int cores, long memoryMb) {
         int share = coresOf(central, nodes);
         long heapMb = Math.max(LEAST_HEAP_MB, memoryMb / 2 / (central ? Math.min(nodes, 16) : nodes));
         // The optimizing compiler's work is the same in every JVM, and in a crowd it costs more than it saves.
-        String compiler = crowd && !central ? "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.25" : "";
+        // The ledger nodes keep it, since each of them takes every write.
+        String compiler =
+                crowd && (gateway || !central) ? "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.25" : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         String firstHeap = share > 1 && !own.contains("-Xmx") ? " -Xms" + Math.min(FIRST_HEAP_MB, heapMb) + "m" : "";
         // The launcher's small young generation is for a machine of two cores. Here a busy node takes more than its
@@ -69,7 +71,7 @@ record Machine(int cores, long memoryMb) {
                         jvmFlag,
                         own));
         List<String> options = crowd ? List.of("--roles", central ? "voter,ledger" : "regions") : List.of();
-        return new Launch(options, environment, crowd && !central);
+        return new Launch(options, environment);
     }
 
     /**
