@@ -26,7 +26,6 @@ import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.Seat;
-import io.starling.cluster.wire.View;
 import io.starling.model.ClusterId;
 import java.util.List;
 import java.util.Map;
@@ -68,7 +67,7 @@ public final class Agent implements Actor {
     private final KeptTime time = new KeptTime();
 
     private Poll poll = Poll.getDefaultInstance();
-    private View view = View.getDefaultInstance();
+    private final HeldView view = new HeldView();
     private long lateNanos;
     private long keepAliveNanos;
     private boolean urgent;
@@ -147,7 +146,7 @@ public final class Agent implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasReport()) {
-            urgent |= reports.onReport(message.getReport(), env.nanos());
+            urgent |= reports.onReport(message.getReport());
             if (message.getReport().hasQueries()) {
                 env.send(new Address(settings.name(), Address.WRITES), message);
             }
@@ -221,19 +220,15 @@ public final class Agent implements Actor {
         if (next.getTime() != 0) {
             time.onTold(next.getTime(), env.nanos());
         }
-        if (next.getIncarnation() == env.incarnation() && next.getView().getVersion() > view.getVersion()) {
+        if (next.getIncarnation() == env.incarnation() && view.take(next.getView())) {
             if (affiliation.stored() == 0) {
                 affiliation.join(next.getCluster());
                 border.open(next.getCluster(), true);
             }
-            view = next.getView();
-            admin.onView(next.getView());
+            admin.onView(view.get());
             founding.onJoined(next.getCluster());
-            reach.onView(next.getView());
-            Envelope message = Envelope.newBuilder().setView(next.getView()).build();
-            for (int slot = Address.LEDGER; slot <= Address.FIRST_HOST; slot++) {
-                env.send(new Address(settings.name(), slot), message);
-            }
+            reach.onView(view.get());
+            view.handOut(env);
         }
     }
 
@@ -282,7 +277,7 @@ public final class Agent implements Actor {
                 .setPolledNanos(poll.getSentNanos())
                 .setWallMicros(env.wallMicros())
                 .setTime(time.micros(now))
-                .setView(view.getVersion())
+                .setView(view.get().getVersion())
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));
         beat.getVitalsBuilder()
@@ -299,14 +294,16 @@ public final class Agent implements Actor {
 
     private NodeRemains.Builder remains() {
         Set<String> members = new TreeSet<>(leadership.seekers());
-        view.getShardsList().forEach(shard -> members.addAll(shard.getReplicasList()));
-        view.getGatewaysList().forEach(gateway -> members.add(gateway.getNode()));
-        view.getRegionsList().forEach(region -> members.add(region.getOwner().getNode()));
+        view.get().getShardsList().forEach(shard -> members.addAll(shard.getReplicasList()));
+        view.get().getGatewaysList().forEach(gateway -> members.add(gateway.getNode()));
+        view.get()
+                .getRegionsList()
+                .forEach(region -> members.add(region.getOwner().getNode()));
         return NodeRemains.newBuilder()
                 .setNode(record)
                 .addAllVoters(leadership.known().toList())
                 .addAllMembers(members)
-                .setLed(leadership.seesCuts() && !view.getOutage().startsWith(Configuration.LACKS_SHARDS))
+                .setLed(leadership.seesCuts() && !view.get().getOutage().startsWith(Configuration.LACKS_SHARDS))
                 .setTime(time.micros(env.nanos()))
                 .setWallMicros(env.wallMicros());
     }

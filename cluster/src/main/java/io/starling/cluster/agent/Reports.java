@@ -14,13 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** Keeps the local actors' newest reports for the next heartbeat. */
 final class Reports {
     private @Nullable HostReport host;
-    private long hostNanos;
     private @Nullable LedgerReport ledger;
     private @Nullable WritesReport writes;
     private @Nullable GatewayStatus queries;
 
     /** Returns whether the manager is waiting for this news: that a region or the ledger has become ready, or lost. */
-    boolean onReport(Report report, long nowNanos) {
+    boolean onReport(Report report) {
         switch (report.getOfCase()) {
             case LEDGER -> {
                 boolean first = ledger == null;
@@ -30,8 +29,7 @@ final class Reports {
             case HOST -> {
                 HostReport before = host;
                 host = report.getHost();
-                hostNanos = nowNanos;
-                return before != null && !settled(before).containsAll(settled(report.getHost()));
+                return before != null && hasNews(report.getHost(), before);
             }
             case WRITES -> writes = report.getWrites();
             case QUERIES -> queries = report.getQueries();
@@ -51,7 +49,7 @@ final class Reports {
             beat.getVitalsBuilder().setGateway(queries);
         }
         if (host != null) {
-            beat.setHost(host).setHostAgeNanos(nowNanos - hostNanos);
+            beat.setHost(host).setHostAgeNanos(nowNanos - host.getMadeNanos());
         }
     }
 
@@ -67,11 +65,18 @@ final class Reports {
                         regions.stream().mapToLong(RegionReport::getObjects).sum());
     }
 
-    /** The ids of the regions that are ready, and of those that are lost with a minus sign. */
-    private static List<Long> settled(HostReport report) {
-        return report.getRegionsList().stream()
-                .filter(region -> region.getReady() || region.getLost())
-                .map(region -> region.getLost() ? -region.getId() : region.getId())
-                .toList();
+    private static boolean hasNews(HostReport report, HostReport before) {
+        for (RegionReport region : report.getRegionsList()) {
+            boolean news = region.getReady() || region.getLost();
+            for (RegionReport old : before.getRegionsList()) {
+                news &= old.getId() != region.getId()
+                        || old.getReady() != region.getReady()
+                        || old.getLost() != region.getLost();
+            }
+            if (news) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -1,5 +1,7 @@
 package io.starling.cluster.env;
 
+import org.jspecify.annotations.Nullable;
+
 /** One actor: its node's name, which is the node's host and port, and its slot in that node. */
 public record Address(String node, int slot) {
     public static final int AGENT = 0;
@@ -12,4 +14,15 @@ public record Address(String node, int slot) {
 
     /** Region host {@code i} of a node has the slot {@code FIRST_HOST + i}. */
     public static final int FIRST_HOST = 7;
+
+    /** Every message looks up several addresses, and a record's own methods are slow without the optimizing compiler. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Address address && slot == address.slot && node.equals(address.node);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * node.hashCode() + slot;
+    }
 }

@@ -34,6 +34,11 @@ public interface Env {
         send(to, message, Traffic.LIVE);
     }
 
+    /** Gives another actor of this node a message for its next turn, without waking it. It must wrap no array that is used again. */
+    default void leave(int slot, Envelope message) {
+        send(new Address(self().node(), slot), message);
+    }
+
     /**
      * The bytes of this precedence that this actor has sent there, and that have yet to leave. They wait for the turn to
      * end, for a slow link, for a paused process, or for a receiver that has too much unread mail.

@@ -22,6 +22,11 @@ public abstract class ForwardingEnv implements Env {
     }
 
     @Override
+    public void leave(int slot, Envelope message) {
+        env.leave(slot, message);
+    }
+
+    @Override
     public long backlog(Address to, Traffic traffic) {
         return env.backlog(to, traffic);
     }

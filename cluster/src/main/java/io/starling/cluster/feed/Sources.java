@@ -42,6 +42,8 @@ final class Sources {
     private static final class Choice {
         List<String> copies = List.of();
         String node = "";
+        /** Whether that is the first copy. Each turn asks, and the names would be as many misses of the cache. */
+        boolean atFirst;
 
         /** A snapshot that is known to exist, and since when the host has waited for it. */
         long awaited;
@@ -83,6 +85,7 @@ final class Sources {
                 choice.returnNanos = nowNanos;
             }
             choice.copies = copies;
+            choice.atFirst = copies.indexOf(choice.node) == 0;
             if (!copies.contains(choice.node)) {
                 move(choice, copies.isEmpty() ? "" : copies.get(0), nowNanos);
             }
@@ -175,7 +178,7 @@ final class Sources {
             return others.get(choice.probes++ % others.size());
         }
         choice.turns = nowNanos - choice.overdueNanos > SETTLED_NANOS ? 0 : choice.turns;
-        if (choice.turns > 0 || choice.node.equals(choice.copies.get(0)) || nowNanos - choice.returnNanos < 0) {
+        if (choice.turns > 0 || choice.atFirst || nowNanos - choice.returnNanos < 0) {
             return "";
         }
         choice.returnNanos = nowNanos + SETTLED_NANOS / 4;
@@ -209,6 +212,7 @@ final class Sources {
 
     private static void move(Choice choice, String node, long fromNanos) {
         choice.node = node;
+        choice.atFirst = choice.copies.indexOf(node) == 0;
         choice.awaitedNanos = fromNanos;
         choice.heardNanos = fromNanos;
         choice.probes = 0;

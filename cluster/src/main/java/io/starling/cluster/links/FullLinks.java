@@ -65,6 +65,9 @@ public final class FullLinks {
 
     public synchronized List<String> nodes(long nowNanos) {
         heardNanos.values().removeIf(nanos -> nowNanos - nanos > MEMORY_NANOS);
+        if (peers.isEmpty()) {
+            return List.of();
+        }
         peers.values().removeIf(peer -> peer.shareAt(nowNanos) < FULL_SHARE / 100 && peer.fullQueues == 0);
         return peers.entrySet().stream()
                 .filter(peer -> peer.getValue().share.get() > FULL_SHARE)

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ final class Views {
     private final Configuration configuration;
     private final Map<String, Versioned> byNode = new HashMap<>();
     private final Map<String, List<Shard>> lastShards = new HashMap<>();
+    private final Map<String, MapHistory> mapsByZone = new HashMap<>();
     private @Nullable Relays relays;
 
     private record Content(
@@ -40,7 +42,15 @@ final class Views {
             @Nullable List<String> standsByFor,
             boolean draining) {}
 
-    private record Versioned(Content content, long version) {}
+    /**
+     * @param map that of a gateway, which it has had since {@code mapVersion}
+     */
+    private record Versioned(
+            Content content,
+            long version,
+            long relaysVersion,
+            @Nullable MapHistory map,
+            long mapVersion) {}
 
     Views(Configuration configuration) {
         this.configuration = configuration;
@@ -50,14 +60,14 @@ final class Views {
         return relays == null ? relaysAnew() : relays;
     }
 
-    /** The member's view, unless it has that already. */
+    /** The member's view, unless it has that already. A gateway's is large, so it gets the changes where they are known. */
     Optional<View> newerThan(String node, long version) {
         if (byNode.isEmpty()) {
             update();
         }
         return Optional.ofNullable(byNode.get(node))
                 .filter(view -> view.version > version)
-                .map(this::build);
+                .map(view -> build(view, version));
     }
 
     /** Works out the views anew, and returns the members whose view has changed. */
@@ -81,14 +91,19 @@ final class Views {
         Map<String, List<Region>> regionsByZone = new HashMap<>();
         var shares = new ZoneShares(
                 configuration.gateways().stream().map(NodeRecord::getZone).toList(), this::zoneOf);
+        long version = configuration.version();
         List<String> changed = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
+            MapHistory map = Configuration.isGateway(member)
+                    ? mapsByZone.computeIfAbsent(member.getZone(), zone -> new MapHistory())
+                    : null;
             var content = new Content(
                     member.getPeer(),
                     shardsByZone.computeIfAbsent(member.getZone(), this::shardsSeenFrom),
-                    Configuration.isGateway(member)
-                            ? regionsByZone.computeIfAbsent(member.getZone(), zone -> shares.seenFrom(zone, regions))
+                    map != null
+                            ? regionsByZone.computeIfAbsent(
+                                    member.getZone(), zone -> map.update(shares.seenFrom(zone, regions), version))
                             : regionsByOwner.getOrDefault(name, List.of()),
                     awaitedByOwner.getOrDefault(name, List.of()),
                     gateways,
@@ -99,8 +114,12 @@ final class Views {
                     member.getDuty() == NodeRecord.Duty.STANDBY ? apis : null,
                     member.getDrain() != NodeRecord.Drain.NONE);
             Versioned before = byNode.get(name);
-            if (before == null || !before.content.equals(content)) {
-                byNode.put(name, new Versioned(content, configuration.version()));
+            boolean sameMap = before != null && Objects.equals(before.map, map);
+            if (before == null || !sameMap || !before.content.equals(content)) {
+                long relaysVersion =
+                        before != null && before.content.relays.equals(content.relays) ? before.relaysVersion : version;
+                long mapVersion = before != null && sameMap ? before.mapVersion : version;
+                byNode.put(name, new Versioned(content, version, relaysVersion, map, mapVersion));
                 changed.add(name);
             }
         }
@@ -141,19 +160,26 @@ final class Views {
         return relays;
     }
 
-    private View build(Versioned versioned) {
+    private View build(Versioned versioned, long held) {
         Content content = versioned.content;
         View.Builder view = View.newBuilder()
                 .setVersion(versioned.version)
                 .setCluster(configuration.cluster())
                 .addAllShards(content.shards)
-                .addAllRegions(content.regions)
                 .addAllAwaitedRegions(content.awaited)
                 .addAllGateways(content.gateways)
-                .addAllRelays(content.relays)
                 .setOutage(content.outage)
                 .setDiscardedAt(content.discardedAt)
                 .setDraining(content.draining);
+        if (versioned.map != null && held >= versioned.mapVersion && versioned.map.remembers(held)) {
+            view.getChangesBuilder().setSince(held).setSameRelays(held >= versioned.relaysVersion);
+            versioned.map.addChangesSince(held, view);
+        } else {
+            view.addAllRegions(content.regions);
+        }
+        if (!view.getChanges().getSameRelays()) {
+            view.addAllRelays(content.relays);
+        }
         if (content.standsByFor != null) {
             view.addAllGatewayApis(content.standsByFor)
                     .setStandby("This node is not a gateway for now. Use one of these: "

@@ -3,6 +3,7 @@ package io.starling.cluster.region;
 import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Chore;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.FeedReader;
 import io.starling.cluster.memory.NodeMemory;
@@ -36,13 +37,18 @@ public final class RegionHost implements Actor {
     private final Crew crew;
     private final FeedReader feeds;
     private final PartServer server;
+    private final Chore ticking;
     private final Long2ObjectLinkedOpenHashMap<HostedRegion> regions = new Long2ObjectLinkedOpenHashMap<>();
     private final DoubleConsumer regionGauge;
     private final DoubleConsumer objectGauge;
     private final DoubleConsumer partGauge;
     private final long dataBudgetBytes;
     private long chargedBytes;
+    /** Whether the leader waits for news. Other reports wait for its next poll. */
     private boolean reportDue;
+
+    private boolean ticked;
+    private boolean reportedWork;
     private long reportedNanos;
 
     /** Since the last report. */
@@ -58,6 +64,7 @@ public final class RegionHost implements Actor {
     public RegionHost(Env env, int threads, long heapBytes) {
         this.env = env;
         dataBudgetBytes = (long) (NodeMemory.DATA_SHARE * heapBytes);
+        ticking = new Chore(env, REPORT_NANOS, this::tick);
         crew = new Crew(env, threads);
         server = new PartServer(env, regions, crew, heapBytes);
         feeds = new FeedReader(env, heapBytes / HEAP_PARTS_FOR_WAITING_ROWS, this::onLost);
@@ -65,7 +72,7 @@ public final class RegionHost implements Actor {
         objectGauge = env.meters().gauge("host_objects", "Objects in this node's regions.");
         partGauge = env.meters().gauge("host_queries", "Queries in this node's regions, once for each region.");
         reportedNanos = env.nanos();
-        env.schedule(REPORT_NANOS, this::tick);
+        reportDue = true;
     }
 
     @Override
@@ -84,6 +91,9 @@ public final class RegionHost implements Actor {
     @Override
     public void onIdle() {
         long beganNanos = env.nanos();
+        if (hasWork() || reportedWork) {
+            ticking.runIfDue();
+        }
         boolean served = server.finishSnapshot();
         nextSnapshot = nextSnapshot == 0 ? feeds.next() : nextSnapshot;
         if (nextSnapshot == 0) {
@@ -99,15 +109,19 @@ public final class RegionHost implements Actor {
         keepWithinHeap();
         feeds.endTurn();
         workedNanos += env.nanos() - beganNanos;
-        if (reportDue) {
+        if (reportDue || ticked) {
             report();
         }
     }
 
+    /** A host without any wakes for nothing, and its last report stands. */
+    private boolean hasWork() {
+        return !regions.isEmpty() || !server.sessions.all().isEmpty();
+    }
+
     private void tick() {
-        env.schedule(REPORT_NANOS, this::tick);
         server.tick();
-        reportDue = true;
+        ticked = true;
     }
 
     private void onView(View view) {
@@ -192,8 +206,11 @@ public final class RegionHost implements Actor {
     }
 
     private void report() {
-        reportDue = false;
-        HostReport.Builder report = HostReport.newBuilder().setBusy(env.busy()).setCpu(crew.meanCpu());
+        HostReport.Builder report = HostReport.newBuilder().setMadeNanos(env.nanos());
+        reportedWork = hasWork();
+        if (reportedWork) {
+            report.setBusy(env.busy()).setCpu(crew.meanCpu());
+        }
         long objects = 0;
         long parts = 0;
         double queriesOverRows = 0;
@@ -214,10 +231,15 @@ public final class RegionHost implements Actor {
         regionGauge.accept(regions.size());
         objectGauge.accept((double) objects);
         partGauge.accept((double) parts);
-        env.send(
-                new Address(env.self().node(), Address.AGENT),
-                Envelope.newBuilder()
-                        .setReport(Report.newBuilder().setHost(report))
-                        .build());
+        Envelope message = Envelope.newBuilder()
+                .setReport(Report.newBuilder().setHost(report))
+                .build();
+        if (reportDue) {
+            env.send(new Address(env.self().node(), Address.AGENT), message);
+        } else {
+            env.leave(Address.AGENT, message);
+        }
+        reportDue = false;
+        ticked = false;
     }
 }

@@ -114,6 +114,14 @@ final class ActorEnv implements Env {
     }
 
     @Override
+    public void leave(int slot, Envelope message) {
+        ActorRunner neighbour = platform.actor(slot);
+        if (neighbour != null) {
+            neighbour.leave(self, message);
+        }
+    }
+
+    @Override
     public long backlog(Address to, Traffic traffic) {
         return runner.flows.to(to, traffic).backlog();
     }

@@ -82,6 +82,11 @@ final class ActorRunner {
     }
 
     /** Any thread may call. */
+    void leave(Address from, Envelope message) {
+        mail.add(() -> actor.onMessage(from, message));
+    }
+
+    /** Any thread may call. */
     void post(Runnable task) {
         if (!platform.stopped()) {
             mail.add(task);

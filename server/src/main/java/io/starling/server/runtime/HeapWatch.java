@@ -12,6 +12,7 @@ import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ public final class HeapWatch {
     private static final Logger LOG = LoggerFactory.getLogger(HeapWatch.class);
 
     private static final long PERIOD_MILLIS = 200;
+    private static final long FILLED_BYTES_PER_MILLI = 500_000;
     private static final double SHARE_OF_OLD = 0.85;
 
     /** Above what data alone may take. */
@@ -82,8 +84,18 @@ public final class HeapWatch {
                 () -> old.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
         var watch = new HeapWatch(room, oldBytes, System::gc, new YoungCollections()::bringOnNext, System::nanoTime);
         var thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("room", true));
-        var unused = thread.scheduleWithFixedDelay(watch::look, 0, PERIOD_MILLIS, MILLISECONDS);
+        thread.execute(() -> watch.keepLooking(thread));
         return thread;
+    }
+
+    /** A heap that no burst could fill sooner is looked at less often, which spares an idle node wake-ups. */
+    private void keepLooking(ScheduledExecutorService thread) {
+        look();
+        long fillMillis = (room.limitBytes() - room.usedBytes()) / FILLED_BYTES_PER_MILLI;
+        var unused = thread.schedule(
+                () -> keepLooking(thread),
+                Math.max(PERIOD_MILLIS, Math.min(5 * PERIOD_MILLIS, fillMillis)),
+                MILLISECONDS);
     }
 
     void look() {

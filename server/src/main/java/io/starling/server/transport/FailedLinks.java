@@ -17,6 +17,9 @@ final class FailedLinks {
     }
 
     List<String> nodes() {
+        if (failedNanos.isEmpty()) {
+            return List.of();
+        }
         failedNanos.values().removeIf(nanos -> System.nanoTime() - nanos > MEMORY_NANOS);
         return failedNanos.keySet().stream().sorted().toList();
     }
