@@ -78,6 +78,25 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Answer"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/queries:
+    post:
+      operationId: queryAll
+      summary: Answers up to 10,000 queries at one snapshot. Needs the role read.
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {$ref: "#/components/schemas/Query", unevaluatedProperties: false}
+      responses:
+        "200":
+          description: One line for each query, in order.
+          content:
+            application/x-ndjson:
+              schema:
+                anyOf:
+                  - {$ref: "#/components/schemas/Answer"}
+                  - {type: object, required: [error], properties: {error: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/watch:
     parameters:
       - name: reports
@@ -122,6 +141,7 @@ paths:
       summary: Gives one object, or 404. Needs the role read.
       parameters:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+        - {name: absent, in: query, description: Gives an expired object too., schema: {type: boolean, default: false}}
       responses:
         "200":
           description: The object.
@@ -134,6 +154,7 @@ paths:
                   speed: {type: number}
                   heading: {type: number}
                   expires: {$ref: "#/components/schemas/Snapshot"}
+                  absent: {const: expired}
                   markHolders: {type: object, additionalProperties: {type: string}}
                   markExpires: {type: object, additionalProperties: {$ref: "#/components/schemas/Snapshot"}}
                   snapshot: {$ref: "#/components/schemas/Snapshot"}

@@ -128,6 +128,11 @@ final class MadeUpGateway implements WritePort, QueryPort, AdminPort, AutoClosea
     }
 
     @Override
+    public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
+        reply.unavailable("It answers no batches.");
+    }
+
+    @Override
     public void query(Query query, Reply<Answers> reply) {
         throw new UnsupportedOperationException();
     }

@@ -1,6 +1,7 @@
 """The client against the cluster in STARLING_SERVER, which must want the token in STARLING_TOKEN."""
 import asyncio
 import os
+import time
 import unittest
 
 from starling_client import Starling, StarlingError
@@ -43,6 +44,30 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
             member["lat"] == 10.01 for member in result.objects))
         self.assertEqual(set(ids(result)), {f"py-{n}" for n in range(1, 20_000)})
         self.assertEqual((await first(count, lambda result: result.count == 19_999)).objects, [])
+
+    async def test_a_batch_has_one_snapshot_and_a_bad_query_fails_alone(self):
+        await self.starling.write([update(f"py-row-{n}", 1, 15 + n / 100, 15) for n in range(50)], live=False)
+        *nearest, bad, followed, counted = await self.starling.query_all([
+            *({"nearest": {"lon": 15 + n / 100, "lat": 15, "k": 1}} for n in range(50)),
+            {"nearest": {"lon": 15, "lat": 15, "k": 0}},
+            {"ids": ["py-row-7"]},
+            {"circle": {"lon": 15, "lat": 15, "meters": 1500}, "count": True}])
+        self.assertEqual([ids(result) for result in nearest], [[f"py-row-{n}"] for n in range(50)])
+        self.assertIsInstance(bad, StarlingError)
+        self.assertEqual((ids(followed), counted.count), (["py-row-7"], 2))
+        self.assertEqual({result.snapshot for result in [*nearest, followed]}, {counted.snapshot})
+        with self.assertRaisesRegex(StarlingError, "10,?000 queries"):
+            await self.starling.query_all([{"ids": ["a"]}] * 10_001)
+
+    async def test_an_expired_driver_has_a_last_place_until_it_is_removed(self):
+        fixed = int(time.time() - 600) * 1000
+        await self.starling.write([update("py-gone", 1, 16, 16, fixTime=fixed, ttlSeconds=1)], live=False)
+        self.assertIsNone(await self.starling.get("py-gone"))
+        last = await self.starling.get("py-gone", absent=True)
+        self.assertEqual((last["absent"], last["lon"]), ("expired", 16))
+        self.assertAlmostEqual(last["fixTime"], fixed, delta=1)
+        await self.starling.write([{"op": "remove", "id": "py-gone", "seq": 2}])
+        self.assertIsNone(await self.starling.get("py-gone", absent=True))
 
     async def test_a_rider_moves_and_a_driver_is_followed(self):
         odd = "py/ü +?#"

@@ -69,10 +69,19 @@ export class Starling {
     return toResult((await this.#read<SentResult>('/v1/query', query))!);
   }
 
-  /** Undefined if the object is absent. */
-  async get(id: string): Promise<Member | undefined> {
+  /** Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place. */
+  async queryAll(queries: readonly Query[]): Promise<(Result | StarlingError)[]> {
+    if (queries.length === 0) return [];
+    const reply = await this.#fetch('/v1/queries', queries.map((query) => JSON.stringify(query)).join('\n'));
+    const answers = parseLines<SentResult | { error: string }>(reply!.toString());
+    return answers.map((answer) => ('error' in answer ? new StarlingError(answer.error) : toResult(answer)));
+  }
+
+  /** Undefined if the object is absent. With `absent`, one that has expired is given at its last place. */
+  async get(id: string, { absent = false } = {}): Promise<Member | undefined> {
     if (id === '.' || id === '..') throw new StarlingError(`A URL takes '${id}' for a folder. Use a query by id.`);
-    const answer = await this.#read<SentMember & { snapshot: number }>(`/v1/objects/${encodeURIComponent(id)}`);
+    const path = `/v1/objects/${encodeURIComponent(id)}${absent ? '?absent=true' : ''}`;
+    const answer = await this.#read<SentMember & { snapshot: number }>(path);
     if (!answer) return undefined;
     const { snapshot, ...sent } = answer;
     return toMember(sent, snapshot);
@@ -111,15 +120,15 @@ export class Starling {
   }
 
   async #read<Answer>(path: string, body?: Query): Promise<Answer | undefined> {
-    const reply = await this.#fetch(path, body);
+    const reply = await this.#fetch(path, body && JSON.stringify(body));
     return reply === undefined ? undefined : parseBytes(reply);
   }
 
-  async #fetch(path: string, body?: Query): Promise<Buffer | undefined> {
+  async #fetch(path: string, body?: string): Promise<Buffer | undefined> {
     let cause: Unanswered | undefined;
     for await (const attempt of this.#nodes.attempts()) {
       try {
-        return await this.#nodes.request(path, body && JSON.stringify(body), attempt);
+        return await this.#nodes.request(path, body, attempt);
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
         if (!cause || !(failure instanceof Unsent)) cause = failure;

@@ -94,6 +94,7 @@ export interface Member {
   speedClass?: number;
   /** For a fence's member: the `time` of its `enter`. */
   entered?: number;
+  absent?: 'expired';
   expires?: number;
   markExpires?: Record<string, number>;
   markHolders?: Record<string, string>;

@@ -32,6 +32,22 @@ test('a large area comes whole and then as changes', limit, async () => {
   assert.deepEqual((await first(counted, ({ count }) => count === 19_999)).objects, []);
 });
 
+test('a batch has one snapshot, and a bad query fails alone', limit, async () => {
+  await starling.write([update('ts-row-0', 1, 25, 25), update('ts-row-1', 1, 25.1, 25)], { live: false });
+  const [west, bad, east] = await starling.queryAll(
+    [25, 999, 25.1].map((lon) => ({ nearest: { lon, lat: 25, k: 1 } })),
+  );
+  assert.deepEqual([ids(west), ids(east), west.snapshot], [['ts-row-0'], ['ts-row-1'], east.snapshot]);
+  assert.match(bad.message, /lon/);
+});
+
+test('an expired driver has a last place', limit, async () => {
+  await starling.write([update('ts-gone', 1, 26, 26, { fixTime: Date.now() - 6e5, ttlSeconds: 1 })], { live: false });
+  assert.equal(await starling.get('ts-gone'), undefined);
+  const { absent, lon } = await starling.get('ts-gone', { absent: true });
+  assert.deepEqual([absent, lon], ['expired', 26]);
+});
+
 test('a rider moves and a driver is followed', limit, async () => {
   const odd = 'ts/ü +?#';
   await starling.write([update(odd, 1, 21, 21, { fixTime: 1.79e12 }), update('ts-b', 1, 21.01, 21)], { live: false });

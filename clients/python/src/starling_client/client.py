@@ -72,9 +72,16 @@ class Starling:
     async def query(self, query: Query) -> Result:
         return to_result(await self._read("/v1/query", json.dumps(query).encode()))
 
-    async def get(self, id: str) -> Member | None:
-        """None if the object is absent."""
-        answer = await self._read(f"/v1/objects/{quote(id, safe='')}", None)
+    async def query_all(self, queries: Iterable[Query]) -> list[Result | StarlingError]:
+        """Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place."""
+        lines = [json.dumps(query) for query in queries]
+        reply = await self._fetch("/v1/queries", "\n".join(lines).encode()) if lines else None
+        return [StarlingError(answer["error"]) if "error" in answer else to_result(answer)
+                for answer in map(json.loads, (reply or b"").splitlines())]
+
+    async def get(self, id: str, *, absent: bool = False) -> Member | None:
+        """None if the object is absent. With `absent`, one that has expired is given at its last place."""
+        answer = await self._read(f"/v1/objects/{quote(id, safe='')}{'?absent=true' if absent else ''}", None)
         return None if answer is None else to_member(answer, answer.pop("snapshot"))
 
     def watch(self, query: Query, *, moves: bool = False) -> Watch:

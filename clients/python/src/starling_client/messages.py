@@ -109,6 +109,7 @@ class Member(TypedDict):
     heading: NotRequired[float]
     speedClass: NotRequired[int]
     entered: NotRequired[int]
+    absent: NotRequired[Literal["expired"]]
     expires: NotRequired[int]
     markExpires: NotRequired[dict[str, int]]
     markHolders: NotRequired[dict[str, str]]

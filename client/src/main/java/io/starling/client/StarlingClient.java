@@ -1,6 +1,7 @@
 package io.starling.client;
 
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetReply;
@@ -13,6 +14,7 @@ import io.starling.api.v1.Write;
 import io.starling.client.internal.gateways.AskLink;
 import io.starling.client.internal.gateways.Calls;
 import io.starling.client.internal.gateways.Directory;
+import io.starling.client.internal.gateways.QueryLists;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
@@ -127,12 +129,24 @@ public final class StarlingClient implements AutoCloseable {
         });
     }
 
+    /**
+     * Answers up to 10,000 queries at one snapshot, in their order. A bad one has an error in place of its answer.
+     */
+    public CompletableFuture<List<Answered>> queryAll(List<Query> queries) {
+        return QueryLists.ask(calls, queries);
+    }
+
     /** Looks up one object. The reply has none if it is absent. */
     public CompletableFuture<GetReply> get(String id) {
+        return get(id, false);
+    }
+
+    /** With {@code absent}, the reply has an object that has expired in {@link GetReply#getExpired}. */
+    public CompletableFuture<GetReply> get(String id, boolean absent) {
         if (!Inputs.isText(id)) {
             return CompletableFuture.failedFuture(Failure.invalid(Inputs.LONE_SURROGATE));
         }
-        var request = GetRequest.newBuilder().setId(id).build();
+        var request = GetRequest.newBuilder().setId(id).setAbsent(absent).build();
         return calls.call(StarlingGrpc.getGetMethod(), request, StarlingClient::only);
     }
 

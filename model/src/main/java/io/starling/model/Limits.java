@@ -24,6 +24,9 @@ public final class Limits {
     /** The greatest k of a query that shares the gRPC stream {@code Ask} with others. */
     public static final int SMALL_K = 100;
 
+    /** That are answered at one snapshot. */
+    public static final int BATCH_QUERIES = 10_000;
+
     /** The objects of one query by id. */
     public static final int IDS = 1_000;
 

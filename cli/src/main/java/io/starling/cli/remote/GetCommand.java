@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "get", description = "Shows one object, as a line of JSON. Exits with 3 if it is absent.")
@@ -19,12 +20,15 @@ public final class GetCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ID", description = "The object's id.")
     String id = "";
 
+    @Option(names = "--absent", description = "Shows an expired object too, at its last place.")
+    boolean absent;
+
     @Override
     public Integer call() throws IOException {
         try (var client = server.connectBriefly();
                 var json = Output.json()) {
-            GetReply reply = ServerOptions.await(client.get(id));
-            if (!reply.hasObject()) {
+            GetReply reply = ServerOptions.await(client.get(id, absent));
+            if (!reply.hasObject() && !reply.hasExpired()) {
                 System.err.println("starling get: " + BadInput.quote(id) + " is absent at snapshot "
                         + reply.getSnapshot() + ": it never reported, was removed, or has expired");
                 return ABSENT;

@@ -163,6 +163,7 @@ final class Reads {
         }
         var reply = GetReply.newBuilder().setSnapshot(copy.snapshot);
         copy.table.present(id, copy.snapshot).ifPresent(reply::setObject);
+        copy.table.expired(id, copy.snapshot).ifPresent(reply::setExpired);
         var result = LookupResult.newBuilder().setToken(lookup.getToken()).setReply(reply);
         Mail.send(env, to, LedgerMessage.newBuilder().setLookupResult(result));
         return true;

@@ -3,12 +3,16 @@ package io.starling.cluster.port;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchRequest;
+import java.util.List;
 import java.util.Optional;
 
 /** A gateway's way to the regions. */
 public interface QueryPort {
     /** Answers a valid query once. */
     void query(Query query, Reply<Answers> reply);
+
+    /** Answers one or more valid queries at one snapshot, in their order. */
+    void queryAll(List<Query> queries, Reply<List<Answers>> reply);
 
     Stream open(Subscriber subscriber);
 

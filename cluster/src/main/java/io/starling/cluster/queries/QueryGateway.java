@@ -20,6 +20,7 @@ import io.starling.cluster.port.Unready;
 import io.starling.cluster.queries.follows.Follows;
 import io.starling.cluster.queries.hosts.Hosts;
 import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.queries.oneshots.Batches;
 import io.starling.cluster.queries.oneshots.OneShots;
 import io.starling.cluster.queries.plans.Plans;
 import io.starling.cluster.queries.plans.Request;
@@ -32,6 +33,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
 import io.starling.model.SpacePrefix;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -62,6 +64,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final Plans plans;
     private final Streams streams;
     private final OneShots oneShots;
+    private final Batches batches;
     private final Strain strain;
     private final GatewayMeters meters;
     private final LongConsumer published;
@@ -92,6 +95,7 @@ public final class QueryGateway implements Actor, QueryPort {
         plans = new Plans(env, hosts, follows, timeline, heapBytes);
         streams = new Streams(env, mailbox, timeline, barrier, plans, heapBytes);
         oneShots = new OneShots(env, timeline, barrier, plans, heapBytes);
+        batches = new Batches(env, timeline, barrier, plans, oneShots);
         fences = new FenceReads(env, timeline, barrier, heapBytes);
         strain = new Strain(env.nanos());
         meters = new GatewayMeters(env.meters());
@@ -110,6 +114,14 @@ public final class QueryGateway implements Actor, QueryPort {
         // With moves, since the places in the answer must be those of its snapshot.
         Request request = plans.searches.of(query, true);
         mailbox.post(() -> oneShots.add(request, reply, arrivedNanos));
+    }
+
+    @Override
+    public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
+        long arrivedNanos = env.nanos();
+        List<Request> requests =
+                queries.stream().map(query -> plans.searches.of(query, true)).toList();
+        mailbox.post(batches.prepare(requests, reply, arrivedNanos));
     }
 
     @Override
@@ -171,6 +183,7 @@ public final class QueryGateway implements Actor, QueryPort {
         }
         if (cutArrived) {
             cutArrived = false;
+            batches.onCut();
             oneShots.onCut();
             streams.onCut();
             follows.onCut();
@@ -185,7 +198,11 @@ public final class QueryGateway implements Actor, QueryPort {
         if (unfinished) {
             env.execute(() -> {}); // Asks for another turn, after the messages that have come meanwhile.
         }
-        boolean awaitsCut = streams.awaitsCut() || !oneShots.isEmpty() || pacing || hosts.haveInstallsToSend();
+        boolean awaitsCut = streams.awaitsCut()
+                || !oneShots.isEmpty()
+                || !batches.isEmpty()
+                || pacing
+                || hosts.haveInstallsToSend();
         if (awaitsCut) {
             barrier.want();
         }
@@ -227,6 +244,7 @@ public final class QueryGateway implements Actor, QueryPort {
         long beganNanos = env.nanos();
         plans.consultScouts();
         plans.publishFollowed();
+        batches.reply();
         oneShots.reply();
         if (newsDue || (news && hosts.areLevel())) {
             news = false;
@@ -250,7 +268,7 @@ public final class QueryGateway implements Actor, QueryPort {
         if (news) {
             linger.setBy(env.nanos() + LINGER_NANOS);
         }
-        boolean idle = streams.isEmpty() && oneShots.isEmpty() && !hosts.haveSessions();
+        boolean idle = streams.isEmpty() && oneShots.isEmpty() && batches.isEmpty() && !hosts.haveSessions();
         tick.setAt(idle ? reportedNanos + IDLE_NANOS : sentNanos + Math.min(0, reviewedNanos - sentNanos) + TICK_NANOS);
     }
 
@@ -258,6 +276,7 @@ public final class QueryGateway implements Actor, QueryPort {
         long now = env.nanos();
         streams.endHopeless();
         oneShots.tick();
+        batches.tick();
         follows.keepSessions();
         plans.tick(strain.load());
         GatewayStatus.Builder status = GatewayStatus.newBuilder().setBusy(env.busy());

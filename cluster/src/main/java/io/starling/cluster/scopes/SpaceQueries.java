@@ -8,6 +8,7 @@ import io.starling.cluster.port.Unready;
 import io.starling.cluster.queries.QueryGateway;
 import io.starling.cluster.spaces.Account;
 import io.starling.model.SpacePrefix;
+import java.util.List;
 import java.util.Optional;
 
 /** The way to the regions for one space other than {@code default}. */
@@ -28,6 +29,15 @@ final class SpaceQueries implements QueryPort {
         spaces.objection(account)
                 .ifPresentOrElse(
                         reply::unavailable, () -> gateway.query(SpacePrefix.query(account.number, query), reply));
+    }
+
+    @Override
+    public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
+        Account account = spaces.successorOf(first);
+        List<Query> own = queries.stream()
+                .map(query -> SpacePrefix.query(account.number, query))
+                .toList();
+        spaces.objection(account).ifPresentOrElse(reply::unavailable, () -> gateway.queryAll(own, reply));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
@@ -35,16 +36,37 @@ final class Readers {
             long askedNanos = world.nanos();
             String what = "a query at " + gateway.machine.name();
             gateway.ports.queries().query(query, await(gateway, parts -> {
-                Answer answer = parts.decoded();
-                history.requireAtLeast(what, answer.getSnapshot(), least);
-                if (!answer.getStale()) {
-                    history.covers(what, answer.getSnapshot(), askedNanos - History.FRESH_NANOS);
-                }
-                history.answered(oracle -> oracle.checkResult(
-                        what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));
+                check(what, query, parts.decoded(), least, askedNanos);
                 onAnswer.run();
             }));
         });
+    }
+
+    void queryAll(Gateway gateway, List<Query> queries, Runnable onAnswers) {
+        gateway.call(() -> {
+            long least = history.newestSnapshot();
+            long askedNanos = world.nanos();
+            String what = "a batch at " + gateway.machine.name();
+            gateway.ports.queries().queryAll(queries, await(gateway, all -> {
+                List<Answer> answers = all.stream().map(Answers::decoded).toList();
+                for (int i = 0; i < queries.size(); i++) {
+                    if (answers.get(i).getSnapshot() != answers.get(0).getSnapshot()) {
+                        throw new Violation(Promise.EXACT, what + " has several snapshots");
+                    }
+                    check(what, queries.get(i), answers.get(i), least, askedNanos);
+                }
+                onAnswers.run();
+            }));
+        });
+    }
+
+    private void check(String what, Query query, Answer answer, long least, long askedNanos) {
+        history.requireAtLeast(what, answer.getSnapshot(), least);
+        if (!answer.getStale()) {
+            history.covers(what, answer.getSnapshot(), askedNanos - History.FRESH_NANOS);
+        }
+        history.answered(oracle -> oracle.checkResult(
+                what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));
     }
 
     void get(Gateway gateway, String id) {

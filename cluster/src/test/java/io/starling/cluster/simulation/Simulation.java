@@ -206,6 +206,9 @@ final class Simulation {
         } else {
             readers.query(gateway, kind < 11 ? Inputs.everything() : inputs.query(), () -> {});
         }
+        if (kind == 1) {
+            readers.queryAll(gateway, Stream.generate(inputs::query).limit(6).toList(), () -> {});
+        }
         gateway.call(() -> {
             if (gateway.ports.queries().unready().isEmpty()) {
                 gateway.served("readiness", world.nanos());
@@ -387,6 +390,7 @@ final class Simulation {
         }
         for (Gateway gateway : cluster.servingGateways()) {
             awaitRead(onAnswer -> readers.query(gateway, Inputs.everything(), onAnswer));
+            awaitRead(onAnswers -> readers.queryAll(gateway, List.of(Inputs.everything(), inputs.query()), onAnswers));
         }
         awaitRead(onWhole -> readers.export(cluster.anyGateway().orElseThrow(), onWhole));
         await(() -> {}, readers::done, readers::toString);

@@ -25,6 +25,7 @@ import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.writes.EncodedReply;
 import io.starling.model.WriteFields;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
@@ -143,6 +144,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
             @Override
             public void close() {}
         };
+    }
+
+    @Override
+    public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
+        reply.unavailable("It answers no batches.");
     }
 
     @Override

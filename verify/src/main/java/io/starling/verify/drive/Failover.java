@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Traffic through the Java client, which shows what an application sees of a fault. */
 @SuppressWarnings("FutureReturnValueIgnored") // The callbacks run on the loop, and a failed call is only a gap.
@@ -94,6 +95,25 @@ final class Failover implements Route {
                 .thenAcceptAsync(
                         answer ->
                                 loop.record(Event.of(Kind.QUERY, Event.CLIENT, sent, loop.nowMicros(), query, answer)),
+                        loop);
+    }
+
+    /** Each answer is judged as if it had the first one's snapshot. */
+    void queryAll() {
+        List<Query> queries = Stream.generate(inputs::query).limit(QUERIES).toList();
+        long sent = loop.nowMicros();
+        client.queryAll(queries)
+                .thenAcceptAsync(
+                        answers -> {
+                            long snapshot = answers.get(0).getAnswer().getSnapshot();
+                            for (int i = 0; i < QUERIES; i++) {
+                                var answer = answers.get(i).getAnswer().toBuilder()
+                                        .setSnapshot(snapshot)
+                                        .build();
+                                loop.record(Event.of(
+                                        Kind.QUERY, Event.CLIENT, sent, loop.nowMicros(), queries.get(i), answer));
+                            }
+                        },
                         loop);
     }
 

@@ -108,6 +108,7 @@ public final class Recorder {
         loop.every(TICK_MS, failover::query);
         loop.every(TICK_MS, failover::get);
         loop.every(REPLACE_MS, failover::replace);
+        loop.every(REPLACE_MS, failover::queryAll);
         loop.every(STATUS_MS, () -> failover.askStatus(() -> {}));
         when(over, this::settle);
     }

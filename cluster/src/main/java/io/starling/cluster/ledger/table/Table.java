@@ -112,6 +112,14 @@ public final class Table implements ShardWatcher.Contents {
         return Optional.of(stored(slot, atSnapshot));
     }
 
+    /** The same, if it has expired by then. */
+    public Optional<StoredObject> expired(byte[] id, long atSnapshot) {
+        int slot = index.find(id, 0, id.length);
+        return slot == IdIndex.ABSENT || pages.record(slot).isPresent(atSnapshot)
+                ? Optional.empty()
+                : Optional.of(stored(slot, atSnapshot)).filter(StoredObject::getPlaced);
+    }
+
     /** The same by its slot, present or not. */
     public StoredObject stored(int slot, long atSnapshot) {
         LabelSet set = labels(slot).at(markClock.timeAt(atSnapshot));

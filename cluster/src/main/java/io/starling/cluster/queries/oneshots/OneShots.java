@@ -33,7 +33,7 @@ public final class OneShots implements Audience {
     private static final int MOST_HURRIED = 32;
 
     private static final int HEAP_PARTS = 6;
-    private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+    static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long BYTES_PER_SECOND = 128 << 20;
 
     private final Env env;
@@ -186,7 +186,7 @@ public final class OneShots implements Audience {
         room.charge(bytes);
     }
 
-    private String lackOfMemory() {
+    String lackOfMemory() {
         return "The queries under way would exceed " + room.limitMiB() + " MiB. Try again soon, or ask for less.";
     }
 

@@ -130,7 +130,8 @@ public final class GrpcService {
                         new Guarded<>(StarlingGrpc.getWriteMethod(), WriteCall::read, false),
                         Role.WRITE,
                         start -> new WriteCall(start, ports.writes(), rolesOf(start.call(), start.headers()))),
-                method(StarlingGrpc.getQueryMethod(), Role.READ, start -> new QueryCall(start, ports.queries())),
+                method(StarlingGrpc.getQueryMethod(), Role.READ, start -> QueryCall.ofOne(start, ports.queries())),
+                method(StarlingGrpc.getQueryAllMethod(), Role.READ, start -> QueryCall.ofAll(start, ports.queries())),
                 method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())),
                 method(StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())),
                 method(StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())),
@@ -168,7 +169,14 @@ public final class GrpcService {
 
     private void get(GetRequest request, Call<?> call) {
         WriteRules.checkId(request.getId());
-        ports.writes().get(request.getId(), call.reply(reply -> answer(call, reply)));
+        ports.writes()
+                .get(
+                        request.getId(),
+                        call.reply(reply -> answer(
+                                call,
+                                request.getAbsent()
+                                        ? reply
+                                        : reply.toBuilder().clearExpired().build())));
     }
 
     private void retireSource(RetireRequest request, Call<?> call) {

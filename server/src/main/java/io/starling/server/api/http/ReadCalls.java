@@ -9,7 +9,10 @@ import io.starling.model.QueryRules;
 import io.starling.model.WriteRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.Response;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.guard.QueryBatch;
 import io.starling.server.api.json.QueryReader;
 import io.starling.server.api.standby.StampedBytes;
 import io.starling.server.api.watch.StreamOwners;
@@ -23,6 +26,8 @@ import java.util.function.BooleanSupplier;
 
 /** Serves queries, streams and single objects. */
 final class ReadCalls {
+    static final String ABSENT = "absent";
+
     private final Ports ports;
     private final StreamOwners owners;
     private final Streams streams = new Streams();
@@ -43,6 +48,32 @@ final class ReadCalls {
                     throw Refusal.unavailable(exchange.memory.refusal());
                 }
                 exchange.answer(output -> output.results().answer(query, parts));
+            }));
+        }));
+    }
+
+    void queryAll(Exchange exchange) {
+        exchange.read(new WholeBody(exchange, lines -> {
+            var batch = new QueryBatch();
+            // This charset keeps the bytes as they are, so that bad UTF-8 is found in its own line.
+            new String(lines, StandardCharsets.ISO_8859_1)
+                    .lines()
+                    .filter(line -> !line.isBlank())
+                    .forEach(line -> batch.add(() -> QueryReader.parse(line.getBytes(StandardCharsets.ISO_8859_1))));
+            batch.ask(ports.queries(), exchange.reply(answers -> {
+                if (!exchange.memory.addAnswer(QueryBatch.heldBytes(answers))) {
+                    throw Refusal.unavailable(exchange.memory.refusal());
+                }
+                exchange.response.type(Response.JSON_LINES);
+                exchange.answer(output -> {
+                    for (QueryBatch.Entry entry : batch.entries()) {
+                        if (entry.isValid()) {
+                            output.results().answer(entry.query(), answers.get(entry.answer()));
+                        } else {
+                            output.results().error(entry.error());
+                        }
+                    }
+                });
             }));
         }));
     }
@@ -72,8 +103,9 @@ final class ReadCalls {
     void object(Exchange exchange, String encodedId) {
         String id = decode(encodedId);
         WriteRules.checkId(id);
+        boolean absent = UrlParameters.flag(exchange.request, ABSENT, false);
         ports.writes().get(id, exchange.reply(reply -> {
-            if (!reply.hasObject()) {
+            if (!reply.hasObject() && !(absent && reply.hasExpired())) {
                 throw new Refusal(HttpResponseStatus.NOT_FOUND, "there is no object " + BadInput.quote(id));
             }
             exchange.answer(output -> output.results().object(reply));

@@ -132,7 +132,11 @@ final class Routes {
             return new Route(GET, Role.READ, exchange -> fences.fence(exchange, path.substring(FENCES.length())));
         }
         if (path.startsWith(OBJECTS)) {
-            return new Route(GET, Role.READ, exchange -> reads.object(exchange, path.substring(OBJECTS.length())));
+            return new Route(
+                    GET,
+                    Role.READ,
+                    exchange -> reads.object(exchange, path.substring(OBJECTS.length())),
+                    ReadCalls.ABSENT);
         }
         if (path.startsWith(STREAMS)) {
             return new Route(POST, Role.READ, exchange -> reads.steer(exchange, path.substring(STREAMS.length())));
@@ -140,6 +144,7 @@ final class Routes {
         return switch (path) {
             case WriteBody.PATH -> new Route(POST, Role.WRITE, this::write, WriteBody.LIVE);
             case "/v1/query" -> new Route(POST, Role.READ, reads::query);
+            case "/v1/queries" -> new Route(POST, Role.READ, reads::queryAll);
             case WatchStream.PATH ->
                 new Route(POST, Role.READ, exchange -> reads.watch(exchange, () -> false), WatchStream.REPORTS);
             case SourceRoutes.VOUCH -> new Route(POST, Role.WRITE, asked -> SourceRoutes.vouch(asked, ports.writes()));
@@ -164,7 +169,7 @@ final class Routes {
                     throw new Refusal(
                             HttpResponseStatus.NOT_FOUND,
                             "there is nothing at " + BadInput.quote(path)
-                                    + "; the paths are /v1/write, /v1/sources, /v1/query,"
+                                    + "; the paths are /v1/write, /v1/sources, /v1/query, /v1/queries,"
                                     + " /v1/watch, /v1/objects/ID, /v1/fences, /v1/events, /v1/forwarders,"
                                     + " /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }

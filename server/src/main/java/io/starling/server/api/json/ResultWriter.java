@@ -155,11 +155,14 @@ public final class ResultWriter {
         json.writeRaw('\n');
     }
 
-    /** The line for an object that is present. */
+    /** The line for an object that is present, or has expired. */
     public void object(GetReply reply) throws IOException {
-        StoredObject object = reply.getObject();
+        StoredObject object = reply.hasObject() ? reply.getObject() : reply.getExpired();
         json.writeStartObject();
         json.writeStringField("id", object.getId());
+        if (!reply.hasObject()) {
+            json.writeStringField("absent", "expired");
+        }
         json.writeNumberField("epoch", object.getEpoch());
         json.writeNumberField("seq", object.getSeq());
         decimalField("lon", object.getLonE7());

@@ -1,0 +1,122 @@
+package io.starling.cluster.queries.oneshots;
+
+import io.starling.cluster.cuts.ReadBarrier;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Reply;
+import io.starling.cluster.queries.hosts.Timeline;
+import io.starling.cluster.queries.plans.Plans;
+import io.starling.cluster.queries.plans.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Admits, starts and answers a gateway's batches of queries. */
+public final class Batches {
+    private static final int MOST_QUERIES = 50_000;
+
+    private final Env env;
+    private final Timeline timeline;
+    private final ReadBarrier barrier;
+    private final Plans plans;
+    private final OneShots singles;
+    private final List<Batch> pending = new ArrayList<>();
+    private int queries;
+
+    public Batches(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, OneShots singles) {
+        this.env = env;
+        this.timeline = timeline;
+        this.barrier = barrier;
+        this.plans = plans;
+        this.singles = singles;
+    }
+
+    public boolean isEmpty() {
+        return pending.isEmpty();
+    }
+
+    /** Takes at least one query, on any thread. The gateway's thread must run what it returns. */
+    public Runnable prepare(List<Request> requests, Reply<List<Answers>> reply, long arrivedNanos) {
+        Batch batch = new Batch(env, singles, requests, reply, arrivedNanos);
+        return () -> add(batch);
+    }
+
+    public void onCut() {
+        for (Batch batch : pending) {
+            if (batch.floor == 0 && barrier.hasPassed(batch.arrivedNanos)) {
+                batch.floor = barrier.floor();
+            }
+            if (!batch.started) {
+                batch.started = true;
+                batch.hold(-batch.heldBytes);
+                batch.queries.forEach(query -> plans.open(query, query.request, 0));
+            }
+        }
+        reply();
+    }
+
+    /** Replies to those whose outcome is known. */
+    public void reply() {
+        for (Batch batch : List.copyOf(pending)) {
+            plans.publish(batch);
+            long snapshot = batch.commonSnapshot();
+            if (!batch.failure.isEmpty()) {
+                fail(batch, batch.failure);
+            } else if (snapshot != 0) {
+                boolean stale = timeline.isStale(batch.queries.get(0).request.search().space, snapshot, env.nanos());
+                List<Answers> answers = batch.queries.stream()
+                        .map(query -> query.answer(snapshot, stale))
+                        .toList();
+                batch.reply.done(answers);
+                finish(batch);
+            } else if (singles.room().isOverdrawn()) {
+                fail(batch, singles.lackOfMemory());
+            }
+        }
+    }
+
+    /** Gives up on those that have waited too long, and on those whose caller has gone. */
+    public void tick() {
+        Optional<String> refusal = timeline.lease.refusal(env.nanos());
+        for (Batch batch : List.copyOf(pending)) {
+            if (batch.reply.isAbandoned()) {
+                finish(batch);
+            } else if (refusal.isPresent() || env.nanos() - batch.advancedNanos > OneShots.PATIENCE_NANOS) {
+                fail(batch, refusal.orElse("The queries' regions did not answer in time. Try again."));
+            }
+        }
+    }
+
+    private void add(Batch batch) {
+        Optional<String> refusal = timeline.lease.refusal(env.nanos());
+        long bytes = batch.queries.stream()
+                .mapToLong(query -> plans.moreBytesFor(query.request, null))
+                .sum();
+        pending.add(batch);
+        queries += batch.queries.size();
+        if (refusal.isPresent()) {
+            fail(batch, refusal.get());
+        } else if (queries > MOST_QUERIES) {
+            fail(
+                    batch,
+                    "The node's batches would have over " + MOST_QUERIES
+                            + " queries, which is its limit. Try again soon.");
+        } else if (!singles.room().fits(bytes)) {
+            fail(batch, singles.lackOfMemory());
+        } else {
+            batch.hold(bytes);
+        }
+    }
+
+    private void finish(Batch batch) {
+        batch.queries.forEach(plans::close);
+        batch.hold(-batch.heldBytes);
+        queries -= batch.queries.size();
+        pending.remove(batch);
+    }
+
+    private void fail(Batch batch, String reason) {
+        finish(batch);
+        batch.reply.unavailable(reason);
+    }
+}
