@@ -81,6 +81,9 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Retry refused and unknown reports for T seconds. Default: 0, since a newer one follows.")
     private int retrySeconds;
 
+    @Option(names = "--batch", paramLabel = "N", description = "Ask the one-shot queries N at a time, at one snapshot.")
+    private int batch = 1;
+
     @Mixin
     private OutputOptions output = new OutputOptions();
 
@@ -164,7 +167,7 @@ public final class BenchCommand implements Callable<Integer> {
         boolean districts = city.traits().standing.stream().anyMatch(kind -> kind.place() == Askers.Place.MAP);
         double size = city.plan().scale() * city.plan().density() / part.count();
         touchHeap(FULL_HEAP_BYTES * size * (districts ? HEAP_FACTOR_WITH_DISTRICTS : 1));
-        return new Load(city, part, options, evidence);
+        return new Load(city, part, options, evidence).askingInBatches(batch);
     }
 
     /** Memory that is first touched in a collector's pause doubles that pause, and the pause is in the measured waits. */

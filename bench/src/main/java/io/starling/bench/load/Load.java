@@ -51,6 +51,7 @@ public final class Load implements AutoCloseable {
     private final List<CompletableFuture<Void>> players = new ArrayList<>();
     private volatile @Nullable Clock clock;
     private volatile boolean cutShort;
+    private int batch = 1;
 
     /** Adds what the load needs to the options, and connects. */
     public Load(City city, Part part, ClientOptions options, Evidence evidence) {
@@ -76,6 +77,12 @@ public final class Load implements AutoCloseable {
     }
 
     /** The measures so far. */
+    /** Has the one-shot queries asked so many at a time. Call it before the run. */
+    public Load askingInBatches(int queries) {
+        batch = Math.max(1, queries);
+        return this;
+    }
+
     public Timeline timeline() {
         return timeline;
     }
@@ -118,7 +125,7 @@ public final class Load implements AutoCloseable {
         Subscribers subscribers = new Subscribers(stage, lanes);
         Outcomes outcomes = new Outcomes(stage);
         Reporters reporters = new Reporters(stage, outcomes, subscribers.probes);
-        OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond());
+        OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond(), batch);
         Inspector inspector = new Inspector(stage, subscribers, 0.75 * checksPerSecond());
         for (int i = 0; i < writers.size(); i++) {
             int lane = i;
