@@ -46,12 +46,12 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await first(count, lambda result: result.count == 19_999)).objects, [])
 
     async def test_a_batch_has_one_snapshot_and_a_bad_query_fails_alone(self):
-        await self.starling.write([update(f"py-row-{n}", 1, 15 + n / 100, 15) for n in range(50)], live=False)
+        await self.starling.write([update(f"py-row-{n}", 1, 15 + n / 100, 35) for n in range(50)], live=False)
         *nearest, bad, followed, counted = await self.starling.query_all([
-            *({"nearest": {"lon": 15 + n / 100, "lat": 15, "k": 1}} for n in range(50)),
-            {"nearest": {"lon": 15, "lat": 15, "k": 0}},
+            *({"nearest": {"lon": 15 + n / 100, "lat": 35, "k": 1}} for n in range(50)),
+            {"nearest": {"lon": 15, "lat": 35, "k": 0}},
             {"ids": ["py-row-7"]},
-            {"circle": {"lon": 15, "lat": 15, "meters": 1500}, "count": True}])
+            {"circle": {"lon": 15, "lat": 35, "meters": 1500}, "count": True}])
         self.assertEqual([ids(result) for result in nearest], [[f"py-row-{n}"] for n in range(50)])
         self.assertIsInstance(bad, StarlingError)
         self.assertEqual((ids(followed), counted.count), (["py-row-7"], 2))

@@ -33,9 +33,9 @@ test('a large area comes whole and then as changes', limit, async () => {
 });
 
 test('a batch has one snapshot, and a bad query fails alone', limit, async () => {
-  await starling.write([update('ts-row-0', 1, 25, 25), update('ts-row-1', 1, 25.1, 25)], { live: false });
+  await starling.write([update('ts-row-0', 1, 25, 45), update('ts-row-1', 1, 25.1, 45)], { live: false });
   const [west, bad, east] = await starling.queryAll(
-    [25, 999, 25.1].map((lon) => ({ nearest: { lon, lat: 25, k: 1 } })),
+    [25, 999, 25.1].map((lon) => ({ nearest: { lon, lat: 45, k: 1 } })),
   );
   assert.deepEqual([ids(west), ids(east), west.snapshot], [['ts-row-0'], ['ts-row-1'], east.snapshot]);
   assert.match(bad.message, /lon/);
