@@ -123,7 +123,8 @@ final class Regions {
                 .collect(Collectors.groupingBy(NodeRecord::getZone, Collectors.counting()));
         List<Host> hosts = new ArrayList<>();
         for (NodeRecord node : able) {
-            boolean slow = node.getDrain() == NodeRecord.Drain.NONE && node.getHealth() == NodeRecord.Health.SLOW;
+            boolean slow = node.getDrain() == NodeRecord.Drain.NONE
+                    && (node.getHealth() == NodeRecord.Health.SLOW || node.getCatchingUp());
             long roomBytes =
                     roll.of(node).map(contact -> contact.memory().roomBytes()).orElse(Long.MAX_VALUE);
             hosts.add(new Host(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
 import io.starling.cluster.wire.Absence;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,6 +216,7 @@ public final class Membership {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
                         .setAdmission(configuration.version() + 1)
+                        .setCatchingUp(isBehind(contact) && mostRunOn())
                         .setDrain(inheritedDrain(Configuration.name(contact.node()))));
             }
         }
@@ -227,6 +230,26 @@ public final class Membership {
         drains.clear();
         leavers.clear();
         requestIds.clear();
+    }
+
+    /** Whether some copy that the node had is not up to date yet, while the cluster serves without it. */
+    private boolean isBehind(Contact contact) {
+        String name = Configuration.name(contact.node());
+        return configuration.outage().isEmpty()
+                && IntStream.range(0, Shards.COUNT)
+                        .anyMatch(shard ->
+                                Configuration.wholeCopies(configuration.shards().get(shard))
+                                                .contains(name)
+                                        && !contact.isUpToDate(shard));
+    }
+
+    private boolean mostRunOn() {
+        return 2
+                        * configuration.members().stream()
+                                .filter(member -> !member.getCatchingUp()
+                                        && roll.of(member).isPresent())
+                                .count()
+                > configuration.members().size();
     }
 
     /** A retired node no longer counts in the size before its own loss, or before an earlier one. */
@@ -284,10 +307,13 @@ public final class Membership {
         String name = Configuration.name(member);
         NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
         long restNanos = health.restNanos(member);
+        boolean catchingUp =
+                member.getCatchingUp() && roll.of(member).map(this::isBehind).orElse(true);
         boolean leaving = drain == NodeRecord.Drain.FULL && (member.getLeaving() || leavers.contains(name));
         if (drains.containsKey(name)
                 || now != member.getHealth()
                 || leaving != member.getLeaving()
+                || catchingUp != member.getCatchingUp()
                 || restNanos != member.getRestNanos()) {
             LOG.info("{} is {}, and its drain is {}{}", name, now, drain, leaving ? ". It stops" : "");
             change.addAllDrainRequests(requestIds.getOrDefault(name, List.of()));
@@ -295,6 +321,7 @@ public final class Membership {
                     .setDrain(drain)
                     .setHealth(now)
                     .setLeaving(leaving)
+                    .setCatchingUp(catchingUp)
                     .setCrowdedOut(leaving && isCrowdedOut(member))
                     .setRestNanos(restNanos));
         }

@@ -47,7 +47,8 @@ public final class Gateways {
         for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
             NodeRecord before = configuration.member(node.getPeer().getNode());
             if (before != null && !before.getApi().isEmpty() && !configuration.isMember(node.getPeer())) {
-                node.setDuty(before.getDuty());
+                node.setDuty(
+                        node.getCatchingUp() && before.getDuty() == Duty.LISTED ? Duty.UNLISTED : before.getDuty());
             } else if (!configuration.isMember(node.getPeer()) && !node.getApi().isEmpty() && node.getHosts() > 0) {
                 node.setDuty(listed++ < count ? Duty.LISTED : Duty.STANDBY);
             }
@@ -74,7 +75,9 @@ public final class Gateways {
 
     /** Nodes with a port and no regions are there to be gateways, and are used alone once they are on three machines. */
     private List<NodeRecord> wanted(List<NodeRecord> able, Situation situation) {
-        List<NodeRecord> fit = able.stream().filter(Spread::isFit).toList();
+        List<NodeRecord> fit = able.stream()
+                .filter(node -> Spread.isFit(node) && !node.getCatchingUp())
+                .toList();
         List<NodeRecord> pinned =
                 fit.stream().filter(node -> node.getHosts() == 0).toList();
         if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
@@ -95,8 +98,9 @@ public final class Gateways {
     /** A gateway that is silent or restarts keeps its seat, since a new one is cold and has regions to give away. */
     private int seats() {
         long away = configuration.gateways().stream()
-                .filter(node ->
-                        node.getHealth() == NodeRecord.Health.SILENT || node.getDrain() == NodeRecord.Drain.BRIEF)
+                .filter(node -> node.getHealth() == NodeRecord.Health.SILENT
+                        || node.getDrain() == NodeRecord.Drain.BRIEF
+                        || node.getCatchingUp())
                 .count();
         long serving = listed().stream().filter(Spread::isFit).count();
         return (int) Math.max(Math.max(count - away, count / 2), Math.min(count, serving));

@@ -72,7 +72,7 @@ final class Settling {
             throw Refusal.unavailable("this node's copies or its vote have not caught up yet");
         } else if (ports.admin().duty().gateways().isEmpty()
                 && status.getNodesList().stream().anyMatch(node -> node.getProcess() == process && node.getStandby())) {
-            throw Refusal.unavailable("clients are not sent to this node yet, since it has been slow");
+            throw Refusal.unavailable("clients are not sent to this node yet");
         } else if (!status.getUnsettled().isEmpty()) {
             throw Refusal.unavailable(status.getUnsettled());
         }

@@ -1,0 +1,37 @@
+package io.starling.cluster.manager;
+
+import static io.starling.cluster.manager.TestCluster.name;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.RegionStatus;
+import io.starling.cluster.sim.SimNode;
+import org.junit.jupiter.api.Test;
+
+class RestartsTest {
+    @Test
+    void aRestartedNodeGetsNoClientsOrRegionsUntilItsCopiesHaveCaughtUp() {
+        var cluster = new TestCluster(3);
+        cluster.place(500, 10);
+        String host = cluster.await(s -> s.getProblemsCount() == 0).getRegionsList().stream()
+                .map(RegionStatus::getOwner)
+                .filter(owner -> !owner.equals(name(0)))
+                .findFirst()
+                .orElseThrow();
+        int number = Integer.parseInt(host.substring(1));
+        SimNode restarted = cluster.world.node(host);
+        restarted.crash();
+        restarted.laneDelay(millis(4_000), millis(4_001));
+        cluster.start(number);
+        restarted.laneDelay(100_000, 1_000_000);
+        cluster.world.runFor(millis(3_000));
+
+        ClusterStatus reading = cluster.await(s -> true);
+        assertThat(reading.getNodes(number).getStandby()).isTrue();
+        assertThat(reading.getRegionsList())
+                .noneMatch(region -> region.getOwner().equals(host));
+
+        cluster.await(s -> !s.getNodes(number).getStandby() && s.getProblemsCount() == 0);
+    }
+}
