@@ -46,8 +46,8 @@ final class Outage {
         } else if (!unserved.isEmpty() && isStarting()) {
             outage = Configuration.STARTING;
         } else if (!unserved.isEmpty()) {
-            outage =
-                    "No member has the committed data of %d of the %d shards. Shard %d is kept by %s; one of them must return with its disk, or finish reading it."
+            outage = Configuration.LACKS_SHARDS
+                    + "%d of the %d shards. Shard %d is kept by %s; one of them must return with its disk, or finish reading it. If all are gone for good, see `starling recover`."
                             .formatted(
                                     unserved.size(),
                                     Shards.COUNT,
