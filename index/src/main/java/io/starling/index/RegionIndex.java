@@ -34,6 +34,8 @@ public final class RegionIndex {
 
     private static final int EXPIRIES_PER_SLICE = 25_000;
 
+    public final TagWatches tagWatches;
+
     private final RegionObjects fleet;
     private final Allowance allowance;
     private @Nullable RegionQueries queries;
@@ -47,6 +49,7 @@ public final class RegionIndex {
     public RegionIndex(Box box, Room room) {
         fleet = new RegionObjects(box);
         allowance = new Allowance(room);
+        tagWatches = new TagWatches(fleet, room.limitBytes());
     }
 
     /** Forgets all queries, and gives back their room. */
@@ -141,7 +144,7 @@ public final class RegionIndex {
 
     /** Whether another {@link #settle} would bring a result, or more of one. */
     public boolean gathering() {
-        return queries != null && queries.hasWork();
+        return (queries != null && queries.hasWork()) || tagWatches.hasWork();
     }
 
     /** Queries that share their work have equal shares of its cost. */
@@ -185,7 +188,7 @@ public final class RegionIndex {
     }
 
     public int queries() {
-        return queries == null ? 0 : queries.table.subscribers();
+        return (queries == null ? 0 : queries.table.subscribers()) + tagWatches.size();
     }
 
     /** Those of its queries whose centre lies outside its box. */
@@ -226,6 +229,7 @@ public final class RegionIndex {
         }
         snapshot = next;
         fleet.advance(next);
+        tagWatches.settle(next, sink);
         if (queries != null) {
             queries.settle(next, upkeepNanos, startingNanos, sink);
             if (queries.isIdle()) {

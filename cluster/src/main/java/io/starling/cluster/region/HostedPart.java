@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One slot of a gateway's table at a host: the query that runs in it, and the one that waits to replace that. */
 final class HostedPart {
+    private static final long NO_SUBSCRIBER = -1;
+
     /** The id of its newest install. */
     long id;
 
@@ -30,10 +32,17 @@ final class HostedPart {
     HostedRegion region;
 
     private int handle;
+    /** In place of the handle, for a part that follows the region's tags. */
+    private long tagSubscriber = NO_SUBSCRIBER;
 
     /** @param bytes the array that the install was read from */
     void start(Install install, byte[] bytes, HostedRegion in, long tag) {
-        if (region == null) {
+        if (install.tags) {
+            k = 0;
+            tagSubscriber = tag;
+            in.index.tagWatches.add(tag);
+            region = in;
+        } else if (region == null) {
             handle = watch(install, bytes, in.index, tag);
             region = in;
         } else {
@@ -50,10 +59,13 @@ final class HostedPart {
     }
 
     void stop() {
-        if (region != null) {
+        if (region != null && tagSubscriber != NO_SUBSCRIBER) {
+            region.index.tagWatches.remove(tagSubscriber);
+        } else if (region != null) {
             region.index.unwatch(handle);
-            region = null;
         }
+        tagSubscriber = NO_SUBSCRIBER;
+        region = null;
     }
 
     private int watch(Install install, byte[] bytes, RegionIndex index, long tag) {

@@ -24,6 +24,7 @@ public final class Install {
     private static final long NEAREST = ONCE << 3;
     private static final long SAME_QUERY = ONCE << 4;
     private static final long LEAN = ONCE << 5;
+    private static final long TAGS = ONCE << 6;
 
     /** As {@link PartIds} lays it out. */
     public long part;
@@ -41,6 +42,9 @@ public final class Install {
 
     /** Its reader takes lean moves. */
     public boolean lean;
+
+    /** In place of its query, it follows which tags the region has. */
+    public boolean tags;
 
     public boolean nearest;
 
@@ -75,7 +79,7 @@ public final class Install {
         int at = to.extend(HEADER_BYTES + query.size() + polygons.size());
         byte[] bytes = to.array();
         long flags = (once ? ONCE : 0) | (moves ? MOVES : 0) | (urgent ? URGENT : 0) | (lean ? LEAN : 0);
-        LONGS.set(bytes, at, part | flags | (nearest ? NEAREST : 0) | (sameQuery ? SAME_QUERY : 0));
+        LONGS.set(bytes, at, part | flags | (nearest ? NEAREST : 0) | (sameQuery ? SAME_QUERY : 0) | (tags ? TAGS : 0));
         LONGS.set(bytes, at + 8, region);
         INTS.set(bytes, at + 16, lonE7);
         INTS.set(bytes, at + 20, latE7);
@@ -95,6 +99,7 @@ public final class Install {
         moves = (flags & MOVES) != 0;
         urgent = (flags & URGENT) != 0;
         lean = (flags & LEAN) != 0;
+        tags = (flags & TAGS) != 0;
         nearest = (flags & NEAREST) != 0;
         sameQuery = (flags & SAME_QUERY) != 0;
         region = (long) LONGS.get(bytes, at + 8);

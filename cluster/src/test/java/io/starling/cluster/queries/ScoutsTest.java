@@ -75,11 +75,47 @@ class ScoutsTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void answersStayExactThroughFaultsAndChangesOfTheMap(long seed) {
+        runFaults(seed, 0);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void soDoThoseOfQueriesThatEachWantAnotherTag(long seed) {
+        runFaults(seed, 50);
+    }
+
+    @Test
+    void queriesThatEachWantAnotherTagHavePartsOnlyWhereThatIs() {
+        Rig rig = new Rig(3, 100);
+        rig.town.oddKinds = 400;
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < 130; i++) {
+            subscriber.watch("q" + i % 100, odd(rig).build(), false, 0);
+            rig.world.runFor(millis(i < 30 ? 30 : 1));
+        }
+        rig.world.runFor(millis(600));
+
+        assertThat(subscriber.allFresh()).isTrue();
+        assertThat(parts(rig)).isEqualTo(100 + Rig.HOSTS.size());
+
+        int results = subscriber.results;
+        rig.town.oddShare = 1;
+        rig.world.runFor(millis(3000));
+        assertThat(subscriber.results).isGreaterThan(results + 100);
+        assertThat(subscriber.mostBehindMicros).isLessThan(150_000);
+
+        subscriber.stream.close();
+        rig.world.runFor(millis(1000));
+        assertThat(parts(rig)).isZero();
+    }
+
+    private void runFaults(long seed, int oddKinds) {
         Rig rig = seed % 3 == 0 ? new Rig(seed, 60) : new Rig(seed, 60).withTwins();
+        rig.town.oddKinds = oddKinds;
         CheckingSubscriber subscriber = new CheckingSubscriber(rig, seed % 2 == 0);
         for (int round = 0; round < 14; round++) {
             String host = rig.anyHost();
-            rig.town.oddShare = new double[] {0, 0, 0.01, 0.03, 0.5}[rig.random.nextInt(5)];
+            rig.town.oddShare = new double[] {0, 0, 0.01, 0.03, 0.5}[rig.random.nextInt(5)] * (1 + oddKinds);
             switch (rig.random.nextInt(8)) {
                 case 0 -> rig.restart(host);
                 case 1 -> rig.world.node(host).pause();
@@ -132,7 +168,11 @@ class ScoutsTest {
 
     private static Query.Builder odd(Rig rig) {
         Query.Builder query = Query.newBuilder();
-        query.getFilterBuilder().addAll("odd");
+        if (rig.town.oddKinds > 0 && rig.random.nextInt(4) == 0) {
+            query.getFilterBuilder().addAny(rig.town.oddTag()).addAny(rig.town.oddTag());
+        } else {
+            query.getFilterBuilder().addAll(rig.town.oddTag());
+        }
         query.getNearestBuilder()
                 .setLon(Degrees.fromE7(rig.town.place()))
                 .setLat(Degrees.fromE7(rig.town.place()))

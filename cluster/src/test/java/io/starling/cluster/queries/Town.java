@@ -42,6 +42,8 @@ final class Town {
 
     /** How often a new tag is "odd", which no object has at first. */
     double oddShare;
+    /** Unless this is 0, each such tag has a number below it at its end. */
+    int oddKinds;
 
     private final SplittableRandom random;
     private final Row[] rows;
@@ -153,6 +155,7 @@ final class Town {
             double meters = meters(query, row);
             if (meters >= 0
                     && query.getFilter().getAllList().stream().allMatch(row.tag::equals)
+                    && (query.getFilter().getAnyCount() == 0 || query.getFilter().getAnyList().contains(row.tag))
                     && !query.getFilter().getNoneList().contains(row.tag)) {
                 members.add(Member.newBuilder()
                         .setId("id-" + row.key)
@@ -213,9 +216,13 @@ final class Town {
                 .toList();
     }
 
+    String oddTag() {
+        return oddKinds == 0 ? "odd" : "odd" + random.nextInt(oddKinds);
+    }
+
     private String tag() {
         if (oddShare > 0 && random.nextDouble() < oddShare) {
-            return "odd";
+            return oddTag();
         }
         return random.nextInt(100) == 0 ? "rare" : random.nextBoolean() ? "free" : "busy, with a longer name";
     }

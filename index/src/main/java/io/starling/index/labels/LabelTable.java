@@ -82,6 +82,10 @@ public final class LabelTable {
         return tags.acquire(name.toByteArray(), 0, name.size());
     }
 
+    public int hashOfTag(int tag) {
+        return tags.hash(tag);
+    }
+
     public void retainTag(int tag) {
         tags.retain(tag);
     }

@@ -30,6 +30,8 @@ public final class TagLists {
     /** The old set's tags, during a change. To search it for each new one would stop a host when millions change at once. */
     private boolean[] held = {};
 
+    private int distinct;
+
     TagLists(ObjectTable table, LabelTable sets) {
         this.table = table;
         this.sets = sets;
@@ -38,6 +40,11 @@ public final class TagLists {
     /** An object that has the tag as a mark too counts twice. */
     public int count(int tag) {
         return tag < counts.length ? counts[tag] : 0;
+    }
+
+    /** How many tags any object has. */
+    public int distinct() {
+        return distinct;
     }
 
     public boolean isListed(int tag) {
@@ -83,6 +90,7 @@ public final class TagLists {
             held[tag] = false;
             if (--counts[tag] == 0) {
                 lists[tag] = null;
+                distinct--;
             }
         }
     }
@@ -98,6 +106,7 @@ public final class TagLists {
         if (counts[tag] == 0) {
             onlySlots[tag] = slot;
             arrivals.add(tag);
+            distinct++;
         } else if (list == null) {
             lists[tag] = new int[] {2, onlySlots[tag], slot, 0};
         } else if (list != COMMON) {

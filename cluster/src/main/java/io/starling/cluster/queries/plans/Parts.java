@@ -121,7 +121,8 @@ final class Parts {
         install.once = plan.once && plan.parts == 1 && plan.scout == null;
         install.chargedBytes = search.partBytes + area.size();
         install.nearest = search.isNearest();
-        install.sameQuery = search.isNearest() && table.isInstalled(part);
+        install.tags = plan instanceof TagScout;
+        install.sameQuery = search.isNearest() && !install.tags && table.isInstalled(part);
         install.lonE7 = plan.lonE7;
         install.latE7 = plan.latE7;
         install.reachMeters = table.reachMeters(part);

@@ -164,8 +164,8 @@ final class Placer {
                 ? -1
                 : Surroundings.metersInside(home.box(), plan.lonE7, plan.latE7) - plan.search.travelMeters();
         Scout scout = scouts.readyFor(plan);
-        if (scout != null) {
-            Reach.consult(plan, scout);
+        if (scout != null && home != null) {
+            Reach.consult(plan, scout, home.box());
         }
         List<Twins> boxes = home != null && insideMeters >= plan.idealMeters
                 ? List.of(home)

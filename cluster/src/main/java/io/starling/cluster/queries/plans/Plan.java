@@ -215,10 +215,14 @@ public abstract class Plan {
         return search.boxesNeeded(lonE7, latE7, idealMeters);
     }
 
+    /** What the gateway keeps of its parts' results. */
+    long keptBytes() {
+        return Math.max(search.memberBytes(), merge == null ? 0 : merge.bytes());
+    }
+
     /** Charges what it takes now, at the gateway and at its hosts. A piece of an area is on its way, and then there. */
     final void charge() {
-        long memberBytes = Math.max(search.memberBytes(), merge == null ? 0 : merge.bytes());
-        long bytes = search.heapBytes() + memberBytes + (long) parts * search.partBytes + 2 * areaBytes;
+        long bytes = search.heapBytes() + keptBytes() + (long) parts * search.partBytes + 2 * areaBytes;
         charge(state() == State.IDLE ? 0 : bytes);
     }
 

@@ -54,6 +54,11 @@ final class Publisher {
     /** Takes a change that could not take a shortcut. Returns false if its plan's backlog is now too long. */
     boolean onChange(int part, long snapshot, PartialEntries.Reader entry) {
         Plan plan = table.plan(part);
+        if (plan instanceof TagScout scout) {
+            scout.onEntry(part, snapshot, entry);
+            onPlaced(plan);
+            return true;
+        }
         boolean passes = plan.isPlaced() && plan.passesThrough();
         boolean begun = table.hasBegun(part);
         if (!plan.search.isNearest()) {

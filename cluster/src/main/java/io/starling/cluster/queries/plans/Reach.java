@@ -78,12 +78,13 @@ final class Reach {
         return times > 1 ? times * times : 1;
     }
 
-    /** Corrects the reach of a plan that has no members, by what the scout for its filter knows. */
-    static void consult(Plan plan, Scout scout) {
+    /** Corrects the reach of a plan that has no members, by what a scout knows. */
+    static void consult(Plan plan, Scout scout, Box home) {
         if (plan.merge == null ? !plan.exploring : plan.merge.size() > 0) {
             return;
         }
-        if (scout.occupiedBoxes() <= FEW_BOXES) {
+        boolean triesHome = plan.blindTries == 0 && scout.expectsMatchesIn(home, plan);
+        if (!triesHome && scout.boxesFor(plan, FEW_BOXES + 1) <= FEW_BOXES) {
             plan.idealMeters = plan.search.limitMeters;
         } else if (plan.scout != null && !plan.exploring) {
             plan.exploring = true;

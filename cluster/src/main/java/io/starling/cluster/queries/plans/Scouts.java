@@ -11,11 +11,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link Scout} for each filter that many queries seek over most of the map, and gives it its wards. */
+/** Opens and closes the {@link Scout}s, and gives them their wards. */
 final class Scouts implements Audience {
     /** Each is one more host for the streams of its wards to keep track of. */
     private static final int MOST = 64;
@@ -23,6 +24,14 @@ final class Scouts implements Audience {
     /** A filter gets one when this many plans have spread over most of the map for want of matches. */
     private static final int SPREADS_TO_OPEN = 8;
 
+    /** The scout for all tags opens when this many different filters have. */
+    private static final int FILTERS_TO_OPEN = 16;
+    /** And later if the tags were many the last time, since a part costs as much as filling this much of a sketch. */
+    private static final int SKETCH_BYTES_PER_PART = 512;
+    /** It is kept under this, which is no filter. */
+    private static final ByteString BY_TAGS = ByteString.copyFrom(new byte[1]);
+
+    private static final int MANY_BOXES = 16;
     private static final int MOST_COUNTED_FILTERS = 1 << 12;
 
     /** One-shot queries that come less often are no reason to keep it. */
@@ -41,6 +50,8 @@ final class Scouts implements Audience {
     private final Map<ByteString, Scout> byFilter = new LinkedHashMap<>();
     private final Int2IntOpenHashMap spreadsByHash = new Int2IntOpenHashMap(0);
     private int opened;
+    private long partsForTags;
+    private long lastSketchBytes;
 
     Scouts(Env env, Placer placer, long heapBytes) {
         this.env = env;
@@ -49,41 +60,42 @@ final class Scouts implements Audience {
         pace = new FirstResultPace(env.nanos());
     }
 
-    /** The one for a nearest query's filter, if it has had a result. */
+    /** The one for a nearest query's filter, or else for its tags, if that has had a result. */
     @Nullable
     Scout readyFor(Plan plan) {
-        Scout scout = byFilter.isEmpty() || plan instanceof Scout ? null : byFilter.get(plan.search.filter);
-        return scout == null || scout.since() == 0 ? null : scout;
+        if (byFilter.isEmpty() || plan instanceof Scout) {
+            return null;
+        }
+        Scout own = byFilter.get(plan.search.filter);
+        Scout scout = (own != null && own.isReady()) || plan.search.neededTags.length == 0 ? own : byFilter.get(BY_TAGS);
+        return scout != null && scout.isReady() ? scout : null;
     }
 
     /**
-     * Makes a ward of a plan that is being placed, if that spares it most of the map. So it waits for few hosts that it
-     * would not have had anyway. Returns the boxes that it still needs, or else null.
+     * Makes a ward of a plan that is being placed, if that spares it enough parts to be worth waiting for all hosts.
+     * Returns the boxes that it still needs. If that is null, the caller must {@link #dismiss} it.
      *
      * @param reached how many boxes are within its ideal reach, in which the map has no hole
      */
     @Nullable
     List<Twins> relieve(Plan plan, RegionMap map, Twins home, int reached) {
-        if (2 * (reached - 1) < map.all().size() || plan instanceof Scout) {
+        if (!isSpread(reached, map) || plan instanceof Scout) {
             return null;
         }
         Scout scout = readyFor(plan);
-        if (scout == null) {
-            consider(plan, map);
-            return null;
-        }
-        List<Twins> occupied = scout.occupiedIn(map);
-        if (occupied == null) {
-            return null;
-        }
-        List<Twins> needed = withHome(home, occupied, map.isCoveredBy(reached) ? box -> true : plan.boxesNeeded());
-        if (needed.size() >= reached) {
-            return null;
-        }
-        if (!scout.equals(plan.scout)) {
+        if (!Objects.equals(scout, plan.scout)) {
             dismiss(plan);
             plan.scout = scout;
-            scout.wards.add(plan);
+        }
+        List<Twins> occupied = scout == null ? null : scout.adopt(plan, map, reached);
+        List<Twins> needed = occupied == null
+                ? null
+                : withHome(home, occupied, map.isCoveredBy(reached) ? box -> true : plan.boxesNeeded());
+        if ((needed == null || isSpread(needed.size(), map)) && !isSpread(plan.parts, map)) {
+            onSpread(plan, map, reached);
+        }
+        if (scout == null || needed == null || needed.size() >= reached) {
+            return null;
         }
         scout.usedNanos = env.nanos();
         plan.floor = Math.max(plan.floor, scout.since());
@@ -93,7 +105,7 @@ final class Scouts implements Audience {
     /** The plan is not live. */
     void dismiss(Plan plan) {
         if (plan.scout != null) {
-            plan.scout.wards.remove(plan);
+            plan.scout.dismiss(plan);
             plan.scout = null;
         }
     }
@@ -104,13 +116,13 @@ final class Scouts implements Audience {
         int checks = CHECKS_PER_TURN;
         for (Scout scout : byFilter.values()) {
             for (Plan ward; checks > 0 && (ward = scout.nextToCheck()) != null; checks--) {
-                if (scout.missesAnArrival(ward)) {
+                if (scout.equals(ward.scout) && ward.isPlaced() && scout.missesAnArrival(ward)) {
                     publisher.interrupt(ward, Upset.WIDENED);
                 }
             }
-            for (; checks > 0 && scout.since() != 0 && !scout.applicants.isEmpty(); checks--) {
+            for (; checks > 0 && scout.isReady() && !scout.applicants.isEmpty(); checks--) {
                 Plan plan = scout.applicants.removeFirst();
-                if (plan.isPlaced() && plan.scout == null && plan.parts > 1 + scout.occupiedBoxes()) {
+                if (plan.isPlaced() && !scout.equals(plan.scout) && plan.parts > 1 + scout.boxesFor(plan, plan.parts)) {
                     publisher.interrupt(plan, Upset.NARROWED);
                 }
             }
@@ -125,10 +137,8 @@ final class Scouts implements Audience {
         long now = env.nanos();
         for (Scout scout : List.copyOf(byFilter.values())) {
             scout.tidy();
-            if (scout.wards.isEmpty() && scout.applicants.isEmpty() && now - scout.usedNanos > LINGER_NANOS) {
-                byFilter.values().remove(scout);
-                placer.untie(scout);
-                placer.clear(scout, Plan.State.IDLE);
+            if (!scout.hasWards() && scout.applicants.isEmpty() && now - scout.usedNanos > LINGER_NANOS) {
+                close(scout);
             }
         }
     }
@@ -172,34 +182,60 @@ final class Scouts implements Audience {
         return boxes;
     }
 
-    private void consider(Plan plan, RegionMap map) {
-        if (plan.idealMeters < plan.search.limitMeters
-                || 2 * plan.parts > map.all().size()) {
+    private static boolean isSpread(int boxes, RegionMap map) {
+        return boxes > MANY_BOXES || 2 * (boxes - 1) >= map.all().size();
+    }
+
+    /** Opens a scout once the plans that it would have spared have cost as much. */
+    private void onSpread(Plan plan, RegionMap map, int boxes) {
+        boolean wanting = plan.idealMeters >= plan.search.limitMeters;
+        if (!wanting && plan.blindTries == 0) {
             return;
         }
         ByteString filter = plan.search.filter;
         if (spreadsByHash.size() == MOST_COUNTED_FILTERS) {
             spreadsByHash.clear();
         }
-        if (byFilter.size() < MOST
-                && !byFilter.containsKey(filter)
-                && spreadsByHash.addTo(filter.hashCode(), 1) >= SPREADS_TO_OPEN
-                && room.fits((long) plan.search.partBytes * map.all().size())) {
-            spreadsByHash.remove(filter.hashCode());
-            open(plan);
+        boolean unseen = !byFilter.containsKey(filter) && !spreadsByHash.containsKey(filter.hashCode());
+        if (spreadsByHash.addTo(filter.hashCode(), wanting ? 1 : 0) >= SPREADS_TO_OPEN && mayOpen(filter, plan, map)) {
+            open(filter, new FilterScout(this, Integer.MIN_VALUE | ++opened, plan, placer));
+        } else if (unseen && plan.search.neededTags.length > 0) {
+            partsForTags += boxes;
+            long price = (long) FILTERS_TO_OPEN * map.all().size() + lastSketchBytes / SKETCH_BYTES_PER_PART;
+            if (partsForTags >= price && mayOpen(BY_TAGS, plan, map)) {
+                open(BY_TAGS, new TagScout(this, Integer.MIN_VALUE | ++opened, plan, placer));
+            }
         }
-        Scout scout = byFilter.get(filter);
-        if (scout != null && !plan.once) {
-            scout.applicants.add(plan);
+        Scout scout = byFilter.getOrDefault(filter, byFilter.get(BY_TAGS));
+        if (scout != null && !scout.isReady()) {
+            scout.usedNanos = env.nanos();
+            if (!plan.once) {
+                scout.applicants.add(plan);
+            }
         }
     }
 
-    private void open(Plan plan) {
-        var request = new Request(Search.ofAnyMatch(plan.search.filter), plan.lonE7, plan.latE7);
-        var scout = new Scout(this, Integer.MIN_VALUE | ++opened, request, placer);
-        scout.floor = plan.floor;
+    private boolean mayOpen(ByteString filter, Plan plan, RegionMap map) {
+        return (byFilter.size() < MOST || filter.equals(BY_TAGS))
+                && !byFilter.containsKey(filter)
+                && room.fits((long) plan.search.partBytes * map.all().size());
+    }
+
+    private void open(ByteString filter, Scout scout) {
         scout.usedNanos = env.nanos();
-        byFilter.put(plan.search.filter, scout);
+        byFilter.put(filter, scout);
         placer.enqueue(scout);
+    }
+
+    private void close(Scout scout) {
+        if (scout instanceof TagScout) {
+            lastSketchBytes = scout.keptBytes();
+            partsForTags = 0;
+        } else {
+            spreadsByHash.remove(scout.search.filter.hashCode());
+        }
+        byFilter.values().remove(scout);
+        placer.untie(scout);
+        placer.clear(scout, Plan.State.IDLE);
     }
 }

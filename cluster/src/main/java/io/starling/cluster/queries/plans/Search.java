@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Query;
+import io.starling.index.TagWatches;
 import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import io.starling.model.geo.Polygons;
 import io.starling.model.geo.Sphere;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -32,6 +34,7 @@ public final class Search {
     private static final int TAG_BYTES = 120;
 
     private static final int USUAL_TAGS = 8;
+    private static final int[][] NO_TAGS = {};
 
     /** For each followed id, at the gateway and at the ledger. */
     private static final int FOLLOWED_BYTES = 900;
@@ -42,6 +45,8 @@ public final class Search {
     /** A nearest query's filter, encoded. */
     final ByteString filter;
 
+    /** For a nearest query: lists of hashes, such that every match has a tag of each list. */
+    final int[][] neededTags;
     /** That of a circle or an area. */
     final @Nullable Footprint footprint;
 
@@ -75,6 +80,7 @@ public final class Search {
         aheadSeconds = query.getAheadSeconds();
         k = query.getNearest().getK();
         filter = query.hasNearest() ? query.getFilter().toByteString() : ByteString.EMPTY;
+        neededTags = query.hasNearest() ? neededTags(query.getFilter()) : NO_TAGS;
         double maxMeters =
                 query.getNearest().hasMaxMeters() ? query.getNearest().getMaxMeters() : Double.POSITIVE_INFINITY;
         limitMeters = canMatch(query.getFilter()) ? maxMeters : 0;
@@ -138,6 +144,20 @@ public final class Search {
         return shape == null
                 ? new Surroundings(lonE7, latE7, Math.min(limitMeters, reachMeters) + travelMeters())
                 : box -> shape.touches(box, 0);
+    }
+
+    private static int[][] neededTags(Filter filter) {
+        int singles = Math.min(USUAL_TAGS, filter.getAllCount());
+        int alternatives = filter.getAnyCount() <= USUAL_TAGS ? filter.getAnyCount() : 0;
+        int[][] lists = new int[singles + Integer.signum(alternatives)][];
+        for (int i = 0; i < singles; i++) {
+            lists[i] = new int[] {TagWatches.hash(filter.getAllBytes(i))};
+        }
+        if (alternatives > 0) {
+            lists[singles] = new int[alternatives];
+            Arrays.setAll(lists[singles], i -> TagWatches.hash(filter.getAnyBytes(i)));
+        }
+        return lists;
     }
 
     private static int tagsOf(Filter filter) {
