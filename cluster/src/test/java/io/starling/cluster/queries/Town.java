@@ -155,7 +155,8 @@ final class Town {
             double meters = meters(query, row);
             if (meters >= 0
                     && query.getFilter().getAllList().stream().allMatch(row.tag::equals)
-                    && (query.getFilter().getAnyCount() == 0 || query.getFilter().getAnyList().contains(row.tag))
+                    && (query.getFilter().getAnyCount() == 0
+                            || query.getFilter().getAnyList().contains(row.tag))
                     && !query.getFilter().getNoneList().contains(row.tag)) {
                 members.add(Member.newBuilder()
                         .setId("id-" + row.key)

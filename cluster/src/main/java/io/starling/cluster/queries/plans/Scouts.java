@@ -67,7 +67,8 @@ final class Scouts implements Audience {
             return null;
         }
         Scout own = byFilter.get(plan.search.filter);
-        Scout scout = (own != null && own.isReady()) || plan.search.neededTags.length == 0 ? own : byFilter.get(BY_TAGS);
+        Scout scout =
+                (own != null && own.isReady()) || plan.search.neededTags.length == 0 ? own : byFilter.get(BY_TAGS);
         return scout != null && scout.isReady() ? scout : null;
     }
 
