@@ -121,6 +121,10 @@ public final class Cells {
         }
     }
 
+    public boolean isPile(int leaf) {
+        return piled.has(leaf);
+    }
+
     public @Nullable Pile pile(int leaf) {
         return piled.has(leaf) ? piles.get(leaf) : null;
     }

@@ -9,6 +9,7 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.CoverLists;
 import io.starling.index.objects.ChangeLog;
+import io.starling.index.objects.Motion;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
@@ -32,7 +33,9 @@ final class CoverScan {
     /** With no more nearest queries than this, a leaf's visits are not worth counting. */
     private static final int FEW_WORDS = 32 * Cover.WORDS;
 
+    private final Cells cells;
     private final CoverLists covers;
+    private final PileVisits piles;
     private final ChangeLog log;
     private final Hits nearestHits;
     private final Hits areaHits;
@@ -55,7 +58,16 @@ final class CoverScan {
     /** Where the lists of covers start whose queries have been flooded for lack of room. */
     private final IntOpenHashSet floodedLists = new IntOpenHashSet(0);
 
-    CoverScan(Cells cells, ChangeLog log, Tracks tracks, Hits nearestHits, Hits areaHits, IntConsumer sieve) {
+    CoverScan(
+            Cells cells,
+            ChangeLog log,
+            Tracks tracks,
+            Hits nearestHits,
+            Hits areaHits,
+            IntConsumer sieve,
+            PileVisits piles) {
+        this.piles = piles;
+        this.cells = cells;
         this.sieve = sieve;
         this.log = log;
         this.tracks = tracks;
@@ -75,7 +87,9 @@ final class CoverScan {
         for (int i = 0; i < nearestCount; i++) {
             int leaf = visits.leaf(nearestVisits[i]);
             int subject = visits.subject(nearestVisits[i]);
-            if (!isFlooded(leaf, subject)) {
+            if (isBusyPile(leaf) && !isCandidateMovingIn(subject)) {
+                piles.add(leaf, subject >>> FLAG_BITS, (subject & FROM) != 0);
+            } else if (!isFlooded(leaf, subject)) {
                 scanNearest(leaf, subject);
             }
         }
@@ -92,7 +106,9 @@ final class CoverScan {
         for (int i = 0; i < nearestCount; i++) {
             int leaf = visits.leaf(nearestVisits[i]);
             int subject = visits.subject(nearestVisits[i]);
-            if (!isFlooded(leaf, subject)) {
+            if (isBusyPile(leaf) && isStill(subject)) {
+                piles.add(leaf, subject >>> FLAG_BITS, (subject & FROM) != 0);
+            } else if (!isFlooded(leaf, subject)) {
                 int heard = (subject & HELD) == 0 ? subject & ~FROM : subject;
                 scanTracks(covers.areasEnd(leaf), covers.end(leaf), heard, nearestHits);
             }
@@ -131,6 +147,20 @@ final class CoverScan {
         }
         areaCount = areas;
         nearestCount = nearest;
+    }
+
+    private boolean isBusyPile(int leaf) {
+        return cells.isPile(leaf) && covers.end(leaf) - covers.areasEnd(leaf) > FEW_WORDS;
+    }
+
+    /** The visit to its old leaf may have left the hit to this one. */
+    private boolean isCandidateMovingIn(int subject) {
+        return (subject & (HELD | FROM)) == HELD && log.relabeled(subject >>> FLAG_BITS) == 0;
+    }
+
+    private boolean isStill(int subject) {
+        int change = subject >>> FLAG_BITS;
+        return Motion.projectedClass((subject & FROM) != 0 ? log.oldMotion(change) : log.motion(change)) == 0;
     }
 
     private boolean isFlooded(int leaf, int subject) {

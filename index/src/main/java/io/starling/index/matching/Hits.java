@@ -160,7 +160,15 @@ public final class Hits {
         return Packed.of(change << NOTE_BITS, 0);
     }
 
-    void flood(int ticket) {
+    public boolean isFull() {
+        return size >= most;
+    }
+
+    public void add(int change, int ticket) {
+        reserve(1)[size++] = of(change) | ticket;
+    }
+
+    public void flood(int ticket) {
         if (flooded.add(ticket)) {
             floodedTickets.add(ticket);
         }

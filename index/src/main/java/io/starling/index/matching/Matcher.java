@@ -39,14 +39,15 @@ public final class Matcher {
             ChangeLog log,
             Hits nearestHits,
             Hits areaHits,
-            IntConsumer sieve) {
+            IntConsumer sieve,
+            PileVisits piles) {
         this.cells = cells;
         this.routes = routes;
         this.log = log;
         table = fleet.table;
         frame = GridFrame.of(fleet.box);
         tracks = new Tracks(log);
-        scan = new CoverScan(cells, log, tracks, nearestHits, areaHits, sieve);
+        scan = new CoverScan(cells, log, tracks, nearestHits, areaHits, sieve, piles);
         present = new Visits(cells);
         ahead = new Visits(cells);
     }

@@ -9,7 +9,7 @@ import io.starling.index.results.ChangeWriter;
 /** Keeps nearest queries current. It re-ranks the objects that changed, and searches only when fewer than k are left. */
 final class NearestUpkeep {
     /** With more hits than this, as when a crowd appears inside the guard, a search is quicker than all of them. */
-    private static final int HITS_PER_CANDIDATE = 3;
+    static final int HITS_PER_CANDIDATE = 3;
 
     /**
      * So many hits from beyond a guard cost about as much as a listing. The query that has the last is listed tightly, so
@@ -126,7 +126,7 @@ final class NearestUpkeep {
         double meters = metersIfMatching(row, change);
         int from = ranking.find(row, slot);
         int to = from;
-        if (from == Ranking.NONE || !staysPut(row, change, meters)) {
+        if (from == Ranking.NONE || meters < 0 || !staysPut(row, change)) {
             if (from != Ranking.NONE) {
                 ranking.remove(row, from);
             }
@@ -182,11 +182,11 @@ final class NearestUpkeep {
     private boolean withdraw(int row, int change, int k) {
         int slot = log.slot(change);
         int rank = ranking.find(row, slot);
+        boolean unmoved = staysPut(row, change);
         if (rank == Ranking.NONE) {
-            return true;
+            return !unmoved || log.relabeled(change) != 0;
         }
-        boolean stays =
-                log.place(change) == log.oldPlace(change) && staysPut(row, change, metersIfMatching(row, change));
+        boolean stays = unmoved && matches(row, change);
         if (stays) {
             fleet.table.hold(slot);
         } else {
@@ -232,14 +232,15 @@ final class NearestUpkeep {
 
     /** For an object that {@link #mayMatter}: its distance, or -1 if it fails the filter. */
     private double metersIfMatching(int row, int change) {
-        return log.relabeled(change) == 0 || table.filter(row).accepts(log.labels(change), fleet.labels)
-                ? ranking.meters(row, log.place(change), log.motion(change))
-                : -1;
+        return matches(row, change) ? ranking.meters(row, log.place(change), log.motion(change)) : -1;
     }
 
-    private boolean staysPut(int row, int change, double meters) {
+    private boolean matches(int row, int change) {
+        return log.relabeled(change) == 0 || table.filter(row).accepts(log.labels(change), fleet.labels);
+    }
+
+    private boolean staysPut(int row, int change) {
         return log.place(change) == log.oldPlace(change)
-                && meters >= 0
                 && (!ranking.looksAhead(row) || Motion.areAlike(log.oldMotion(change), log.motion(change)));
     }
 

@@ -46,6 +46,7 @@ final class QueryGrids {
     private final Grids grids;
     private final GridChooser chooser;
     private final Matcher matcher;
+    private final PileSieve piles;
     private final Consumer<RegionQuery> refuse;
 
     /** The queries to list before the next matching. Some may have ended since. */
@@ -81,8 +82,9 @@ final class QueryGrids {
         chooser = new GridChooser(fleet, tree, grids);
         waste = new WasteAccounts(fleet, tree, grids);
         AreaSieve sieve = new AreaSieve(settlement, tickets);
+        piles = new PileSieve(settlement, cells.covers, tickets);
         matcher = new Matcher(
-                fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first));
+                fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first), piles);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -122,6 +124,7 @@ final class QueryGrids {
         if (!grids.isEmpty()) {
             tickets.fetchFor(2 * settlement.fleet.log.size());
             matcher.matchChanges();
+            piles.sift(nearestHits);
             reshaper.reshape();
             if (inexact > table.subscribers() / QUERIES_PER_INEXACT_ONE) {
                 settlement.fleet.log.fetchTags(settlement.fleet.labels);

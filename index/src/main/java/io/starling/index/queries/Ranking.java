@@ -27,12 +27,12 @@ final class Ranking implements ChangeWriter.Ruler {
     static final float SEES_ALL = Float.POSITIVE_INFINITY;
 
     private static final int K_AND_SIZE = QueryRows.HEAD_WORDS;
-    private static final int CENTRE = K_AND_SIZE + 1;
+    private static final int GUARD_AND_ROOM = K_AND_SIZE + 1;
+    private static final int CENTRE = GUARD_AND_ROOM + 1;
     private static final int COS_LAT = CENTRE + 1;
     private static final int LIMIT = COS_LAT + 1;
     private static final int SECONDS = LIMIT + 1;
-    private static final int GUARD_AND_ROOM = SECONDS + 1;
-    private static final int FIRST = GUARD_AND_ROOM + 1;
+    private static final int FIRST = SECONDS + 1;
 
     /** Up to this many candidates are read one by one, without a branch. */
     private static final int FEW = 20;
@@ -84,6 +84,11 @@ final class Ranking implements ChangeWriter.Ruler {
     /** Whether it must search to know its result. */
     boolean isShort(int row) {
         return size(row) < k(row) && guard(row) != SEES_ALL;
+    }
+
+    /** Whether its last candidate is as far as its guard. */
+    boolean endsAtGuard(int row) {
+        return size(row) > 0 && Packed.high(rows.words[end(row) - 1]) == Packed.high(rows.words[row + GUARD_AND_ROOM]);
     }
 
     /** Returns where the words end that are in use. */
@@ -235,7 +240,9 @@ final class Ranking implements ChangeWriter.Ruler {
     }
 
     private boolean precedes(int row, int slot, double meters, int other) {
-        double otherMeters = meters(row, other);
+        boolean together = table.place(slot) == table.place(other)
+                && (!looksAhead(row) || Motion.areAlike(table.motion(slot), table.motion(other)));
+        double otherMeters = together ? meters : meters(row, other);
         return meters < otherMeters || (meters == otherMeters && ids.compare(slot, other) < 0);
     }
 }
