@@ -40,7 +40,7 @@ final class Regions {
 
     private static final double TWINS_AGAIN_SHARE = 1.3;
 
-    Round round = new Round(Reconfiguration.getDefaultInstance(), true, true, List.of(), Set.of());
+    Round round = new Round(Reconfiguration.getDefaultInstance(), true, true, Set.of(), List.of(), Set.of());
 
     private static final String NO_TWINS =
             "The nodes have no memory for a second region of each box, so a lost node makes queries stale. Add nodes or memory.";
@@ -49,6 +49,10 @@ final class Regions {
     private final Roll roll;
     private final Placement placement;
     private boolean twins = true;
+
+    /** The members that the last round left out, since they were catching up. */
+    private List<Peer> leftOut = List.of();
+
     /** Those that the last round knew of. */
     private final Map<Peer, NodeRecord.Drain> drains = new HashMap<>();
 
@@ -69,6 +73,10 @@ final class Regions {
                 configuration.keepers().size(),
                 nowNanos);
         change.mergeFrom(round.edits());
+        leftOut = configuration.members().stream()
+                .filter(NodeRecord::getCatchingUp)
+                .map(NodeRecord::getPeer)
+                .toList();
         drains.clear();
         configuration.members().stream()
                 .filter(node -> node.getDrain() != NodeRecord.Drain.NONE)
@@ -95,6 +103,11 @@ final class Regions {
         return node.getHosts() == 0
                 || (drains.get(node.getPeer()) == node.getDrain()
                         && !round.undrained().contains(Configuration.name(node)));
+    }
+
+    /** Whether the node has yet to take up its share. */
+    boolean isFilling(NodeRecord node) {
+        return leftOut.contains(node.getPeer()) || round.filling().contains(Configuration.name(node));
     }
 
     RegionReport reportOf(Region region) {

@@ -194,6 +194,7 @@ final class StatusReport {
             }
         }
         return planner.replicas.hasSettled(member)
+                && !planner.regions.isFilling(member)
                 && (news.getVotersList().contains(name)
                         ? !news.getLaggingVotersList().contains(name)
                         : !wantedVoters.contains(name));

@@ -2,7 +2,9 @@ package io.starling.cluster.placement;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,7 @@ final class Levelling {
             } else if (isJudged(worker)) {
                 double level = worker.level() / costs.fairLevel();
                 worker.heavy.add((level - 1) / costs.tolerance() - 1, seconds);
-                worker.light.add((1 / (1 + 2 * costs.tolerance()) - level) / costs.tolerance(), seconds);
+                worker.light.add(shortfall(worker), seconds);
                 if (!isHeavy(worker) && worker.heavy.proven()) {
                     worker.heavy.clear();
                 }
@@ -59,6 +61,23 @@ final class Levelling {
         for (Worker giver : heaviestFirst) {
             while (relieve(giver, isHeavy(giver) ? draft.workers : light)) {}
         }
+    }
+
+    /** The hosts that are loading regions, or that have far too little and are about to be given more. */
+    Set<String> filling() {
+        return draft.workers.stream()
+                .filter(worker -> worker.takes() && !worker.inReserve)
+                .filter(worker -> worker.copies.stream().anyMatch(copy -> copy.builds() || copy.forerunner != null)
+                        || (isJudged(worker)
+                                && shortfall(worker) >= 1
+                                && !(worker.light.proven() && budget.allowsLoading())))
+                .map(Worker::name)
+                .collect(Collectors.toSet());
+    }
+
+    /** How far the host is below the level at which it counts as light, in tolerances. */
+    private double shortfall(Worker worker) {
+        return (1 / (1 + 2 * costs.tolerance()) - worker.level() / costs.fairLevel()) / costs.tolerance();
     }
 
     /** Moves copies off the nodes that are short of memory, those first that hold most for their work. */

@@ -3,6 +3,7 @@ package io.starling.cluster.placement;
 import io.starling.cluster.wire.RegionRecord;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The reconciler. Each round compares the regions with what the hosts and their loads call for, and takes a few steps.
@@ -47,6 +48,7 @@ public final class Placement {
         plannedNanos = nowNanos;
         draft.begin(regions, lastRegion, hosts, nowNanos);
         boolean whole = true;
+        Set<String> filling = Set.of();
         if (!hosts.isEmpty()) {
             lifecycle.advance(seconds);
             costs.measure(seconds);
@@ -67,6 +69,7 @@ public final class Placement {
             }
             if (whole && lateness == Lateness.NONE) {
                 levelling.level(seconds);
+                filling = levelling.filling();
                 levelling.gather();
                 redrawing.join(seconds);
             }
@@ -78,6 +81,7 @@ public final class Placement {
                 draft.edits(),
                 lifecycle.hasHoles(),
                 !whole || redundancy.isRestoring(),
+                filling,
                 redundancy.problems(),
                 redundancy.undrained());
     }

@@ -7,9 +7,44 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.sim.SimNode;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RestartsTest {
+    @Test
+    void aRestartedNodeHasCaughtUpOnlyOnceItHasRegionsAgain() {
+        var cluster = new TestCluster(3);
+        cluster.place(8_000, 10);
+        cluster.world.nodes().forEach(node -> node.busy(slot -> 0.4));
+        cluster.await(s -> TestCluster.loadedNodes(s) == 3);
+        cluster.world.node(name(2)).crash();
+        cluster.world.runFor(millis(4_000));
+        cluster.start(2);
+        cluster.await(s -> !s.getNodes(2).getStandby());
+
+        assertThat(TestCluster.loadedNodes(cluster.await(s -> s.getNodes(2).getCaughtUp())))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void aLeaderThatStopsHandsOverToTheVoterThatHasRunLongest() {
+        var cluster = new TestCluster(3);
+        String leader = cluster.await(s -> true).getLeader();
+        List<Integer> others = IntStream.range(0, 3)
+                .filter(node -> !name(node).equals(leader))
+                .boxed()
+                .toList();
+        cluster.world.node(name(others.get(0))).crash();
+        cluster.start(others.get(0));
+        cluster.world.runFor(millis(3_000));
+
+        cluster.announceStop(Integer.parseInt(leader.substring(1)));
+
+        assertThat(cluster.await(s -> !s.getLeader().equals(leader)).getLeader())
+                .isEqualTo(name(others.get(1)));
+    }
+
     @Test
     void aRestartedNodeGetsNoClientsOrRegionsUntilItsCopiesHaveCaughtUp() {
         var cluster = new TestCluster(3);

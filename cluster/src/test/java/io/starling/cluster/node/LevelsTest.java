@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.Address;
@@ -98,7 +97,7 @@ class LevelsTest {
         run(host, OLD);
         nodes.world.runFor(millis(4_000));
         ClusterStatus status = nodes.status("a").orElseThrow();
-        assertThat(status.getNodesList()).allMatch(NodeStatus::getCaughtUp);
+        assertThat(status.getShardsList()).allMatch(shard -> shard.getCopies() == 3);
         assertThat(status.getUnsettled()).contains("second region");
 
         nodes.world.network().tap(this::asThisReleaseReadsIt);

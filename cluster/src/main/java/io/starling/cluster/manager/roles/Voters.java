@@ -37,8 +37,10 @@ public final class Voters {
         if (own == null || Spread.isFit(own)) {
             return Optional.empty();
         }
+        // One that has just restarted runs slow code, and is busy taking up its work.
         return configuration.membersAmong(voters).stream()
                 .filter(Spread::isFit)
+                .sorted(Comparator.comparingLong(NodeRecord::getAdmission))
                 .map(Configuration::name)
                 .filter(voter -> wanted.contains(voter) && !lagging.contains(voter))
                 .findFirst();

@@ -69,10 +69,8 @@ final class Settling {
     private void check(ClusterStatus status) {
         int process = ports.admin().process();
         if (status.getNodesList().stream().noneMatch(node -> node.getProcess() == process && node.getCaughtUp())) {
-            throw Refusal.unavailable("this node's copies or its vote have not caught up yet");
-        } else if (ports.admin().duty().gateways().isEmpty()
-                && status.getNodesList().stream().anyMatch(node -> node.getProcess() == process && node.getStandby())) {
-            throw Refusal.unavailable("clients are not sent to this node yet");
+            throw Refusal.unavailable("this node's copies, vote or regions have not caught up yet");
+
         } else if (!status.getUnsettled().isEmpty()) {
             throw Refusal.unavailable(status.getUnsettled());
         }
