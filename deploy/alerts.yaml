@@ -125,6 +125,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No backup has been made for {{ $value | humanizeDuration }}. See the log of the job."
+      - alert: StarlingUpgradeUncommitted
+        expr: max(starling_release_level) > max(starling_level)
+        for: 7d
+        labels: {severity: info}
+        annotations:
+          summary: "An upgrade began a week ago. Commit it with `starling upgrade`, or the next release cannot roll."
       - alert: StarlingSubscriberSlow
         expr: starling_slow_streams > 0
         for: 10m

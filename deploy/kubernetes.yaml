@@ -111,8 +111,8 @@ spec:
           ports:
             - {name: api, containerPort: 7000}
             - {name: nodes, containerPort: 7100}
-          # As /readyz, but a restarted node passes only once its own copies and vote have caught up. A rollout and the
-          # disruption budget wait for that.
+          # As /readyz, but a restarted node passes only once it has caught up and the next may go. A rollout and the
+          # disruption budget wait for that. After a rollout of a new release, run `starling upgrade`.
           readinessProbe:
             httpGet: {path: /settledz, port: api, scheme: HTTPS}
             periodSeconds: 2
