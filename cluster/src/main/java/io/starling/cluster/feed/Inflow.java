@@ -137,7 +137,9 @@ final class Inflow {
             return;
         }
         long now = env.nanos();
-        for (Map.Entry<String, Long> asked : sources.review(now).entrySet()) {
+        Map<String, Long> probes = sources.review(now);
+        probing.setAt(sources.dueNanos(now));
+        for (Map.Entry<String, Long> asked : probes.entrySet()) {
             FeedMessage.Builder message = FeedMessage.newBuilder()
                     .setIncarnation(env.incarnation())
                     .setProbe(FeedProbe.newBuilder().setShards(asked.getValue()).setSentNanos(now));
@@ -145,7 +147,6 @@ final class Inflow {
                     new Address(asked.getKey(), Address.LEDGER),
                     Envelope.newBuilder().setFeed(message).build(),
                     Traffic.URGENT);
-            probing.setAt(now + sources.reviewNanos());
         }
     }
 

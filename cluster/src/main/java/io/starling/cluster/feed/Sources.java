@@ -19,6 +19,9 @@ import java.util.TreeMap;
  * Chooses the node that a host reads each shard from. Lateness alone moves nothing: it makes the host probe another copy,
  * and the shard goes there only if the answer proves that copy better. The same answer brings it back to the first of its
  * copies. So a pause in the cuts, or a shortage that all share, turns nobody away, and a dead node is never tried.
+ *
+ * <p>While the cuts pause no copy is ahead, so the source is probed too, and is left if only the other copy answers. A
+ * lost leader is thus replaced as a source during the election, when nobody has anything else to do.
  */
 final class Sources {
     private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(60);
@@ -39,6 +42,9 @@ final class Sources {
     private long newest;
     private long patienceNanos = PATIENCE_NANOS;
 
+    /** The usual time between two snapshots. */
+    private long gapNanos = MOST_PATIENCE_NANOS;
+
     private static final class Choice {
         List<String> copies = List.of();
         String node = "";
@@ -50,6 +56,11 @@ final class Sources {
 
         long awaitedNanos;
         long heardNanos;
+
+        /** Whether the source itself owes the answer to a probe, and since when. */
+        boolean asked;
+
+        long askedNanos;
 
         /** When it was last overdue, and how often it has turned since it was settled. */
         long overdueNanos;
@@ -95,7 +106,9 @@ final class Sources {
     /** The source of these shards has sent something. */
     void onHeard(long shards, long nowNanos) {
         for (long rest = shards; rest != 0; rest &= rest - 1) {
-            choices[Long.numberOfTrailingZeros(rest)].heardNanos = nowNanos;
+            Choice choice = choices[Long.numberOfTrailingZeros(rest)];
+            choice.heardNanos = nowNanos;
+            choice.asked = false;
         }
     }
 
@@ -106,8 +119,12 @@ final class Sources {
 
     /** Returns the shards about which each node should be probed now. */
     Map<String, Long> review(long nowNanos) {
+        long before = newest;
         for (long snapshot : through) {
             newest = Math.max(newest, snapshot);
+        }
+        if (newest > before) {
+            gapNanos += (Math.min(MOST_PATIENCE_NANOS, MICROSECONDS.toNanos(newest - before)) - gapNanos) / 4;
         }
         Map<String, Long> probes = Map.of();
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -124,6 +141,11 @@ final class Sources {
             if (!node.isEmpty()) {
                 probes = probes.isEmpty() ? new TreeMap<>() : probes;
                 probes.merge(node, Masks.of(shard), Masks::or);
+                if (isQuiet(shard, nowNanos)) {
+                    probes.merge(choice.node, Masks.of(shard), Masks::or);
+                    choice.askedNanos = choice.asked ? choice.askedNanos : nowNanos;
+                    choice.asked = true;
+                }
             }
         }
         return probes;
@@ -137,6 +159,7 @@ final class Sources {
             for (long rest = reached.getShards(); rest != 0; rest &= rest - 1) {
                 int shard = Long.numberOfTrailingZeros(rest);
                 Choice choice = choices[shard];
+                choice.asked &= !node.equals(choice.node);
                 if (!node.equals(choice.node)
                         && choice.copies.contains(node)
                         && isBetter(shard, node, reached.getSnapshot(), offer)) {
@@ -150,9 +173,23 @@ final class Sources {
         return moved;
     }
 
-    /** How soon to review again while probes are out. */
-    long reviewNanos() {
+    /** When to review again if nothing comes. While the feeds keep time, something always does. */
+    long dueNanos(long nowNanos) {
+        long unheardNanos = 0;
+        for (Choice choice : choices) {
+            unheardNanos = Math.max(unheardNanos, nowNanos - choice.heardNanos);
+        }
+        return nowNanos + (unheardNanos < quietNanos() ? quietNanos() - unheardNanos : reviewNanos());
+    }
+
+    /** The time between the first probes. */
+    private long reviewNanos() {
         return patienceNanos / 2;
+    }
+
+    /** A source that has sent nothing for so long has left some snapshots out, unless the cuts pause. */
+    private long quietNanos() {
+        return Math.min(MOST_PATIENCE_NANOS, Math.max(patienceNanos, 3 * gapNanos));
     }
 
     Map<String, Long> shardsByNode() {
@@ -168,7 +205,7 @@ final class Sources {
     private String toProbe(int shard, long nowNanos) {
         Choice choice = choices[shard];
         // If all sources are lost together, only another copy can show that the cuts go on.
-        if (isOverdue(shard, nowNanos) || nowNanos - choice.heardNanos > MOST_PATIENCE_NANOS) {
+        if (isOverdue(shard, nowNanos) || isQuiet(shard, nowNanos)) {
             List<String> others = choice.copies.stream()
                     .filter(node -> !node.equals(choice.node))
                     .toList();
@@ -195,6 +232,10 @@ final class Sources {
         return through[shard] < choice.awaited && atNanos - choice.awaitedNanos >= patienceNanos << doublings;
     }
 
+    private boolean isQuiet(int shard, long atNanos) {
+        return through[shard] >= newest && atNanos - choices[shard].heardNanos >= quietNanos();
+    }
+
     private boolean isSilent(Choice choice, long atNanos) {
         return atNanos - choice.heardNanos >= patienceNanos;
     }
@@ -205,6 +246,9 @@ final class Sources {
         if (isOverdue(shard, offer.getProbeNanos())) {
             boolean farAhead = !offer.getBusy() && reached - through[shard] > 2 * lagMicros;
             return reached >= choice.awaited && (farAhead || isSilent(choice, offer.getProbeNanos()));
+        }
+        if (choice.asked && offer.getProbeNanos() - choice.askedNanos >= reviewNanos()) {
+            return !offer.getBusy() && reached > 0 && reached >= choice.awaited;
         }
         boolean onTime = !offer.getBusy() && reached > 0 && lagMicros <= NANOSECONDS.toMicros(patienceNanos / 2);
         return onTime && choice.turns == 0 && node.equals(choice.copies.get(0));

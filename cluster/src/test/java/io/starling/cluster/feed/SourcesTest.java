@@ -91,13 +91,15 @@ class SourcesTest {
 
     @ParameterizedTest(name = "{0} ms")
     @ValueSource(ints = {300, 900, 1_000, 1_100})
-    void aSourceThatIsLostInAPauseOfTheCutsIsLeftAsSoonAfterIt(int pauseMillis) {
+    void aSourceThatIsLostInAPauseOfTheCutsIsLeftWithinIt(int pauseMillis) {
         silent.add("first");
         cuts = false;
+        assertThat(millisUntilAMove()).isBetween(90L, 110L);
         run(pauseMillis);
         cuts = true;
-
-        assertThat(millisUntilAMove()).isBetween(60L, 80L);
+        run(STEP_MILLIS);
+        assertThat(through).containsOnly(snapshot);
+        assertThat(moves).isOne();
     }
 
     @Test
@@ -140,7 +142,7 @@ class SourcesTest {
         assertThat(sources.shardsByNode()).containsOnlyKeys("first");
         silent.add("first");
 
-        assertThat(millisUntilAMove()).isBetween(200L, 300L);
+        assertThat(millisUntilAMove()).isBetween(90L, 130L);
         assertThat(sources.shardsByNode()).doesNotContainKey("first");
     }
 
