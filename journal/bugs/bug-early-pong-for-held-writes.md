@@ -12,3 +12,6 @@ holds pongs back until it has its outcome.
 
 **Cost.** Two empty requests to each gateway for a spell without credit. Pongs no longer stay late for 200 ms after a spell. If a client dies
 in one, they wait for up to 400 ms more.
+
+**A second hole.** A gateway counts held writes only once it has found itself slow, and it looks only every 100 ms. A stall of 70 ms slipped through.
+Until it knows, a held write now counts for as long as the gateway's own oldest write has waited.

@@ -218,7 +218,19 @@ final class GatewayLog {
     /** Gives the live pieces that have had no answer. */
     void forEachUnanswered(Consumer<Piece> action) {
         live.waiting.forEach(action);
-        unanswered.stream().filter(batch -> batch.lane.live).forEach(batch -> batch.pieces.forEach(action));
+        for (OpenBatch batch : unanswered) {
+            if (batch.lane.live) {
+                batch.pieces.forEach(action);
+            }
+        }
+    }
+
+    /** Since the oldest of those may have arrived. */
+    long longestWaitNanos() {
+        long now = env.nanos();
+        long[] longest = {0};
+        forEachUnanswered(piece -> longest[0] = Math.max(longest[0], now - piece.request.arrival.earliestNanos()));
+        return longest[0];
     }
 
     /** Of those pieces, since they were ready at their senders. */

@@ -61,14 +61,17 @@ final class HeldWrites {
         }
     }
 
-    /** The age of the oldest write that the cluster keeps waiting at its sender, or 0. */
-    synchronized long ageNanos(long nowNanos) {
+    /**
+     * The age of the oldest write that the cluster keeps waiting at its sender, or 0.
+     *
+     * @param waitedNanos for how long a write has been unanswered here. That may be the start of a stall.
+     */
+    synchronized long ageNanos(long waitedNanos, long nowNanos) {
         bySender.values().removeIf(hold -> nowNanos - hold.heardNanos > Debts.GRACE_NANOS);
         long ageNanos = 0;
         for (Hold hold : bySender.values()) {
-            if (credit.wasSlowSince(hold.readyNanos)) {
-                ageNanos = Math.max(ageNanos, nowNanos - hold.readyNanos);
-            }
+            long mostNanos = credit.wasSlowSince(hold.readyNanos) ? Long.MAX_VALUE : waitedNanos;
+            ageNanos = Math.max(ageNanos, Math.min(mostNanos, nowNanos - hold.readyNanos));
         }
         return ageNanos;
     }

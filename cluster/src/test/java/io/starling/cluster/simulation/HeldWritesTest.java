@@ -9,8 +9,11 @@ import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteBuffer;
 import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,14 +22,22 @@ class HeldWritesTest {
     private final World world = new World(1);
     private final Cluster cluster = new Cluster(world, 3, 1);
 
-    /** When each call was made that has no outcome yet. */
-    private final TreeSet<Long> open = new TreeSet<>();
+    /** By when each call was made that has no outcome yet: the first snapshot that a pong has said has its writes. */
+    private final Map<Long, Long> open = new HashMap<>();
 
+    private final List<Long> overtaken = new ArrayList<>();
     private long seq;
 
     /** With many cars the writes wait for credit. With few they wait for earlier reports of the same cars. */
     @ParameterizedTest
-    @CsvSource({"100000, 3000, 90", "100000, 1500, 170", "400, 200, 90", "400, 200, 170"})
+    @CsvSource({
+        "100000, 6000, 70",
+        "100000, 6000, 80",
+        "100000, 3000, 90",
+        "100000, 1500, 170",
+        "400, 200, 90",
+        "400, 200, 170"
+    })
     void noPongOvertakesAWriteThatIsHeldBack(int cars, int burst, int stallMillis) {
         world.runFor(millis(15_000));
         StarlingClient client = cluster.connect(ClientOptions::servers);
@@ -46,30 +57,34 @@ class HeldWritesTest {
             if (ms % 20 == 0) {
                 session.ping();
             } else if (ms % 10 == 5) {
-                write(client, cars, ms > 1000 && ms < 1000 + stallMillis ? burst : 200);
+                write(client, cars, ms > 1000 && ms < 1000 + stallMillis ? burst : 200, ms > 900);
             }
             world.runFor(millis(1));
-            if (ms > 1000 && !open.isEmpty()) {
-                assertThat(session.freshSince(open.first()))
-                        .as("at %d ms, a pong for a write of %d ms ago", ms, (world.nanos() - open.first()) / millis(1))
-                        .isFalse();
-            }
+            open.replaceAll((dueNanos, claimed) ->
+                    session.freshSince(dueNanos) ? Math.min(claimed, session.snapshot()) : claimed);
             if (ms > 1300 + stallMillis) {
                 assertThat(session.freshSince(world.nanos() - millis(200)))
                         .as("pongs at %d ms", ms)
                         .isTrue();
             }
         }
+        assertThat(overtaken).isEmpty();
+        assertThat(open).hasSizeLessThan(5);
         assertThat(session.staleMarks).isZero();
     }
 
-    private void write(StarlingClient client, int cars, int count) {
+    private void write(StarlingClient client, int cars, int count, boolean judged) {
         var buffer = new WriteBuffer();
         for (int i = 0; i < count; i++) {
             buffer.update("car-" + ++seq % cars, seq, 13, 52);
         }
         long dueNanos = world.nanos();
-        open.add(dueNanos);
-        client.write(buffer, results -> open.remove(dueNanos));
+        open.put(dueNanos, Long.MAX_VALUE);
+        client.write(buffer, results -> {
+            long claimed = open.remove(dueNanos);
+            if (judged && IntStream.range(0, count).anyMatch(write -> results.snapshot(write) > claimed)) {
+                overtaken.add(dueNanos);
+            }
+        });
     }
 }

@@ -130,6 +130,11 @@ final class WatchSession implements QueryPort.Subscriber {
         gateway.call(() -> Objects.requireNonNull(stream).close());
     }
 
+    /** That of the last progress. */
+    long snapshot() {
+        return progress.getSnapshot();
+    }
+
     boolean broken() {
         return ended || !gateway.alive();
     }
