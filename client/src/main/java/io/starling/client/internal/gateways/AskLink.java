@@ -26,13 +26,9 @@ public final class AskLink extends Link {
     private static final int MOST_PER_MESSAGE = 256;
     private static final int MOST_UNANSWERED = 50_000;
 
-    /** A busy caller's questions are gathered for this long. They wait for the next snapshot in any case. */
-    private static final long GATHER_NANOS = 2 * Loop.MILLI;
-
     private final Map<Long, ClientCall.Listener<Answer>> unanswered = new HashMap<>();
     private final Questions.Builder unsent = Questions.newBuilder();
     private long lastNumber;
-    private long nextSendNanos;
     private long owedSinceNanos;
 
     AskLink(Loop loop, String gateway) {
@@ -58,7 +54,7 @@ public final class AskLink extends Link {
         unanswered.put(++lastNumber, listener);
         unsent.addQuestions(Question.newBuilder().setNumber(lastNumber).setQuery(query));
         if (unsent.getQuestionsCount() == 1) {
-            loop.schedule(nextSendNanos - loop.now(), this::flush);
+            loop.execute(this::flush);
         } else if (unsent.getQuestionsCount() == MOST_PER_MESSAGE) {
             flush();
         }
@@ -98,7 +94,6 @@ public final class AskLink extends Link {
 
     private void flush() {
         if (unsent.getQuestionsCount() > 0) {
-            nextSendNanos = loop.now() + GATHER_NANOS;
             send(Slices.of(unsent.build().toByteArray()));
             unsent.clear();
         }

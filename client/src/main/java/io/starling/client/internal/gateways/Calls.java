@@ -12,6 +12,7 @@ import io.starling.api.v1.Query;
 import io.starling.client.StarlingException;
 import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
+import io.starling.client.internal.transport.Inbox;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
 import java.util.ArrayList;
@@ -61,7 +62,11 @@ public final class Calls {
         NEEDS_NO_CLUSTER
     }
 
+    /** A busy caller's questions are gathered for this long. They wait for the next snapshot in any case. */
+    private static final long GATHER_NANOS = 3 * Loop.MILLI;
+
     private final Loop loop;
+    private final Inbox<Call<Answer, Answer>> questions;
     private final Directory directory;
     private final Settings settings;
     private final Set<Call<?, ?>> open = new LinkedHashSet<>();
@@ -74,6 +79,7 @@ public final class Calls {
 
     public Calls(Loop loop, Directory directory, Settings settings) {
         this.loop = loop;
+        questions = new Inbox<>(loop, GATHER_NANOS, Call::start);
         this.directory = directory;
         this.settings = settings;
         this.answered = new Front(loop);
@@ -135,7 +141,11 @@ public final class Calls {
             gateway.ask(query, listener);
             return () -> {};
         };
-        return submit(new Call<>(sender, Kind.SMALL, parts -> parts.get(0)));
+        Call<Answer, Answer> call = new Call<>(sender, Kind.SMALL, parts -> parts.get(0));
+        if (!questions.add(call)) {
+            call.result.completeExceptionally(Failure.closed());
+        }
+        return call.result;
     }
 
     /** Gives, on the loop, a gateway that answers, and one that has not been tried if it can. Any thread may call. */
@@ -155,6 +165,7 @@ public final class Calls {
 
     public void close() {
         closed = true;
+        questions.close();
         List.copyOf(open).forEach(call -> call.fail(Failure.closed()));
     }
 

@@ -112,7 +112,7 @@ public final class Holders {
         }
         batches.subList(1, batches.size()).clear();
         int length = (int) Math.min(1 << 30, Math.max(LEAST_SLOTS, 8 * Long.highestOneBit(held)));
-        if (length > slots.length || 4L * length <= slots.length) {
+        if (length > slots.length || 16L * length <= slots.length) {
             slots = new long[length];
         } else {
             Arrays.fill(slots, 0);

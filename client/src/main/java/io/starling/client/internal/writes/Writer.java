@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * removals of one object may share a batch, since their versions order them, but a mark goes alone. Every queue here is bounded by {@link #memory}.
  */
 public final class Writer implements WriteLinks.Listener {
-    /** So many writes wait for company only while others have just gone. */
+    /** So many writes need not wait for company. */
     private static final int WORTH_A_REQUEST = 512;
 
     /** A gateway asks for a wait this long when the cause will not pass by itself. */
@@ -56,6 +57,7 @@ public final class Writer implements WriteLinks.Listener {
     private final int maxBytes;
     private final Semaphore memory;
     private final Queue<Submission> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger inboxWrites = new AtomicInteger();
     private final AtomicBoolean intakeDue = new AtomicBoolean();
     private volatile boolean closing;
 
@@ -119,8 +121,12 @@ public final class Writer implements WriteLinks.Listener {
         String obstacle = reserve(submission);
         if (obstacle == null) {
             inbox.add(submission);
+            int before = inboxWrites.getAndAdd(submission.size());
+            if (before < WORTH_A_REQUEST && before + submission.size() >= WORTH_A_REQUEST) {
+                loop.execute(this::takeIn);
+            }
             if (intakeDue.compareAndSet(false, true)) {
-                loop.schedule(submission.size() >= WORTH_A_REQUEST ? 0 : lingerNanos, this::takeIn);
+                loop.schedule(lingerNanos, this::endLinger);
             }
             return;
         }
@@ -171,13 +177,18 @@ public final class Writer implements WriteLinks.Listener {
         return (int) Math.min(maxBytes, submission.memoryBytes());
     }
 
-    private void takeIn() {
+    private void endLinger() {
         // While writes keep coming the loop looks for them by itself, so that no caller has to wake it.
         if (inbox.isEmpty() || closed || lingerNanos == 0) {
             intakeDue.set(false);
         } else {
-            loop.schedule(lingerNanos, this::takeIn);
+            loop.schedule(lingerNanos, this::endLinger);
         }
+        takeIn();
+    }
+
+    private void takeIn() {
+        inboxWrites.set(0);
         if (!ticking && !closed) {
             ticking = true;
             loop.startTicking(Loop.TICK_NANOS, this::tick);
