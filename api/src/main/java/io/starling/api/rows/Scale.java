@@ -116,9 +116,17 @@ record Scale(int column, long base, int exponent, int bits, boolean gaps, int fi
         long mask = allSet();
         int shift = firstBit % Byte.SIZE;
         int at = offset + firstBit / Byte.SIZE;
+        if (!gaps) {
+            for (int row = from; row < to; row++, at += stride) {
+                cells[row] = base + ((long) WORD.get(codes, at) >>> shift & mask) * step;
+            }
+            return;
+        }
+        // Gaps come at random, so a branch for them would be guessed wrong all the time.
         for (int row = from; row < to; row++, at += stride) {
             long code = (long) WORD.get(codes, at) >>> shift & mask;
-            cells[row] = gaps && code == mask ? ABSENT : base + code * step;
+            long present = ((code ^ mask) | -(code ^ mask)) >> (Long.SIZE - 1);
+            cells[row] = (((base + code * step) ^ ABSENT) & present) ^ ABSENT;
         }
     }
 

@@ -6,7 +6,8 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.port.OpenReports;
 import io.starling.cluster.port.Turn;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import io.starling.cluster.shards.Shards;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,7 +18,9 @@ final class Succession {
     /** A body of which the ledger has refused more objects loses its rest, so that they need not be kept. */
     private static final int MOST_REFUSED = 1 << 16;
 
-    private final LongOpenHashSet prints = new LongOpenHashSet();
+    private static final int CELLS_PER_ROW = 8;
+
+    private final long[] prints = new long[1024];
 
     void link(List<SortedRows> pieces, Turn turn, OpenReports.Fate fate) {
         if (turn.isWhole() && !repeatsAnId(pieces)) {
@@ -44,19 +47,40 @@ final class Succession {
         }
     }
 
+    /** Rows of one id are in one shard, so a table that stays in the nearest cache does for one shard after another. */
     private boolean repeatsAnId(List<SortedRows> pieces) {
         if (pieces.size() == 1 && pieces.get(0).count() < 2) {
             return false;
         }
-        boolean repeats = false;
-        for (SortedRows piece : pieces) {
-            for (int row = 0; row < piece.writes() && !repeats; row++) {
-                repeats = piece.sheet().has(Columns.ID, row) && !prints.add(piece.print(row));
+        for (int shard = 0; shard < Shards.COUNT; shard++) {
+            int rows = 0;
+            for (int i = 0; i < pieces.size(); i++) {
+                rows += pieces.get(i).count(shard);
+            }
+            if (rows > 1 && repeatsAnId(pieces, shard, CELLS_PER_ROW * Integer.highestOneBit(rows))) {
+                return true;
             }
         }
-        prints.clear();
-        prints.trim(2 * Piece.BOUNDS.rows());
-        return repeats;
+        return false;
+    }
+
+    private boolean repeatsAnId(List<SortedRows> pieces, int shard, int cells) {
+        long[] seen = cells <= prints.length ? prints : new long[cells];
+        Arrays.fill(seen, 0, cells, 0);
+        for (int i = 0; i < pieces.size(); i++) {
+            SortedRows piece = pieces.get(i);
+            for (int row = piece.count(shard) - 1; row >= 0; row--) {
+                long print = piece.print(piece.place(shard, row)) | Long.MIN_VALUE;
+                int at = (int) print & (cells - 1);
+                for (; seen[at] != 0; at = (at + 1) & (cells - 1)) {
+                    if (seen[at] == print) {
+                        return true;
+                    }
+                }
+                seen[at] = print;
+            }
+        }
+        return false;
     }
 
     private static boolean hasVersion(Sheet sheet, int row) {
