@@ -85,9 +85,9 @@ final class FrameSender {
     }
 
     void reuseIfHeard() {
-        if (session.unheardBytes() == 0 && batches.isEmpty()) {
-            entries.buffer.reuse();
-            lateEntries.buffer.reuse();
+        if (batches.isEmpty()) {
+            entries.buffer.reuseHeard(session);
+            lateEntries.buffer.reuseHeard(session);
         }
     }
 

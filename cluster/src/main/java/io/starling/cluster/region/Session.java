@@ -133,6 +133,16 @@ public final class Session {
         return oldest == null ? -1 : nowNanos - oldest.nanos;
     }
 
+    /** The number of the last message. */
+    long numbered() {
+        return numbered;
+    }
+
+    /** The other end has confirmed all messages up to this one. */
+    long heard() {
+        return numbered - underWay.size() - waiting.size();
+    }
+
     public long unheardBytes() {
         return unheardBytes;
     }

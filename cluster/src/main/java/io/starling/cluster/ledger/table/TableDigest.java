@@ -23,7 +23,7 @@ public final class TableDigest implements AutoCloseable {
 
     /** The table must have reached its last step, so that no expired mark is left in it. */
     public TableDigest(Table table) {
-        image = table.image();
+        image = TableImage.withoutVersions(table);
         clock = table.markClock;
         digest = image.fences.head.getSerializedSize() == 0 ? 0 : hash(image.fences.head);
     }

@@ -37,11 +37,20 @@ public final class TableImage implements AutoCloseable {
     private @Nullable PageRows pageRows;
 
     TableImage(Table table) {
+        this(table, table.versions);
+    }
+
+    /** For a reader that needs no versions. To freeze those makes the table copy each of their pages. */
+    static TableImage withoutVersions(Table table) {
+        return new TableImage(table, new Versions(table.pages::record));
+    }
+
+    private TableImage(Table table, Versions ofParts) {
         pages = table.pages;
         records = pages.keep(table.slots);
         labels = table.labelSets.all();
         keys = table.keys.runs();
-        versions = table.versions.frozen(records::record);
+        versions = ofParts.frozen(records::record);
         forgotten = table.horizon.save();
         fences = table.fences.image();
         labelParts = (labels.size() + LABELS_PER_PART - 1) / LABELS_PER_PART;

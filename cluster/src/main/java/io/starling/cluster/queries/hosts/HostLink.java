@@ -241,9 +241,7 @@ public final class HostLink {
     boolean receive(RegionMessage message) {
         delay.onHeard(env.nanos());
         boolean next = session.receive(message);
-        if (session.unheardBytes() == 0) {
-            installs.reuse();
-        }
+        installs.reuseHeard(session);
         if (next) {
             PartialFrame frame = message.getFrame();
             hostLoad = frame.getLoad();

@@ -342,6 +342,11 @@ final class NearestMerge {
             setOffset(row, end);
             end += room(length(row));
         }
-        encoded = moved;
+        // A new array would live on, and lengthen the collector's next pause.
+        if (encoded.length >= neededBytes + neededBytes / 4 && encoded.length / 2 < moved.length) {
+            System.arraycopy(moved, 0, encoded, 0, end);
+        } else {
+            encoded = moved;
+        }
     }
 }
