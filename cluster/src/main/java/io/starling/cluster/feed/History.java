@@ -1,12 +1,14 @@
 package io.starling.cluster.feed;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 
 /**
  * Which of one shard's objects have lately changed, and where they were before, so that a host can resume at
  * any copy. What they became is in the table.
  *
- * <p>Changes are numbered from 0, and lie in a ring of three ints each, so that the collector has nothing to copy.
+ * <p>Changes are numbered from 0, and take three ints each. They lie in a ring of chunks that are used again, so that
+ * neither growth nor the collector copies any.
  */
 final class History {
     /** The regions of the old place may hold the object. */
@@ -24,7 +26,9 @@ final class History {
     private static final int RUN_LONGS = 3;
     private static final int FROM = 1;
     private static final int BORN = 2;
-    private static final int LEAST_CHANGES = 16;
+    private static final int CHUNK_CHANGES = 1024;
+    private static final int MOST_SPARES = 4;
+    private static final int[] NO_CHANGES = {};
     private static final long KEPT_MICROS = 3_000_000;
 
     /** Longer than the cluster waits for a silent host. One that it has kept should go on with the regions that it has. */
@@ -37,8 +41,10 @@ final class History {
     private final LongArrayList runs = new LongArrayList();
 
     private int firstRun;
-    private int[] ring = new int[LEAST_CHANGES * CHANGE_INTS];
-    private int ringEnd;
+    private final ArrayDeque<int[]> spares = new ArrayDeque<>(MOST_SPARES);
+    private int[][] chunks = {NO_CHANGES};
+    private int[] last = NO_CHANGES;
+    private long firstChunk;
     private long first;
     private long end;
     private long reachedEnd;
@@ -112,14 +118,13 @@ final class History {
     }
 
     void add(int slot, int flags, int oldLonE7, int oldLatE7) {
-        if ((end - first) * CHANGE_INTS == ring.length) {
-            resize();
+        int at = (int) (end % CHUNK_CHANGES) * CHANGE_INTS;
+        if (at == 0) {
+            beginChunk();
         }
-        int at = ringEnd;
-        ring[at] = slot << FLAG_BITS | flags;
-        ring[at + 1] = oldLonE7;
-        ring[at + 2] = oldLatE7;
-        ringEnd = at + CHANGE_INTS == ring.length ? 0 : at + CHANGE_INTS;
+        last[at] = slot << FLAG_BITS | flags;
+        last[at + 1] = oldLonE7;
+        last[at + 2] = oldLatE7;
         end++;
     }
 
@@ -150,8 +155,11 @@ final class History {
             runs.removeElements(0, firstRun);
             firstRun = 0;
         }
-        if (ring.length / CHANGE_INTS > 4 * (end - first + LEAST_CHANGES)) {
-            resize();
+        for (; firstChunk < first / CHUNK_CHANGES; firstChunk++) {
+            if (spares.size() < MOST_SPARES) {
+                spares.add(chunks[placeOf(firstChunk)]);
+            }
+            chunks[placeOf(firstChunk)] = NO_CHANGES;
         }
     }
 
@@ -177,9 +185,10 @@ final class History {
 
     /** Fills the batch with changes from this number on, and at least with that one. */
     void read(long number, Batch batch) {
-        int at = at(number);
-        int ints = (int) Math.min((end - number) * CHANGE_INTS, Math.min(batch.ints.length, ring.length - at));
-        System.arraycopy(ring, at, batch.ints, 0, ints);
+        int[] chunk = chunks[placeOf(number / CHUNK_CHANGES)];
+        int at = (int) (number % CHUNK_CHANGES) * CHANGE_INTS;
+        int ints = (int) Math.min((end - number) * CHANGE_INTS, Math.min(batch.ints.length, chunk.length - at));
+        System.arraycopy(chunk, at, batch.ints, 0, ints);
         batch.size = ints / CHANGE_INTS;
     }
 
@@ -191,19 +200,20 @@ final class History {
         return run;
     }
 
-    private int at(long number) {
-        int at = ringEnd - (int) (end - number) * CHANGE_INTS;
-        return at < 0 ? at + ring.length : at;
+    private int placeOf(long chunk) {
+        return (int) chunk & (chunks.length - 1);
     }
 
-    private void resize() {
-        int held = (int) (end - first);
-        int[] resized = new int[(held + held / 4 + LEAST_CHANGES) * CHANGE_INTS];
-        int from = at(first);
-        int beforeWrap = Math.min(held * CHANGE_INTS, ring.length - from);
-        System.arraycopy(ring, from, resized, 0, beforeWrap);
-        System.arraycopy(ring, 0, resized, beforeWrap, held * CHANGE_INTS - beforeWrap);
-        ring = resized;
-        ringEnd = held * CHANGE_INTS;
+    private void beginChunk() {
+        long chunk = end / CHUNK_CHANGES;
+        if (chunk - firstChunk == chunks.length) {
+            int[][] before = chunks;
+            chunks = new int[2 * before.length][];
+            for (long each = firstChunk; each < chunk; each++) {
+                chunks[placeOf(each)] = before[(int) each & (before.length - 1)];
+            }
+        }
+        last = spares.isEmpty() ? new int[CHUNK_CHANGES * CHANGE_INTS] : spares.removeLast();
+        chunks[placeOf(chunk)] = last;
     }
 }

@@ -114,7 +114,8 @@ final class Beats {
     private void beat() {
         // Whatever was handed over before this time is in the requests by now.
         long handedNanos = intake.handedNanos();
-        long heldNanos = held.ageNanos(log.longestWaitNanos(), env.nanos()); // So is what a sender has stopped holding back by now.
+        long heldNanos = held.ageNanos(
+                log.longestWaitNanos(), env.nanos()); // So is what a sender has stopped holding back by now.
         requests.drainTo(log);
         log.send();
         long now = env.nanos();

@@ -225,14 +225,6 @@ final class GatewayLog {
         }
     }
 
-    /** Since the oldest of those may have arrived. */
-    long longestWaitNanos() {
-        long now = env.nanos();
-        long[] longest = {0};
-        forEachUnanswered(piece -> longest[0] = Math.max(longest[0], now - piece.request.arrival.earliestNanos()));
-        return longest[0];
-    }
-
     /** Of those pieces, since they were ready at their senders. */
     long longestWaitNanos() {
         long now = env.nanos();
