@@ -8,14 +8,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.manager.roles.Relays;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Peer;
+import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.Relay;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RelaysTest {
     private static final int NODES = 110;
@@ -44,6 +51,35 @@ class RelaysTest {
         cluster.world.runFor(World.millis(1_500));
 
         assertThat(relayByNode).containsAllEntriesOf(others).doesNotContainValue(lost);
+    }
+
+    @ParameterizedTest(name = "{0} zones")
+    @ValueSource(ints = {1, 3})
+    void aLargeNodeWithAnotherRoleRelaysBeforeASmallOneDoes(int zones) {
+        var change = Reconfiguration.newBuilder().setLedgerNodes(6);
+        for (int node = 0; node < 400; node++) {
+            change.addJoinedBuilder()
+                    .setPeer(Peer.newBuilder().setNode(name(node)))
+                    .setMachine(name(node))
+                    .setZone("z" + node % zones)
+                    .setHosts(node < 18 ? 2 : 1);
+        }
+        List<String> large = IntStream.range(0, 18).mapToObj(TestCluster::name).toList();
+        change.addShardsBuilder().getShardBuilder().addAllReplicas(large);
+        var configuration = new Configuration();
+        configuration.apply(change.build());
+
+        var relays = new Relays(configuration);
+
+        assertThat(relays.all())
+                .extracting(Relay::getRelay)
+                .hasSizeGreaterThan(15)
+                .isSubsetOf(large);
+        if (zones == 1) {
+            assertThat(relays.all())
+                    .as("so that no twin of a group's region depends on its relay")
+                    .allMatch(group -> relays.groupOf(group.getRelay()).equals(relays.groupOf(group.getNodes(0))));
+        }
     }
 
     @Test

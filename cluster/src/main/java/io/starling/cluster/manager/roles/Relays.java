@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Divides the region nodes into groups, and chooses the node that relays for each.
@@ -25,6 +26,9 @@ import java.util.function.Predicate;
  * <p>There are one or two groups for each gateway and ledger node. So the messages of those nodes for each cut, and the
  * bytes of a relay, follow the load and not the size of the cluster. A node's group follows from its zone and its
  * machine, so no join or loss disturbs another group, and the twins of a group's regions are in others.
+ *
+ * <p>A relay handles the messages of a whole group, which a small node may have no time for. So a large node is chosen
+ * first, even if it has another role.
  */
 public final class Relays {
     private static final int GROUPS_PER_CENTRAL_NODE = 2;
@@ -35,6 +39,7 @@ public final class Relays {
     private static final double MOST_HOSTS_IN_A_GROUP = 0.75;
 
     private final Configuration configuration;
+    private final Comparator<NodeRecord> ablestFirst;
     private final List<Group> groups;
     private final Map<String, String> relayByGroup;
     private final List<Relay> all = new ArrayList<>();
@@ -42,11 +47,12 @@ public final class Relays {
     private final Map<String, String> groupByNode = new HashMap<>();
 
     /** Its candidates are the nodes that may relay for it. */
-    private record Group(String name, List<NodeRecord> members, List<NodeRecord> candidates) {}
+    private record Group(String name, List<NodeRecord> members, List<NodeRecord> candidates, boolean sharesRelay) {}
 
     /** A group keeps its relay while that is fit, since a change loses the messages that are on their way. */
     public Relays(Configuration configuration) {
         this.configuration = configuration;
+        ablestFirst = Spread.LARGEST.thenComparing(node -> isCentral(node, configuration));
         groups = divide(configuration);
         relayByGroup = choose(Spread::isFit);
         groups.forEach(this::add);
@@ -96,7 +102,11 @@ public final class Relays {
         int zones = Math.max(1, Spread.count(configuration.recentMembers(), NodeRecord::getZone));
         // A power of two, of numbers that a fault does not change, so that the groups seldom do.
         int perZone = Integer.highestOneBit(Math.max(1, GROUPS_PER_CENTRAL_NODE * central / zones));
-        Map<String, List<NodeRecord>> byZone = nodes.stream().collect(groupingBy(NodeRecord::getZone));
+        List<NodeRecord> others = configuration.members().stream()
+                .filter(node -> node.getHosts() > 0 && isCentral(node, configuration))
+                .toList();
+        Map<String, List<NodeRecord>> byZone =
+                Stream.concat(nodes.stream(), others.stream()).collect(groupingBy(NodeRecord::getZone));
         double mostHosts = MOST_HOSTS_IN_A_GROUP * hostsOf(configuration.members());
         List<Group> groups = new ArrayList<>();
         nodes.stream()
@@ -104,10 +114,11 @@ public final class Relays {
                         node -> node.getZone() + "/" + hash(node.getMachine()) % perZone, TreeMap::new, toList()))
                 .forEach((name, members) -> {
                     // Twins are in different zones if there are several, so there any node of the zone may relay.
-                    List<NodeRecord> candidates =
-                            zones > 1 ? byZone.getOrDefault(members.get(0).getZone(), members) : members;
+                    List<NodeRecord> candidates = zones > 1
+                            ? byZone.getOrDefault(members.get(0).getZone(), members)
+                            : Stream.concat(members.stream(), others.stream()).toList();
                     if (members.size() >= LEAST_GROUP && hostsOf(members) <= mostHosts) {
-                        groups.add(new Group(name, members, candidates));
+                        groups.add(new Group(name, members, candidates, zones > 1));
                     }
                 });
         return groups;
@@ -142,9 +153,11 @@ public final class Relays {
         Map<String, String> chosen = choose(suitable);
         for (Group group : groups) {
             NodeRecord present = configuration.member(chosen.getOrDefault(group.name, ""));
-            if (present != null && group.candidates.stream().anyMatch(node -> node.getHosts() > present.getHosts())) {
+            if (present != null && group.candidates.stream().anyMatch(node -> ablestFirst.compare(node, present) < 0)) {
                 NodeRecord best = best(group, suitable, chosen.values());
-                if (best.getHosts() > present.getHosts() && suitable.test(best) && hasRoom(best, chosen.values())) {
+                if (ablestFirst.compare(best, present) < 0
+                        && suitable.test(best)
+                        && hasRoom(best, group, chosen.values())) {
                     chosen.put(group.name, Configuration.name(best));
                 }
             }
@@ -152,21 +165,21 @@ public final class Relays {
         return chosen;
     }
 
-    private static NodeRecord best(Group group, Predicate<NodeRecord> suitable, Collection<String> relays) {
+    private NodeRecord best(Group group, Predicate<NodeRecord> suitable, Collection<String> relays) {
         List<String> taken = List.copyOf(relays);
         return Collections.min(
                 group.candidates,
                 Comparator.<NodeRecord, Boolean>comparing(node -> !suitable.test(node))
-                        .thenComparing(node -> !hasRoom(node, taken))
-                        .thenComparing(Spread.LARGEST)
+                        .thenComparing(node -> !hasRoom(node, group, taken))
+                        .thenComparing(ablestFirst)
                         .thenComparing(node -> Collections.frequency(taken, Configuration.name(node)))
                         .thenComparing(Spread.among(Set.copyOf(Spread.names(group.members))))
                         .thenComparingLong(NodeRecord::getAdmission));
     }
 
-    /** A node relays for as many groups as it has threads for regions. */
-    private static boolean hasRoom(NodeRecord node, Collection<String> relays) {
-        return Collections.frequency(relays, Configuration.name(node)) < node.getHosts();
+    /** A node relays for as many groups as it has threads for regions, unless those may hold each other's twins. */
+    private static boolean hasRoom(NodeRecord node, Group group, Collection<String> relays) {
+        return Collections.frequency(relays, Configuration.name(node)) < (group.sharesRelay ? node.getHosts() : 1);
     }
 
     /** A slow node is reached directly, so that its group does not wait for it. Its link to the relay may be the cause. */
@@ -177,6 +190,7 @@ public final class Relays {
                 .forEach(node -> made.addNodes(Configuration.name(node)));
         Relay built = made.build();
         all.add(built);
+        groupByNode.putIfAbsent(built.getRelay(), group.name);
         built.getNodesList().forEach(node -> byNode.put(node, built));
         group.members.forEach(node -> groupByNode.put(Configuration.name(node), group.name));
     }
