@@ -20,6 +20,9 @@ final class LedgerSession {
     static final long NO_CONTENTS = Long.MAX_VALUE;
 
     private static final long KEEP_NANOS = MILLISECONDS.toNanos(500);
+    /** While the node sends all that it should, it need only hear that the host is still there. */
+    private static final long KEEP_WHILE_SERVED_NANOS = 3 * KEEP_NANOS;
+
     private static final int GRANTS_PER_WINDOW = 4;
 
     /** Without any it has ended, but what is still on its way counts. */
@@ -42,6 +45,8 @@ final class LedgerSession {
     private long bytes;
     private long grantedBytes;
     private long grantedNanos;
+    /** When changes last came that show the node to have the newest amendment. */
+    private long servedNanos;
 
     /** Opens the session, which ends any before it. */
     LedgerSession(Env env, String node, long shards, FeedSubscribe.Builder wanted, int windowBytes) {
@@ -53,6 +58,7 @@ final class LedgerSession {
         amendment = number;
         grantedBytes = windowBytes;
         grantedNanos = env.nanos();
+        servedNanos = grantedNanos;
         send(FeedMessage.newBuilder().setSubscribe(wanted.setGrantedBytes(grantedBytes)));
     }
 
@@ -63,6 +69,7 @@ final class LedgerSession {
     /** Returns false if a message has been lost. */
     boolean receive(FeedMessage message) {
         bytes += message.getData().getChanges().size();
+        servedNanos = message.getData().getAmendment() == amendment ? env.nanos() : servedNanos;
         return message.hasData() ? message.getData().getNumber() == ++received : message.getLastNumber() == received;
     }
 
@@ -99,7 +106,9 @@ final class LedgerSession {
     /** Grants the node another window if the host has room for one, and reminds it of the session in any case. */
     void grant(boolean hasRoom, long nowNanos) {
         long more = hasRoom ? bytes + windowBytes - grantedBytes : 0;
-        if (more >= windowBytes / GRANTS_PER_WINDOW || nowNanos - grantedNanos > KEEP_NANOS) {
+        boolean served = nowNanos - servedNanos < KEEP_NANOS / 2 && contentsFrom == NO_CONTENTS;
+        if (more >= windowBytes / GRANTS_PER_WINDOW
+                || nowNanos - grantedNanos > (served ? KEEP_WHILE_SERVED_NANOS : KEEP_NANOS)) {
             grantedBytes += more;
             grantedNanos = nowNanos;
             send(FeedMessage.newBuilder()

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * only with {@link #relist}, so that a crowd of new ones shares the cost.
  */
 final class Subscriptions {
-    private static final long SESSION_NANOS = SECONDS.toNanos(5);
+    private static final long SESSION_NANOS = SECONDS.toNanos(6);
 
     private final Env env;
     private final Map<Address, Subscription> byHost = new LinkedHashMap<>();
