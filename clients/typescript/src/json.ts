@@ -49,5 +49,9 @@ export function faultOf(write: Write): string | undefined {
     // It would go as null. For speed and heading that means absent, as a device's NaN does.
     if (!Number.isFinite(value) && name !== 'speed' && name !== 'heading') return `${name} is ${value}`;
   }
+  // In a mark, that null would drop the field.
+  for (const [name, value] of Object.entries(('fields' in write && write.fields) || {})) {
+    if (typeof value === 'number' && !Number.isFinite(value)) return `fields.${name} is ${value}`;
+  }
   return undefined;
 }

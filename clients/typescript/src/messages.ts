@@ -18,6 +18,8 @@ export interface Filter {
   all?: string[];
   any?: string[];
   none?: string[];
+  /** By field. Both bounds are inclusive. */
+  where?: Record<string, { min?: number; max?: number }>;
 }
 
 export interface Update {
@@ -30,6 +32,7 @@ export interface Update {
   speed?: number | null;
   heading?: number | null;
   tags?: string[];
+  fields?: Record<string, number>;
   ttlSeconds?: number;
   fixTime?: number;
 }
@@ -51,6 +54,8 @@ export interface Mark {
   ttlSeconds?: number;
   holder?: string;
   renew?: boolean;
+  /** Null drops one. */
+  fields?: Record<string, number | null>;
 }
 
 export type Write = Update | Remove | Mark;
@@ -76,7 +81,7 @@ export type Query = (
   | { circle: { lon: number; lat: number; meters: number }; count?: boolean; sampleOneIn?: number }
   | { within: object; count?: boolean; sampleOneIn?: number }
   | { ids: string[] }
-) & { filter?: Filter; exclude?: string[]; aheadSeconds?: number };
+) & { filter?: Filter; exclude?: string[]; aheadSeconds?: number; include?: ('fields' | 'speed' | 'heading')[] };
 
 export interface Member {
   id: string;
@@ -89,6 +94,7 @@ export interface Member {
   epoch?: Counter;
   marks?: string[];
   meters?: number;
+  fields?: Record<string, number>;
   speed?: number;
   heading?: number;
   speedClass?: number;
@@ -98,6 +104,7 @@ export interface Member {
   expires?: number;
   markExpires?: Record<string, number>;
   markHolders?: Record<string, string>;
+  markFields?: string[];
 }
 
 /** Exact for its snapshot. If stale, that may be over 500 ms behind. A query for a count has no objects. */

@@ -2,7 +2,7 @@
 import json
 import math
 from dataclasses import dataclass
-from typing import Any, Literal, NotRequired, Required, Sequence, TypedDict, cast
+from typing import Any, Literal, Mapping, NotRequired, Required, Sequence, TypedDict, cast
 
 UNSETTLED = ("refused", "unknown")
 
@@ -19,10 +19,17 @@ class Unsent(Unanswered):
     """A request did not leave the client."""
 
 
+class Range(TypedDict, total=False):
+    """Both bounds are inclusive."""
+    min: float
+    max: float
+
+
 class Filter(TypedDict, total=False):
     all: list[str]
     any: list[str]
     none: list[str]
+    where: dict[str, Range]
 
 
 class Update(TypedDict, total=False):
@@ -35,6 +42,7 @@ class Update(TypedDict, total=False):
     speed: float | None
     heading: float | None
     tags: list[str]
+    fields: Mapping[str, float]
     ttlSeconds: float
     fixTime: float
 
@@ -48,7 +56,7 @@ class Remove(TypedDict):
 
 Mark = TypedDict("Mark", {
     "op": Required[Literal["mark"]], "id": Required[str], "key": str, "add": list[str], "drop": list[str],
-    "if": Filter, "ttlSeconds": float, "holder": str, "renew": bool,
+    "if": Filter, "ttlSeconds": float, "holder": str, "renew": bool, "fields": Mapping[str, float | None],
 }, total=False)
 
 Write = Update | Remove | Mark
@@ -92,6 +100,7 @@ class Query(TypedDict, total=False):
     aheadSeconds: float
     sampleOneIn: int
     count: bool
+    include: list[Literal["fields", "speed", "heading"]]
 
 
 class Member(TypedDict):
@@ -105,6 +114,7 @@ class Member(TypedDict):
     epoch: NotRequired[int]
     marks: NotRequired[list[str]]
     meters: NotRequired[float]
+    fields: NotRequired[dict[str, float]]
     speed: NotRequired[float]
     heading: NotRequired[float]
     speedClass: NotRequired[int]
@@ -113,6 +123,7 @@ class Member(TypedDict):
     expires: NotRequired[int]
     markExpires: NotRequired[dict[str, int]]
     markHolders: NotRequired[dict[str, str]]
+    markFields: NotRequired[list[str]]
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,7 @@
 package example;
 
+import io.starling.api.v1.Filter;
+import java.util.Map;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
@@ -23,7 +25,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** Five riders race for three cars. Each watches the nearest free ones, claims one, rides and releases it. */
+/** Five riders race for three cars. Each watches the nearest free ones that fit its trip, claims one, rides and releases it. */
 public final class Dispatcher {
     private static final double LON = -73.9855;
     private static final double LAT = 40.7580;
@@ -44,7 +46,7 @@ public final class Dispatcher {
             var dispatcher = new Dispatcher(starling);
             IntStream.rangeClosed(1, 3).forEach(dispatcher::reportCar);
             List<Callable<String>> rides = IntStream.rangeClosed(1, 5)
-                    .<Callable<String>>mapToObj(number -> () -> dispatcher.ride("rider-" + number))
+                    .<Callable<String>>mapToObj(number -> () -> dispatcher.ride("rider-" + number, number, 10.0 * number))
                     .toList();
             for (Future<String> ride : riders.invokeAll(rides)) {
                 System.out.println(ride.get());
@@ -57,12 +59,16 @@ public final class Dispatcher {
     private void reportCar(int number) {
         write(Writes.update("cab-" + number, System.currentTimeMillis(), LON + number * 0.001, LAT)
                 .setTags(Writes.tags("free"))
+                .setFields(Writes.fields(Map.of("seats", 2 * number, "battery", 30 * number)))
                 .setTtlSeconds(60)
                 .build());
     }
 
-    private String ride(String rider) throws InterruptedException {
-        Claim claim = claimNearest(rider);
+    private String ride(String rider, int seats, double battery) throws InterruptedException {
+        Filter.Builder fits = Queries.having("free")
+                .addWhere(Queries.atLeast("seats", seats))
+                .addWhere(Queries.atLeast("battery", battery));
+        Claim claim = claimNearest(rider, fits);
         Thread.sleep(200);
         if (!write(Writes.renewHeld(claim.car(), claim.holder(), LEASE))) {
             return rider + " lost " + claim.car();
@@ -71,9 +77,9 @@ public final class Dispatcher {
         return rider + " rode in " + claim.car();
     }
 
-    private Claim claimNearest(String rider) throws InterruptedException {
+    private Claim claimNearest(String rider, Filter.Builder fits) throws InterruptedException {
         Query nearestFree = Queries.nearest(LON, LAT, 5, 3000)
-                .setFilter(Queries.having("free").addNone("claimed"))
+                .setFilter(fits.clone().addNone("claimed"))
                 .build();
         var news = new News();
         try (StandingQuery cars = starling.watch(rider, nearestFree, news)) {
@@ -82,7 +88,7 @@ public final class Dispatcher {
                 for (Member car : result.stale() ? List.<Member>of() : result.members()) {
                     // Other riders see the same car in results just as exact. Only the claim settles who gets it.
                     String holder = UUID.randomUUID().toString();
-                    if (write(Writes.hold(car.getId(), "claimed", Queries.having("free"), holder, LEASE))) {
+                    if (write(Writes.hold(car.getId(), "claimed", fits, holder, LEASE))) {
                         return new Claim(car.getId(), holder);
                     }
                 }

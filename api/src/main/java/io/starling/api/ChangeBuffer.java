@@ -108,11 +108,17 @@ public final class ChangeBuffer {
         member.seq = source.getSeq();
         member.reported = source.getReported();
         ByteString id = source.getIdBytes();
-        byte[] labels = Member.newBuilder()
-                .addAllTags(source.getTagsList())
-                .addAllMarks(source.getMarksList())
-                .build()
-                .toByteArray();
+        var state = Member.newBuilder().addAllTags(source.getTagsList()).addAllMarks(source.getMarksList());
+        if (source.hasFields()) {
+            state.setFields(source.getFields());
+        }
+        if (source.hasSpeed()) {
+            state.setSpeed(source.getSpeed());
+        }
+        if (source.hasHeading()) {
+            state.setHeading(source.getHeading());
+        }
+        byte[] labels = state.build().toByteArray();
         int at = addReport(member, enters, true, 1 + id.size() + labels.length);
         if (enters) {
             bytes[at] = (byte) id.size();

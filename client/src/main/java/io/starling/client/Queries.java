@@ -7,6 +7,7 @@ import io.starling.api.v1.IdList;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Range;
 import io.starling.api.v1.Ring;
 import java.util.Arrays;
 import java.util.List;
@@ -46,5 +47,18 @@ public final class Queries {
     /** Starts a filter for objects that have each of these tags or marks. */
     public static Filter.Builder having(String... labels) {
         return Filter.newBuilder().addAllAll(List.of(labels));
+    }
+
+    /** A range for a filter's {@code addWhere}. Like the next two, it includes its bounds. */
+    public static Range atLeast(String field, double min) {
+        return Range.newBuilder().setField(field).setMin(min).build();
+    }
+
+    public static Range atMost(String field, double max) {
+        return Range.newBuilder().setField(field).setMax(max).build();
+    }
+
+    public static Range between(String field, double min, double max) {
+        return Range.newBuilder().setField(field).setMin(min).setMax(max).build();
     }
 }

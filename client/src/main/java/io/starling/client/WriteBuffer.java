@@ -6,11 +6,13 @@ import com.google.protobuf.ByteString;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.writes.Holders;
+import io.starling.client.internal.writes.ReportFields;
 import io.starling.client.internal.writes.Submission;
 import io.starling.client.internal.writes.WritePage;
 import java.lang.invoke.MethodHandles;
@@ -21,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -61,6 +64,7 @@ public final class WriteBuffer {
     private Write.@Nullable Builder unfit;
 
     private byte[] tagBytes = {};
+    private final ReportFields reportFields = new ReportFields();
 
     /** The writes whose text is not what the caller gave. They end as invalid, unsent. */
     private final BitSet garbled = new BitSet(0);
@@ -179,6 +183,28 @@ public final class WriteBuffer {
                 : putTags(Tags.newBuilder().addAllValues(tags).build());
     }
 
+    /** Replaces the fields that the object's reports have given. */
+    public WriteBuffer fields(FieldValues fields) {
+        Map<String, Double> values = fields.getValuesMap();
+        return fields(
+                List.copyOf(values.keySet()),
+                values.values().stream().mapToDouble(value -> value).toArray());
+    }
+
+    /** The same without a message. It is quickest if each report names the same fields in the same order. */
+    public WriteBuffer fields(List<String> names, double... values) {
+        if (names.size() != values.length) {
+            throw new IllegalArgumentException("The fields " + names + " have " + values.length + " values");
+        }
+        if (!reportFields.write(names, values, sheet, openRow())) {
+            for (int index = 0; index < values.length; index++) {
+                unfit().getFieldsBuilder().putValues(names.get(index), values[index]);
+            }
+            return garbledUnless(Inputs.isText(names));
+        }
+        return this;
+    }
+
     /** The buffer is free for more at once. Writes that fill little of its page are copied, and others lent. */
     Submission submit(Consumer<WriteResults> callback, long nowNanos) {
         complete();
@@ -287,6 +313,9 @@ public final class WriteBuffer {
         }
         if (write.hasTags()) {
             tags(write.getTags());
+        }
+        if (write.hasFields()) {
+            fields(write.getFields());
         }
     }
 

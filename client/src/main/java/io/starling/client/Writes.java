@@ -1,23 +1,38 @@
 package io.starling.client;
 
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Short ways to make a write. */
 public final class Writes {
     private Writes() {}
 
-    /** Starts a position report. The builder takes speed, heading, expiry, fix time, epoch and {@link #tags}. */
+    /** Starts a position report. The builder takes speed, heading, expiry, fix time, epoch, {@link #tags} and {@link #fields}. */
     public static Write.Builder update(String id, long seq, double lon, double lat) {
         return Write.newBuilder().setId(id).setSeq(seq).setLon(lon).setLat(lat);
     }
 
     public static Tags tags(String... tags) {
         return Tags.newBuilder().addAllValues(List.of(tags)).build();
+    }
+
+    public static FieldValues fields(Map<String, ? extends Number> values) {
+        var fields = FieldValues.newBuilder();
+        values.forEach((name, value) -> fields.putValues(name, value.doubleValue()));
+        return fields.build();
+    }
+
+    /** Sets fields that no report touches, such as a rating. A {@link #mark} can also drop them. */
+    public static Write setFields(String id, Map<String, ? extends Number> values, String key) {
+        return mark(
+                id,
+                Mark.newBuilder().putAllSetFields(fields(values).getValuesMap()).setKey(key));
     }
 
     public static Write.Builder remove(String id, long seq) {

@@ -2,9 +2,11 @@ package io.starling.index;
 
 import io.starling.api.Members;
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Range;
 import io.starling.api.v1.Ring;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Degrees;
@@ -15,6 +17,7 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a query by judging every object. It shares only the distance and the projection with the index. */
 final class FullScan {
@@ -32,7 +35,7 @@ final class FullScan {
             at.travel(report.lonE7(), report.latE7(), report.headingE7(), travel);
             double meters = metersIfInside(query, reachMeters, at);
             if (meters >= 0) {
-                members.add(member(report, meters));
+                members.add(member(report, meters, query.getIncludeList()));
             }
         }
         members.sort(Members.RANK);
@@ -46,9 +49,17 @@ final class FullScan {
         return filter.getAllList().stream().allMatch(report::has)
                 && (filter.getAnyCount() == 0 || filter.getAnyList().stream().anyMatch(report::has))
                 && filter.getNoneList().stream().noneMatch(report::has)
+                && filter.getWhereList().stream()
+                        .allMatch(range -> holds(range, report.fields().get(range.getField())))
                 && !query.getExcludeList().contains(report.id())
                 && Integer.toUnsignedLong(HashCommon.murmurHash3(report.key())) % Math.max(1, query.getSampleOneIn())
                         == 0;
+    }
+
+    private static boolean holds(Range range, @Nullable Double value) {
+        return value != null
+                && !(range.hasMin() && value < range.getMin())
+                && !(range.hasMax() && value > range.getMax());
     }
 
     private static double metersIfInside(Query query, double reachMeters, Projection at) {
@@ -114,9 +125,18 @@ final class FullScan {
         return BigInteger.valueOf(a).multiply(BigInteger.valueOf(b));
     }
 
-    private static Member member(Report report, double meters) {
-        return Member.newBuilder()
-                .setKey(report.key())
+    private static Member member(Report report, double meters, List<Include> includes) {
+        var member = Member.newBuilder();
+        if (includes.contains(Include.FIELDS)) {
+            member.getFieldsBuilder().putAllValues(report.fields());
+        }
+        if (includes.contains(Include.SPEED) && report.speedMicros() >= 0) {
+            member.setSpeed(report.speedMicros() / 1e6);
+        }
+        if (includes.contains(Include.HEADING) && report.headingE7() != ObjectState.NO_HEADING) {
+            member.setHeading((report.headingE7() + (report.headingE7() < 0 ? 3_600_000_000L : 0)) / 1e7);
+        }
+        return member.setKey(report.key())
                 .setId(report.id())
                 .setEpoch(report.epoch())
                 .setSeq(report.seq())

@@ -2,6 +2,7 @@ package io.starling.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.index.selections.Grids;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -25,18 +27,24 @@ class RandomRegionTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void standingResultsMatchAFullScan(long seed) {
-        play(seed, Room.UNLIMITED);
+        play(seed, Room.UNLIMITED, null);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void theyDoSoWithFields(long seed) {
+        play(seed, seed % 6 == 5 ? new SmallRoom(256 << 10) : Room.UNLIMITED, new RandomFields(seed));
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void theyDoSoInARoomThatIsTooSmall(long seed) {
         var room = new SmallRoom(32L << 10 << seed % 5);
-        play(seed, room);
+        play(seed, room, null);
         assertThat(room.usedBytes).isZero();
     }
 
-    private static void play(long seed, Room room) {
+    private static void play(long seed, Room room, @Nullable RandomFields fields) {
         RandomWorld world = new RandomWorld(seed);
         Random random = world.random;
         CheckedRegion region = new CheckedRegion(world.box, room);
@@ -55,12 +63,16 @@ class RandomRegionTest {
                 if (random.nextInt(100) < removePercent) {
                     region.remove(key);
                 } else {
-                    region.put(world.report(key, region.fleet.get(key), seq++, snapshot), random.nextInt(20) > 0);
+                    Report report = world.report(key, region.fleet.get(key), seq++, snapshot);
+                    region.put(
+                            fields == null ? report : fields.addTo(report, region.fleet.get(key)),
+                            random.nextInt(20) > 0);
                 }
             }
             // For some steps it is a spare, with no queries.
             renewQueries(
                     world,
+                    fields,
                     region,
                     snapshot,
                     step % 10 == 9 ? queries / 8 : step % 10 == 5 && seed % 3 == 0 ? 0 : queries);
@@ -79,18 +91,22 @@ class RandomRegionTest {
         return random.nextInt(3) == 0 ? random.nextInt(100_000) : CheckedRegion.AMPLE_NANOS;
     }
 
-    private static void renewQueries(RandomWorld world, CheckedRegion region, long snapshot, int queries) {
+    private static void renewQueries(
+            RandomWorld world, @Nullable RandomFields fields, CheckedRegion region, long snapshot, int queries) {
         Random random = world.random;
         List<Report> fleet = new ArrayList<>(region.fleet.values());
         while (region.subscribers.size() < queries + queries / 10) {
             double reachMeters = random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY;
-            Query query = world.query(fleet);
+            Query query = fields == null ? world.query(fleet) : fields.addTo(world.query(fleet));
             for (int equal = random.nextInt(8) == 0 ? random.nextInt(5) : 0; equal >= 0; equal--) {
                 if (query.hasNearest() && reachMeters < 1e7 && random.nextInt(4) == 0) {
                     // The same result for now, but not once it moves.
                     query = query.toBuilder()
                             .setNearest(query.getNearest().toBuilder().setMaxMeters(reachMeters * (1 + equal)))
                             .build();
+                }
+                if (fields != null && equal % 2 == 1) {
+                    query = query.toBuilder().addInclude(Include.SPEED).build();
                 }
                 long tag = region.watch(query, reachMeters, random.nextBoolean());
                 if (!query.hasNearest()) {

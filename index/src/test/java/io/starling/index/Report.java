@@ -4,6 +4,7 @@ import io.starling.api.v1.Member;
 import io.starling.model.ObjectState;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 
 /** One object's state, as tests keep it. */
 record Report(
@@ -17,7 +18,27 @@ record Report(
         long reported,
         long expires,
         List<String> tags,
-        List<String> marks) {
+        List<String> marks,
+        Map<String, Double> fields) {
+
+    Report(
+            int key,
+            String id,
+            int lonE7,
+            int latE7,
+            int speedMicros,
+            int headingE7,
+            long seq,
+            long reported,
+            long expires,
+            List<String> tags,
+            List<String> marks) {
+        this(key, id, lonE7, latE7, speedMicros, headingE7, seq, reported, expires, tags, marks, Map.of());
+    }
+
+    Report withFields(Map<String, Double> values) {
+        return new Report(key, id, lonE7, latE7, speedMicros, headingE7, seq, reported, expires, tags, marks, values);
+    }
 
     static Report still(int key, int lonE7, int latE7, long seq, String... tags) {
         return new Report(
@@ -48,6 +69,7 @@ record Report(
         state.seq = seq;
         state.reported = reported;
         state.expires = expires;
+        fields.forEach(state.fields::put);
         if (withLabels) {
             state.labels = Member.newBuilder()
                     .addAllTags(tags)

@@ -16,4 +16,9 @@ public final class IndexBytes {
     public static long ofLabels(long textBytes, int labels) {
         return textBytes + 70L * labels;
     }
+
+    /** The fields of so many objects, with so many values together. The last two seconds' are kept too. */
+    public static long ofFields(long objects, long values) {
+        return 32 * objects + 20 * values;
+    }
 }

@@ -1,5 +1,7 @@
 package io.starling.model;
 
+import io.starling.api.rows.FieldSet;
+
 /** The most that a caller may bring. {@code docs/api.md} states each, and a refusal names the one that was passed. */
 public final class Limits {
     /** An object's id. */
@@ -13,6 +15,14 @@ public final class Limits {
 
     /** Each of a filter's three lists. */
     public static final int FILTER_TAGS = 256;
+
+    /** The fields that an object has from reports. It may have as many again from marks. */
+    public static final int FIELDS = FieldSet.MOST / 2;
+
+    /** The ranges of one filter. */
+    public static final int RANGES = FieldSet.MOST;
+
+    public static final int FIELD_NAME_BYTES = FieldSet.MOST_NAME_BYTES;
 
     /** The key that makes a mark safe to retry. */
     public static final int KEY_BYTES = 128;

@@ -1,6 +1,7 @@
 package io.starling.model;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.rows.FieldSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,4 +48,7 @@ public final class ObjectState {
      * the receiver holds the object and they have not changed.
      */
     public @Nullable ByteString labels;
+
+    /** All that it has, from reports and marks together. */
+    public final FieldSet fields = new FieldSet();
 }

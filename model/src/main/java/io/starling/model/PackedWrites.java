@@ -5,8 +5,10 @@ import static io.starling.api.rows.Sheet.textStart;
 
 import io.starling.api.Cursor;
 import io.starling.api.rows.Columns;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
+import java.util.Arrays;
 
 /**
  * Recognizes the valid reports and removals of a packed request. Any other row is spelled out and left to
@@ -22,10 +24,17 @@ public final class PackedWrites {
         Columns.HEADING_E7,
         Columns.TTL_MICROS,
         Columns.FIX_MILLIS,
-        Columns.LIST
+        Columns.LIST,
+        Columns.FIELD_NAMES
     };
 
     private final TagFields tags = new TagFields();
+    private final FieldSet fields = new FieldSet();
+
+    /** Most rows have the names of the last valid one, which then need no second look. */
+    private byte[] validNames = {};
+
+    private int validCount;
 
     /** Whether it is one, and all its numbers can be stored as they are. Its fix time has yet to be compared with the clock. */
     public boolean isPlain(Sheet sheet, int row) {
@@ -35,6 +44,7 @@ public final class PackedWrites {
                 && Utf8.isValid(sheet.texts(), textStart(id), textStart(id) + textLength(id))
                 && (sheet.get(Columns.SEQ, row) | sheet.get(Columns.EPOCH, row, 0)) >= 0
                 && !sheet.has(Columns.PAYLOAD, row)
+                && (!sheet.usesAny(Columns.FIELDS) || hasValidFields(sheet, row))
                 && (kind == Write.Op.UPDATE_VALUE
                         ? isReport(sheet, row)
                         : kind == Write.Op.REMOVE_VALUE && isRemoval(sheet, row));
@@ -61,6 +71,32 @@ public final class PackedWrites {
                 return false;
             }
         }
+        return true;
+    }
+
+    /** Each value must also be in the one form that a gateway would give it, and none may lack a name. */
+    private boolean hasValidFields(Sheet sheet, int row) {
+        boolean named = fields.read(sheet, row);
+        for (int index = 0; index < fields.count(); index++) {
+            double value = fields.value(index);
+            if (!Double.isFinite(value) || FieldSet.cellOf(value) != fields.cell(index)) {
+                return false;
+            }
+        }
+        for (int column = Columns.FIRST_VALUE + fields.count();
+                column < Columns.COUNT && sheet.usesAny(-1L << column);
+                column++) {
+            if (sheet.has(column, row)) {
+                return false;
+            }
+        }
+        if (!named || (fields.count() == validCount && fields.hasNames(validNames, 0, validNames.length))) {
+            return true;
+        } else if (!fields.isWellFormed() || !FieldRules.areValid(fields)) {
+            return false;
+        }
+        validNames = Arrays.copyOfRange(fields.names(), fields.namesAt(), fields.namesAt() + fields.namesLength());
+        validCount = fields.count();
         return true;
     }
 

@@ -6,6 +6,7 @@ import io.starling.api.v1.Area;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.IdList;
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
@@ -36,6 +37,11 @@ public final class QueryRules {
         }
         checkFilter(query.getFilter());
         checkTexts("exclude", query.getExcludeList(), Limits.EXCLUDES, Limits.ID_BYTES);
+        for (int i = 0; i < query.getIncludeCount(); i++) {
+            if (query.getInclude(i) == Include.INCLUDE_UNSPECIFIED || query.getInclude(i) == Include.UNRECOGNIZED) {
+                throw BadInput.of("include may have fields, speed and heading, but has %d", query.getIncludeValue(i));
+            }
+        }
         double ahead = query.getAheadSeconds();
         if (!(ahead >= 0 && ahead <= Limits.AHEAD_SECONDS)) {
             throw BadInput.of("aheadSeconds must be from 0 to %d, but is %s", Limits.AHEAD_SECONDS, ahead);
@@ -64,6 +70,9 @@ public final class QueryRules {
         checkTexts("the filter's all", filter.getAllList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
         checkTexts("the filter's any", filter.getAnyList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
         checkTexts("the filter's none", filter.getNoneList(), Limits.FILTER_TAGS, Limits.TAG_BYTES);
+        if (filter.getWhereCount() > 0) {
+            FieldRules.checkRanges(filter.getWhereList());
+        }
     }
 
     public static void check(Watch watch) {

@@ -8,6 +8,8 @@ import com.google.protobuf.WireFormat;
 import io.starling.api.Cursor;
 import io.starling.api.Fields;
 import io.starling.api.Varints;
+import io.starling.api.rows.FieldSet;
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
@@ -18,6 +20,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +43,8 @@ public final class WriteFields {
     private final long[] numbers = new long[TYPES.length];
 
     private final TagFields tags = new TagFields();
+    private final FieldParser fieldParser = new FieldParser();
+    private final FieldSet fields = new FieldSet();
     /** One bit for each field number. */
     private int present;
 
@@ -47,6 +52,9 @@ public final class WriteFields {
     private int idEnd;
     private int tagsStart;
     private int tagsEnd;
+    private int fieldsStart;
+    private int fieldsEnd;
+    private boolean validFields;
     private Forget forget = Forget.getDefaultInstance();
     private Mark mark = Mark.getDefaultInstance();
     private StoredObject stored = StoredObject.getDefaultInstance();
@@ -226,6 +234,29 @@ public final class WriteFields {
         }
     }
 
+    public boolean hasFields() {
+        return has(Write.FIELDS_FIELD_NUMBER);
+    }
+
+    /** Valid only if the write has fields, and has passed its checks. */
+    public FieldSet fields() {
+        return fields;
+    }
+
+    boolean hasValidFields() {
+        return validFields;
+    }
+
+    Map<String, Double> fieldsAsGiven() {
+        try {
+            return FieldValues.parser()
+                    .parseFrom(bytes(), fieldsStart, fieldsEnd - fieldsStart)
+                    .getValuesMap();
+        } catch (InvalidProtocolBufferException broken) {
+            throw noWrite(broken);
+        }
+    }
+
     public boolean hasFixTime() {
         return has(Write.FIX_TIME_FIELD_NUMBER);
     }
@@ -304,6 +335,11 @@ public final class WriteFields {
         }
         switch (field.number()) {
             case Write.TAGS_FIELD_NUMBER -> readTags(bytes(), field.start(), field.end());
+            case Write.FIELDS_FIELD_NUMBER -> {
+                fieldsStart = field.start();
+                fieldsEnd = field.end();
+                validFields = fieldParser.read(bytes(), fieldsStart, fieldsEnd, fields) && FieldRules.areValid(fields);
+            }
             case Write.FORGET_FIELD_NUMBER -> forget = Forget.parseFrom(content());
             case Write.MARK_FIELD_NUMBER -> mark = Mark.parseFrom(content());
             default -> stored = StoredObject.parseFrom(content());

@@ -54,6 +54,7 @@ public final class WriteRules {
                 forbid(write.hasStored(), "stored", "mark");
                 checkMark(write.getMark());
                 checkHolder(write.getMark(), write.hasTtlSeconds());
+                checkFieldsOfMark(write.getMark(), write.hasTtlSeconds());
             }
             case Write.Op.RESTORE_VALUE -> {
                 forbidOrder(write, "restore");
@@ -116,7 +117,9 @@ public final class WriteRules {
 
     /** Whether it needs a key that no other mark of its object has. A release may share one, and a renewal needs none. */
     public static boolean needsKey(Mark mark) {
-        return mark.getHolder().isEmpty() || (mark.getAddCount() > 0 && !mark.getRenew());
+        return mark.getHolder().isEmpty()
+                || (mark.getAddCount() > 0 && !mark.getRenew())
+                || FieldRules.changesFields(mark);
     }
 
     /** Whether it is a holder's drop with a key, which keeps a late copy from dropping that holder's next claim. */
@@ -147,6 +150,19 @@ public final class WriteRules {
         checkFixTime(write.getFixTime());
         if (write.hasTags() && !write.tags().isWithinLimits()) {
             checkLabels("tags", write.tagsAsGiven());
+        }
+        if (write.hasFields() && !write.hasValidFields()) {
+            FieldRules.checkValues("fields", write.fieldsAsGiven());
+        }
+    }
+
+    private static void checkFieldsOfMark(Mark mark, boolean hasTtl) {
+        if (FieldRules.changesFields(mark)) {
+            FieldRules.checkMark(mark);
+            if (hasTtl && mark.getAddCount() == 0 && !mark.getRenew()) {
+                throw new BadInput(
+                        "ttlSeconds is for the marks in add, and fields do not expire; set one to null to drop it");
+            }
         }
     }
 
@@ -235,6 +251,14 @@ public final class WriteRules {
         checkCount("stored.exported", stored.getExported());
         checkVersion("stored.tagsVersion", stored.getTagsVersion(), stored);
         checkVersion("stored.marksVersion", stored.getMarksVersion(), stored);
+        checkVersion("stored.fieldsVersion", stored.getFieldsVersion(), stored);
+        stored.getMarkFieldsList()
+                .forEach(field -> checkVersion("stored.markFields.version", field.getVersion(), stored));
+        FieldRules.checkStored(stored);
+        if (stored.hasFields() || stored.hasFieldsVersion()) {
+            require(stored.hasSeq(), "stored.seq");
+            require(!stored.hasFieldsVersion() || stored.getFieldsVersion().hasSeq(), "stored.fieldsVersion.seq");
+        }
         stored.getOlderMarksMap().forEach((mark, version) -> {
             checkVersion("stored.olderMarks", version, stored);
             if (!stored.getMarksList().contains(mark)) {
@@ -336,6 +360,7 @@ public final class WriteRules {
         forbid(write.hasHeading(), "heading", op);
         forbid(write.hasFixTime(), "fixTime", op);
         forbid(write.hasTags(), "tags", op);
+        forbid(write.hasFields(), "fields", op);
     }
 
     private static void forbidOthers(WriteFields write, String op) {

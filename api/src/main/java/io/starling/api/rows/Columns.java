@@ -2,7 +2,7 @@ package io.starling.api.rows;
 
 /**
  * The numbers of the columns that mean the same everywhere. Each kind of message may give those from {@link #FIRST_OWN}
- * to 31 a meaning of its own. 14 and those from 32 on are kept free for fields.
+ * to 31 a meaning of its own.
  */
 public final class Columns {
     public static final int COUNT = Long.SIZE;
@@ -30,6 +30,9 @@ public final class Columns {
     /** A text that is a series of length-delimited protobuf fields, which other rows may share singly or as a whole. */
     public static final int LIST = 13;
 
+    /** A second list: the names of a {@link FieldSet}. */
+    public static final int FIELD_NAMES = 14;
+
     /** Any other text. */
     public static final int PAYLOAD = 15;
 
@@ -38,7 +41,14 @@ public final class Columns {
 
     public static final int FIRST_OWN = 17;
 
-    static final long TEXTS = mask(ID, LIST, PAYLOAD);
+    /** The values of a row's fields begin here, in the order of their names. */
+    public static final int FIRST_VALUE = 32;
+
+    /** The mask of all the columns of fields. */
+    public static final long FIELDS = mask(FIELD_NAMES) | -1L << FIRST_VALUE;
+
+    static final long LISTS = mask(LIST, FIELD_NAMES);
+    static final long TEXTS = mask(ID, PAYLOAD) | LISTS;
 
     private Columns() {}
 

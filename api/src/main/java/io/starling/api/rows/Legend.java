@@ -39,7 +39,7 @@ public final class Legend {
 
         long stemLength = has(Columns.ID) ? in.varint() : 0;
         int from = in.skip(stemLength);
-        int listed = has(Columns.LIST) ? Byte.toUnsignedInt(in.oneByte()) : 0;
+        int listed = (columns & Columns.LISTS) != 0 ? Byte.toUnsignedInt(in.oneByte()) : 0;
         textStarts = new int[listed + 1];
         textLengths = new int[listed + 1];
         textLengths[STEM] = (int) stemLength;

@@ -71,6 +71,7 @@ public final class RunReader {
         long[] shared = sheet.column(Columns.ID_SHARED);
         long[] ids = sheet.column(Columns.ID);
         long[] lists = sheet.column(Columns.LIST);
+        long[] names = sheet.column(Columns.FIELD_NAMES);
         long[] payloads = sheet.column(Columns.PAYLOAD);
         int end = (legend.columns & Columns.TEXTS) == 0 ? first : sheet.rows();
         boolean whole = legend.has(Columns.ID) && legend.textLengths[Legend.STEM] == 0;
@@ -83,6 +84,9 @@ public final class RunReader {
             }
             if (lists[row] != ABSENT) {
                 lists[row] = readList(legend, lists[row], sheet);
+            }
+            if (names[row] != ABSENT) {
+                names[row] = readList(legend, names[row], sheet);
             }
             if (payloads[row] != ABSENT) {
                 int start = sheet.textBytes();

@@ -19,7 +19,7 @@ import java.util.List;
  *
  * <pre>
  * run:  the number of rows, the tail's length, each row's codes, the tail
- * tail: for each row the rest of its id, its list unless the dictionary has that whole, and its payload
+ * tail: for each row the rest of its id, each of its lists unless the dictionary has that whole, and its payload
  * list: the number of items, and for each its number in the dictionary, or 0 with its length and bytes
  * </pre>
  */
@@ -172,7 +172,7 @@ public final class RunWriter {
             at = scale.write(legend, at);
         }
         at = Columns.has(columns, Columns.ID) ? putSized(sheet.texts(), stemStart, stemLength, legend, at) : at;
-        legendBytes = Columns.has(columns, Columns.LIST) ? dictionary.write(sheet.texts(), legend, at) : at;
+        legendBytes = (columns & Columns.LISTS) != 0 ? dictionary.write(sheet.texts(), legend, at) : at;
     }
 
     private void encodeTexts(Sheet sheet) {
@@ -184,6 +184,7 @@ public final class RunWriter {
         byte[] texts = sheet.texts();
         long[] ids = sheet.column(Columns.ID);
         long[] lists = sheet.column(Columns.LIST);
+        long[] names = sheet.column(Columns.FIELD_NAMES);
         long[] payloads = sheet.column(Columns.PAYLOAD);
         long[] shared = tails.column(Columns.ID_SHARED);
         // Ids that follow each other in the sheet are copied together.
@@ -198,19 +199,22 @@ public final class RunWriter {
                 }
                 to = textStart(ids[row]) + textLength(ids[row]);
             }
-            if (lists[row] != ABSENT || payloads[row] != ABSENT) {
+            if (lists[row] != ABSENT || names[row] != ABSENT || payloads[row] != ABSENT) {
                 tails.appendText(texts, from, to - from);
                 from = to;
-                encodeRest(texts, row, lists[row], payloads[row]);
+                encodeRest(texts, row, lists[row], names[row], payloads[row]);
             }
             tailStarts[row + 1] = tails.textBytes() + to - from;
         }
         tails.appendText(texts, from, to - from);
     }
 
-    private void encodeRest(byte[] texts, int row, long listCell, long payload) {
+    private void encodeRest(byte[] texts, int row, long listCell, long names, long payload) {
         if (listCell != ABSENT) {
             tails.set(Columns.LIST, row, encodeList(texts, textStart(listCell), textLength(listCell)));
+        }
+        if (names != ABSENT) {
+            tails.set(Columns.FIELD_NAMES, row, encodeList(texts, textStart(names), textLength(names)));
         }
         if (payload != ABSENT) {
             tails.set(Columns.PAYLOAD, row, textLength(payload));

@@ -72,6 +72,11 @@ public final class Sheet {
         return Columns.has(used, column);
     }
 
+    /** The same for a {@link Columns#mask}. */
+    public boolean usesAny(long mask) {
+        return (used & mask) != 0;
+    }
+
     /** The cells by row, to be read only, until a row is added. */
     public long[] column(int column) {
         return columns[column];

@@ -21,7 +21,7 @@ import java.util.function.LongConsumer;
 
 /**
  * Writes as the rows of a packed request. A row's kind is its {@link Write.Op}, or absent for a report. Its list is an
- * encoded {@link Tags}.
+ * encoded {@link Tags}, and its fields are as {@link FieldSet} writes them.
  *
  * <p>Clients and gateways round with the same code. Else a retry in another form would not count as a duplicate.
  */
@@ -33,13 +33,28 @@ public final class WriteRows {
     public static final int OTHER = 15;
 
     public static final long COLUMNS = Columns.mask(
-            KIND, EPOCH, SEQ, LON_E7, LAT_E7, SPEED_MICROS, HEADING_E7, TTL_MICROS, FIX_MILLIS, ID, LIST, PAYLOAD);
+                    KIND,
+                    EPOCH,
+                    SEQ,
+                    LON_E7,
+                    LAT_E7,
+                    SPEED_MICROS,
+                    HEADING_E7,
+                    TTL_MICROS,
+                    FIX_MILLIS,
+                    ID,
+                    LIST,
+                    PAYLOAD)
+            | Columns.FIELDS;
 
     // The bounds of one request, as a RunReader counts them.
     public static final int MOST_ROWS = 8192;
     public static final int MOST_TEXT_BYTES = 6 << 20;
 
     private static final long TURN_E7 = 3_600_000_000L;
+
+    /** No message is encoded so. */
+    private static final ByteString NO_MESSAGE = ByteString.copyFrom(new byte[1]);
 
     private WriteRows() {}
 
@@ -52,6 +67,11 @@ public final class WriteRows {
     public static int headingE7(double degrees) {
         int pastHalfTurn = (int) (Double.doubleToRawLongBits(180 - degrees) >>> (Long.SIZE - 1));
         return degreesE7(degrees - 360 * pastHalfTurn);
+    }
+
+    /** The other way round, to below 360 degrees. */
+    public static double heading(int e7) {
+        return Math.floorMod(e7, TURN_E7) / 1e7;
     }
 
     /** Rounds the millionths of a number that is not negative. */
@@ -84,6 +104,12 @@ public final class WriteRows {
         var texts = UnknownFieldSet.newBuilder();
         addText(sheet, ID, row, texts, Write.ID_FIELD_NUMBER);
         addText(sheet, LIST, row, texts, Write.TAGS_FIELD_NUMBER);
+        if (sheet.has(Columns.FIELD_NAMES, row)) {
+            var fields = new FieldSet();
+            fields.read(sheet, row);
+            texts.mergeLengthDelimitedField(
+                    Write.FIELDS_FIELD_NUMBER, fields.isWellFormed() ? fields.encoded() : NO_MESSAGE);
+        }
         return write.setUnknownFields(texts.build()).build().toByteString();
     }
 

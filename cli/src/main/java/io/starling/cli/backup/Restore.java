@@ -31,7 +31,8 @@ public final class Restore {
                 "Left out the marks of %s: they may have been dropped after the backup, or it has no room for them",
                 "To add marks that the cluster may have dropped, run it again with --add-marks."),
         TOO_MANY_MARKS(
-                "Left out the marks of %s: it would have over " + Limits.TAGS + " marks",
+                "Left out the marks of %s: it would have over " + Limits.TAGS + " marks, or over " + Limits.FIELDS
+                        + " fields from marks",
                 "Where an object has no room for the file's marks, drop some and run it again.");
 
         public final String remedy;

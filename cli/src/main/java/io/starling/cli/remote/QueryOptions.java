@@ -2,9 +2,11 @@ package io.starling.cli.remote;
 
 import com.google.common.primitives.Doubles;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Range;
 import io.starling.cli.trace.InputFile;
 import io.starling.client.Queries;
 import io.starling.model.BadInput;
+import io.starling.model.Includes;
 import io.starling.model.QueryRules;
 import io.starling.server.api.json.QueryReader;
 import java.io.IOException;
@@ -65,6 +67,19 @@ final class QueryOptions {
     @Option(names = "--none", paramLabel = "TAG", split = ",", description = "Only objects with none of these.")
     List<String> none = new ArrayList<>();
 
+    @Option(
+            names = "--where",
+            paramLabel = "FIELD=MIN..MAX",
+            description = "Only objects with a value in this range, as in battery=37.. or seats=4. May be repeated.")
+    List<String> where = new ArrayList<>();
+
+    @Option(
+            names = "--include",
+            paramLabel = "fields|speed|heading",
+            split = ",",
+            description = "Show these values of each object too.")
+    List<String> include = new ArrayList<>();
+
     @Option(names = "--exclude", paramLabel = "ID", description = "Leave this object out. May be repeated.")
     List<String> exclude = new ArrayList<>();
 
@@ -99,6 +114,8 @@ final class QueryOptions {
                 .addAllAll(unquoted(all))
                 .addAllAny(unquoted(any))
                 .addAllNone(unquoted(none));
+        where.forEach(range -> query.getFilterBuilder().addWhere(range(range)));
+        include.forEach(word -> query.addInclude(Includes.named(word)));
         QueryRules.check(query.build());
         return query.build();
     }
@@ -120,6 +137,25 @@ final class QueryOptions {
                     .setWithin(QueryReader.parseArea(InputFile.read(within).content()));
         }
         return QueryReader.parse(Objects.requireNonNull(json).getBytes(StandardCharsets.UTF_8)).toBuilder();
+    }
+
+    private static Range range(String text) {
+        int sign = text.lastIndexOf('=');
+        String[] bounds = text.substring(sign + 1).split("\\.\\.", 2);
+        String max = bounds[bounds.length - 1];
+        if (sign < 0
+                || text.endsWith("=")
+                || text.contains("...")
+                || Stream.of(bounds).anyMatch(bound -> !bound.isEmpty() && Doubles.tryParse(bound) == null)) {
+            throw BadInput.of(
+                    "--where takes FIELD=MIN..MAX, FIELD=MIN.., FIELD=..MAX or FIELD=VALUE, not %s",
+                    BadInput.quote(text));
+        }
+        Range.Builder range = Range.newBuilder().setField(text.substring(0, sign));
+        if (!bounds[0].isEmpty()) {
+            range.setMin(Double.parseDouble(bounds[0]));
+        }
+        return (max.isEmpty() ? range : range.setMax(Double.parseDouble(max))).build();
     }
 
     /** A list is not split inside double quotes, but its tag keeps them. */

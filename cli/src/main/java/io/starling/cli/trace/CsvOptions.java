@@ -20,6 +20,13 @@ public final class CsvOptions {
     Map<Column, String> columns = new EnumMap<>(Column.class);
 
     @Option(
+            names = "--field",
+            paramLabel = "[FIELD=]NAME",
+            description =
+                    "A column of numbers to send as a field, as in --field seats or --field battery=SoC. May be repeated.")
+    List<String> fields = new ArrayList<>();
+
+    @Option(
             names = "--header",
             paramLabel = "NAME",
             split = ",",

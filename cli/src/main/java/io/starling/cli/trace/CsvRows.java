@@ -104,7 +104,7 @@ record CsvRows(InputFile file, Header header, CsvOptions options) {
 
     /** As where two files were joined. */
     private boolean isHeaderAgain(CSVRecord row, long line) {
-        if (header.isRepeatedBy(row, options)) {
+        if (header.isRepeatedBy(row, options) && new FieldColumns(header, options).areRepeatedBy(row)) {
             return true;
         }
         if (looksLikeHeader(row)) {

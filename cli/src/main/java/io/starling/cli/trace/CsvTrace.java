@@ -1,6 +1,7 @@
 package io.starling.cli.trace;
 
 import com.google.common.collect.Comparators;
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Tags;
 import io.starling.model.BadInput;
 import io.starling.model.WriteRules;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a CSV file of fixes into updates. A fix's sequence number is its time in milliseconds since 1970, so that one
@@ -48,6 +50,7 @@ final class CsvTrace {
         Header header = Header.find(file, options);
         var rows = new CsvRows(file, header, options);
         var times = new Times(options);
+        var fields = new FieldColumns(header, options);
         var hemispheres = new UnnamedHemispheres(header);
         rows.forEach((row, line) -> {
             times.survey(header.cell(row, Column.DATE), header.cell(row, Column.TIME), line);
@@ -63,8 +66,8 @@ final class CsvTrace {
             try {
                 checkWidth(header, row);
                 checkNotCut(header, row, line == lastLine && !file.endsLine());
-                fixes.add(fix(header, row, line, times, unit, ids));
-                room.take(Room.STEP_BYTES);
+                fixes.add(fix(header, row, line, times, unit, ids, fields.read(row)));
+                room.take((long) Room.STEP_BYTES + fields.bytesPerRow());
             } catch (BadInput bad) {
                 badLines.found(line, bad);
             }
@@ -123,7 +126,13 @@ final class CsvTrace {
     }
 
     private Step.Fix fix(
-            Header header, CSVRecord row, long line, Times times, SpeedUnit unit, Map<String, String> ids) {
+            Header header,
+            CSVRecord row,
+            long line,
+            Times times,
+            SpeedUnit unit,
+            Map<String, String> ids,
+            @Nullable FieldValues fields) {
         String id = text(header, row, Column.ID);
         if (Cells.isLostId(id)) {
             throw BadInput.of(
@@ -150,7 +159,8 @@ final class CsvTrace {
                 options.ttlSeconds,
                 header.place(Column.TAGS) < 0
                         ? null
-                        : tagsByCell.computeIfAbsent(text(header, row, Column.TAGS), this::tags));
+                        : tagsByCell.computeIfAbsent(text(header, row, Column.TAGS), this::tags),
+                fields);
         WriteRules.check(fix.operation().write());
         room.take(ids.putIfAbsent(id, id) == null ? Room.NAME_BYTES + id.length() : 0);
         return fix;

@@ -1,6 +1,7 @@
 package io.starling.cli.trace;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.client.Writes;
@@ -37,7 +38,7 @@ public sealed interface Step {
         }
     }
 
-    /** A row of a CSV file. A speed, heading or expiry that it lacks is NaN, and without a column for tags they are null. */
+    /** A row of a CSV file. A speed, heading or expiry that it lacks is NaN, and without a column for tags or fields they are null. */
     record Fix(
             double atMs,
             long line,
@@ -49,11 +50,12 @@ public sealed interface Step {
             double speed,
             double heading,
             double ttlSeconds,
-            @Nullable Tags tags)
+            @Nullable Tags tags,
+            @Nullable FieldValues fields)
             implements Step {
 
         Fix timed(double atMs, long seq) {
-            return new Fix(atMs, line, id, epoch, seq, lon, lat, speed, heading, ttlSeconds, tags);
+            return new Fix(atMs, line, id, epoch, seq, lon, lat, speed, heading, ttlSeconds, tags, fields);
         }
 
         @Override
@@ -70,6 +72,9 @@ public sealed interface Step {
             }
             if (tags != null) {
                 write.setTags(tags);
+            }
+            if (fields != null) {
+                write.setFields(fields);
             }
             return new Line.Writing(write.build(), atMs);
         }
@@ -92,6 +97,13 @@ public sealed interface Step {
             if (tags != null) {
                 json.writeFieldName("tags");
                 json.writeArray(tags.getValuesList().toArray(String[]::new), 0, tags.getValuesCount());
+            }
+            if (fields != null) {
+                json.writeObjectFieldStart("fields");
+                for (var field : fields.getValuesMap().entrySet()) {
+                    number(json, field.getKey(), field.getValue());
+                }
+                json.writeEndObject();
             }
             json.writeEndObject();
             json.writeRaw('\n');

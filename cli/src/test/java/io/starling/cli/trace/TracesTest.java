@@ -400,6 +400,20 @@ class TracesTest {
         assertThatThrownBy(() -> read(csv, true)).hasMessageContainingAll("Line 2", "4 million characters");
     }
 
+    @Test
+    void chosenColumnsBecomeFields() throws IOException {
+        options.fields = List.of("battery=SoC", "seats");
+        String csv = "id;time;lat;lon;SoC (%);Seats\na;1711036805;1;2;41,5;4\na;1711036806;1;2;;4\n";
+
+        assertThat(dryRun(csv, StandardCharsets.UTF_8))
+                .contains("\"fields\":{\"battery\":41.5,\"seats\":4}", "\"fields\":{\"seats\":4}");
+        assertThatThrownBy(() -> read(csv + "a;1711036807;1;2;1,234;4\n", false))
+                .hasMessageContainingAll("Line 4", "SoC");
+        assertThatThrownBy(() -> read(csv + "id;time;lat;lon;Seats;SoC (%)\n", true))
+                .hasMessageContaining("Line 4 is a header with other columns");
+        assertThatThrownBy(() -> read(HEADER, true)).hasMessageContaining("--field needs one column");
+    }
+
     private List<String> tagsOf(String cell) throws IOException {
         String csv = "id,time,lat,lon,tags\na,1711036805,1,2,\"" + cell.replace("\"", "\"\"") + "\"";
         return ((Step.Fix) read(csv, false).get(0)).tags().getValuesList();

@@ -131,7 +131,8 @@ final class Loader {
                     contents.readIdAndLabels(slot, stored);
                     row = sorter.addNamed(stored, snapshot, true);
                 }
-                bytesLeft -= Rows.ROW_WEIGHT + stored.idLength + sorter.putNamed(taker, row);
+                bytesLeft -=
+                        Rows.ROW_WEIGHT + stored.idLength + stored.fields.encodedBytes() + sorter.putNamed(taker, row);
             }
         }
     }

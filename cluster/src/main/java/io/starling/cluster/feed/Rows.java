@@ -7,7 +7,7 @@ import io.starling.api.rows.Sheet;
 import io.starling.model.ObjectState;
 
 /**
- * A sheet of a feed's rows. A row has the whole report, so that it rests on no earlier one, or only the key if the object has left.
+ * A sheet of a feed's rows. A row has the whole report and all fields, so that it rests on no earlier one, or only the key if the object has left.
  *
  * <p>Nearly all rows are plain moves, and share one narrow legend for a whole message. The others have legends of their own.
  *
@@ -31,17 +31,18 @@ final class Rows {
     static final int LABELS = AGE_MICROS + 1;
 
     static final long COLUMNS = Columns.mask(
-            Columns.HANDLE,
-            Columns.EPOCH,
-            Columns.SEQ,
-            Columns.LON_E7,
-            Columns.LAT_E7,
-            Columns.SPEED_MICROS,
-            Columns.HEADING_E7,
-            Columns.TTL_MICROS,
-            Columns.ID,
-            AGE_MICROS,
-            LABELS);
+                    Columns.HANDLE,
+                    Columns.EPOCH,
+                    Columns.SEQ,
+                    Columns.LON_E7,
+                    Columns.LAT_E7,
+                    Columns.SPEED_MICROS,
+                    Columns.HEADING_E7,
+                    Columns.TTL_MICROS,
+                    Columns.ID,
+                    AGE_MICROS,
+                    LABELS)
+            | Columns.FIELDS;
 
     final Sheet sheet = new Sheet();
 
@@ -76,6 +77,9 @@ final class Rows {
         headings[row] = object.headingE7 == ObjectState.NO_HEADING ? ABSENT : object.headingE7;
         lives[row] = object.expires == ObjectState.NEVER ? ABSENT : object.expires - object.reported;
         ages[row] = snapshot - object.reported;
+        if (object.fields.count() > 0) {
+            object.fields.write(sheet, row);
+        }
         return row;
     }
 
@@ -111,5 +115,6 @@ final class Rows {
         into.headingE7 = headings[row] == ABSENT ? ObjectState.NO_HEADING : (int) headings[row];
         into.reported = snapshot - ages[row];
         into.expires = lives[row] == ABSENT ? ObjectState.NEVER : into.reported + lives[row];
+        into.fields.read(sheet, row);
     }
 }

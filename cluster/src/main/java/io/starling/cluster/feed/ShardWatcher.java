@@ -13,7 +13,7 @@ public interface ShardWatcher {
     void closed(int shard);
 
     /**
-     * An object is present after a write: it got a report, or new labels while it was present.
+     * An object is present after a write: it got a report, or new labels or fields while it was present.
      *
      * @param wasPresent whether it had a place just before, which had not expired at the write's snapshot
      */

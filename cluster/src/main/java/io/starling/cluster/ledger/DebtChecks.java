@@ -20,7 +20,7 @@ final class DebtChecks {
                 continue;
             }
             byte[] bytes = debt.getRow().toByteArray();
-            row.read(bytes, 0);
+            row.readDebt(bytes);
             if (!Lacks.isMissing(copy.table, row, bytes)) {
                 findings.addPaid(debt.getToken());
             } else {

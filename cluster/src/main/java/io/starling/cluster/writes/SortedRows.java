@@ -1,6 +1,7 @@
 package io.starling.cluster.writes;
 
 import io.starling.api.rows.Columns;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Write;
@@ -93,6 +94,7 @@ final class SortedRows {
         return ROW_BYTES
                 + Sheet.textLength(sheet.get(Columns.ID, row))
                 + Sheet.textLength(sheet.get(Columns.LIST, row))
+                + (sheet.uses(Columns.FIELD_NAMES) ? FieldSet.spelledBytes(sheet, row) : 0)
                 + Sheet.textLength(sheet.get(Columns.PAYLOAD, row));
     }
 

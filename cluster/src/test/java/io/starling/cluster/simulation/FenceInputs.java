@@ -20,6 +20,8 @@ public final class FenceInputs {
     private final boolean timed;
     private long count;
 
+    public FieldInputs fields = FieldInputs.NONE;
+
     /** Unless they are timed, nothing expires or waits. */
     public FenceInputs(SplittableRandom random, boolean timed) {
         this.random = random;
@@ -55,6 +57,9 @@ public final class FenceInputs {
             case 1 -> fence.getFilterBuilder().addAny("free").addAny("claimed");
             default -> {}
         }
+        fields.addTo(fence.getFilter())
+                .getWhereList()
+                .forEach(range -> fence.getFilterBuilder().addWhere(range));
         sometimes(fence::setLeaveAfterSeconds);
         sometimes(fence::setDwellSeconds);
         return FenceOp.newBuilder().setPut(fence).build();
@@ -62,6 +67,10 @@ public final class FenceInputs {
 
     /** Each is newer than all before it. A clock of 0 gives none a fix time. */
     public Write write(String id, long nowMicros) {
+        return fields.addTo(withoutFields(id, nowMicros));
+    }
+
+    private Write withoutFields(String id, long nowMicros) {
         var write = Write.newBuilder().setId(id);
         int kind = random.nextInt(20);
         if (kind == 0) {

@@ -47,6 +47,7 @@ public final class FenceOracle {
         long expires;
         long downAtReport;
         List<String> tags = List.of();
+        PlainFields fields = PlainFields.NONE;
         final Map<String, Long> marks = new TreeMap<>();
         final Map<String, Visit> visits = new TreeMap<>();
 
@@ -58,6 +59,7 @@ public final class FenceOracle {
             Predicate<String> has = label -> tags.contains(label) || marks.containsKey(label);
             Filter filter = fence.getFilter();
             return filter.getAllList().stream().allMatch(has)
+                    && fields.match(filter)
                     && filter.getNoneList().stream().noneMatch(has)
                     && (filter.getAnyCount() == 0
                             || filter.getAnyList().stream().anyMatch(has));
@@ -148,6 +150,7 @@ public final class FenceOracle {
             object.downAtReport = taken >= upSince ? down : object.downAtReport;
             object.tags = write.hasTags() ? write.getTags().getValuesList() : object.tags;
         }
+        object.fields = object.fields.after(write, before);
         judge(object, before, expired, millis);
         if (write.getOp() == Write.Op.UPDATE
                 && before.getOp() == Write.Op.UPDATE

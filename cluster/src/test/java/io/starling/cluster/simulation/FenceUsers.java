@@ -25,10 +25,10 @@ final class FenceUsers {
     private final List<EventFollower> followers;
     private final List<Map.Entry<String, FenceMembers>> members = new ArrayList<>();
 
-    FenceUsers(Cluster cluster, History history) {
+    FenceUsers(Cluster cluster, History history, FieldInputs fields) {
         this.cluster = cluster;
         this.history = history;
-        writers = new FenceWriters(cluster, history);
+        writers = new FenceWriters(cluster, history, fields);
         followers = Stream.of("a", "a", "b")
                 .map(channel -> new EventFollower(cluster, channel))
                 .toList();

@@ -55,11 +55,12 @@ final class FenceWriters {
         }
     }
 
-    FenceWriters(Cluster cluster, History history) {
+    FenceWriters(Cluster cluster, History history, FieldInputs fields) {
         this.cluster = cluster;
         this.history = history;
         random = cluster.world.random().split();
         inputs = new FenceInputs(random, true);
+        inputs.fields = fields;
     }
 
     void write() {

@@ -46,6 +46,7 @@ final class Inputs {
     }
 
     final List<String> ids = new ArrayList<>();
+    FieldInputs fields = FieldInputs.NONE;
     private final SplittableRandom random;
     private final List<Site> sites = new ArrayList<>();
     private Site crowded;
@@ -103,7 +104,7 @@ final class Inputs {
         if ((write.hasTags() || write.hasTtlSeconds()) && random.nextBoolean() && nowMicros != 0) {
             write.setFixTime(nowMicros / 1000 + random.nextInt(-500, 100));
         }
-        return write.build();
+        return fields.addTo(write.build());
     }
 
     /** A claim, a renewal, a release, or a mark with the name of a tag. Half of what is added expires, and half of the claims have a holder. */
@@ -135,7 +136,7 @@ final class Inputs {
         if (mark.getAddCount() > 0 && random.nextBoolean()) {
             write.setTtlSeconds(random.nextInt(1, 64) / 64.0);
         }
-        return write.build();
+        return fields.addTo(write.build());
     }
 
     private Write renewal(String id, String holder) {
@@ -178,7 +179,7 @@ final class Inputs {
         if (random.nextInt(5) == 0) {
             query.setAheadSeconds(pick(List.of(0.5, 10.0, 120.0)));
         }
-        return query.build();
+        return fields.addTo(query.build());
     }
 
     /** The same query a few metres on, as when a rider moves. */

@@ -3,6 +3,7 @@ package io.starling.cluster.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StoredObject;
@@ -63,7 +64,11 @@ final class Oracle {
         }
         List<State> states = objects.get(id).at(snapshot);
         if (states.stream()
-                .noneMatch(s -> present ? s.present(snapshot) && shows(s, asMember(got)) : !s.present(snapshot))) {
+                .noneMatch(s -> present
+                        ? s.present(snapshot)
+                                && shows(s, asMember(got))
+                                && PlainFields.of(got).equals(s.fields().values())
+                        : !s.present(snapshot))) {
             throw new Violation(
                     Promise.DURABLE,
                     "%s of %s at %d gave %s, but it was %s".formatted(what, id, snapshot, got, states));
@@ -186,9 +191,24 @@ final class Oracle {
 
         private boolean describes(State state, Member member) {
             return shows(state, member)
+                    && includes(state, member)
                     && (query.hasWithin()
                             || query.hasIds()
                             || Math.abs(centre.metersTo(where(state)) - member.getMeters()) <= SLACK_METERS);
+        }
+
+        private boolean includes(State state, Member member) {
+            List<Include> asked = query.getIncludeList();
+            Write report = state.report();
+            return member.hasFields() == asked.contains(Include.FIELDS)
+                    && member.hasSpeed() == (asked.contains(Include.SPEED) && report.hasSpeed())
+                    && member.hasHeading() == (asked.contains(Include.HEADING) && report.hasHeading())
+                    && (!member.hasFields()
+                            || member.getFields()
+                                    .getValuesMap()
+                                    .equals(state.fields().values()))
+                    && (!member.hasSpeed() || member.getSpeed() == report.getSpeed())
+                    && (!member.hasHeading() || member.getHeading() == report.getHeading() % 360);
         }
 
         /** Compares with the member that was looked at last. */

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: a cluster under load, a few bouts of faults, proof that it serves again, and the oracle's verdict. */
 final class Simulation {
+    /** So many seeds have no fields, as many that follow do, and so on. */
+    static final long SEEDS_WITHOUT_FIELDS = 10_000;
+
     /** What a run did. Equal summaries mean equal runs. */
     record Summary(long fingerprint, long simulatedMillis, int writes, int answers, int regions, int faults) {}
 
@@ -98,10 +101,11 @@ final class Simulation {
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2));
         spreadChecks.addAll(cluster.spreadChecks);
         inputs = new Inputs(world.random().split());
+        inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
         history = new History(
                 world,
                 Stream.concat(inputs.ids.stream(), FenceWriters.IDS.stream()).toList());
-        fences = seed % 2 == 0 ? null : new FenceUsers(cluster, history);
+        fences = seed % 2 == 0 ? null : new FenceUsers(cluster, history, inputs.fields);
         StarlingClient library = random.nextBoolean()
                 ? null
                 : cluster.connect(servers -> ClientOptions.servers(servers)

@@ -15,8 +15,12 @@ class SimulationTest {
         return LongStream.concat(LongStream.range(0, 40), LongStream.of(921100, 3028482, 4067321));
     }
 
+    static LongStream seedsWithFields() {
+        return LongStream.range(0, 12).map(seed -> Simulation.SEEDS_WITHOUT_FIELDS + seed);
+    }
+
     @ParameterizedTest(name = "seed {0}")
-    @MethodSource("seeds")
+    @MethodSource({"seeds", "seedsWithFields"})
     void keepsEveryPromise(long seed) {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();

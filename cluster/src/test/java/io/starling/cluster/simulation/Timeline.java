@@ -54,7 +54,8 @@ final class Timeline {
             @Nullable Spot spot,
             Set<String> tags,
             Map<String, Tenure> expiries,
-            Write ofTags) {
+            Write ofTags,
+            PlainFields fields) {
         /** From when its age counts. */
         long taken() {
             return report.hasFixTime() ? Math.min(reported, report.getFixTime() * 1000) : reported;
@@ -72,17 +73,17 @@ final class Timeline {
         State at(long snapshot) {
             Map<String, Tenure> left = new TreeMap<>(expiries);
             return left.values().removeIf(tenure -> tenure.expiry <= snapshot)
-                    ? new State(report, reported, spot, tags, left, ofTags)
+                    ? new State(report, reported, spot, tags, left, ofTags, fields)
                     : this;
         }
 
         State withMarks(Map<String, Tenure> marks) {
-            return new State(report, reported, spot, tags, marks, ofTags);
+            return new State(report, reported, spot, tags, marks, ofTags, fields);
         }
 
         State afterLate(Write late) {
             boolean removes = late.getOp() == Write.Op.REMOVE;
-            boolean retags = newer(late, ofTags.getEpoch(), ofTags.getSeq());
+            boolean retags = (removes || late.hasTags()) && newer(late, ofTags.getEpoch(), ofTags.getSeq());
             Map<String, Tenure> left = new TreeMap<>(expiries);
             left.values().removeIf(mark -> removes && newer(late, mark.under.getEpoch(), mark.under.getSeq()));
             return new State(
@@ -91,7 +92,8 @@ final class Timeline {
                     spot,
                     retags ? new TreeSet<>(late.getTags().getValuesList()) : tags,
                     left,
-                    retags ? late : ofTags);
+                    retags ? late : ofTags,
+                    fields.after(late, report));
         }
 
         List<String> heldBy(String holder) {
@@ -102,6 +104,7 @@ final class Timeline {
 
         boolean matches(Filter filter) {
             return filter.getAllList().stream().allMatch(this::has)
+                    && fields.match(filter)
                     && (filter.getAnyCount() == 0
                             || filter.getAnyList().stream().anyMatch(this::has))
                     && filter.getNoneList().stream().noneMatch(this::has);
@@ -113,7 +116,7 @@ final class Timeline {
 
         @Override
         public String toString() {
-            return "(%d/%d at %d, %s, tags %s, marks %s, ttl %s)"
+            return "(%d/%d at %d, %s, tags %s, marks %s, fields %s, ttl %s)"
                     .formatted(
                             report.getEpoch(),
                             report.getSeq(),
@@ -121,6 +124,7 @@ final class Timeline {
                             spot == null ? "absent" : report.getLon() + " " + report.getLat(),
                             tags,
                             expiries,
+                            fields.values(),
                             report.getTtlSeconds());
         }
     }
@@ -143,7 +147,7 @@ final class Timeline {
         doubtedLate = doubts.stream().filter(Doubt::late).toList();
         doubtedMarks = doubts.stream().filter(doubt -> doubt.report.hasMark()).toList();
         Write none = Write.newBuilder().setEpoch(-1).build();
-        states.put(0L, List.of(new State(none, 0, null, Set.of(), Map.of(), none)));
+        states.put(0L, List.of(new State(none, 0, null, Set.of(), Map.of(), none, PlainFields.NONE)));
         Map<Long, List<Event>> bySnapshot = new TreeMap<>();
         events.forEach(event -> bySnapshot
                 .computeIfAbsent(event.snapshot, unused -> new ArrayList<>())
@@ -297,7 +301,8 @@ final class Timeline {
                     .filter(name -> mark.getHolder().isEmpty() || own.contains(name))
                     .forEach(marks::remove);
         }
-        return state.withMarks(marks);
+        PlainFields fields = event.applied ? state.fields.after(event.write, state.report) : state.fields;
+        return new State(state.report, state.reported, state.spot, state.tags, marks, state.ofTags, fields);
     }
 
     /** Returns null if the event could not have had its outcome in this state. */
@@ -310,11 +315,18 @@ final class Timeline {
         } else if (state.reported != 0 && !newer(write, state.report.getEpoch(), state.report.getSeq())) {
             return null;
         } else if (write.getOp() == Write.Op.REMOVE) {
-            return new State(write, event.snapshot, null, Set.of(), Map.of(), write);
+            return new State(
+                    write, event.snapshot, null, Set.of(), Map.of(), write, state.fields.after(write, state.report));
         }
         Set<String> tags = write.hasTags() ? new TreeSet<>(write.getTags().getValuesList()) : state.tags;
         Write ofTags = write.hasTags() ? write : state.ofTags;
         return new State(
-                write, event.snapshot, Spot.ofDegrees(write.getLon(), write.getLat()), tags, state.expiries, ofTags);
+                write,
+                event.snapshot,
+                Spot.ofDegrees(write.getLon(), write.getLat()),
+                tags,
+                state.expiries,
+                ofTags,
+                state.fields.after(write, state.report));
     }
 }

@@ -84,7 +84,7 @@ final class Writers {
         /** Those that only the library has sent, in the order of the calls, which must be that of their snapshots. */
         final List<Errand> inOrder = new ArrayList<>();
 
-        /** Tags, expiry and removals outlast a report or end it, so the oracle must learn when they applied. */
+        /** Tags, fields, expiry and removals outlast a report or end it, so the oracle must learn when they applied. */
         boolean mayReport() {
             List<Write> open = reports.stream()
                     .filter(errand -> errand.open)
@@ -93,8 +93,10 @@ final class Writers {
             return open.size() < MAX_OPEN_REPORTS
                     && reports.stream().noneMatch(errand -> errand.open && errand.overtakes != null)
                     && open.stream()
-                            .allMatch(write ->
-                                    write.getOp() == Write.Op.UPDATE && !write.hasTags() && !write.hasTtlSeconds());
+                            .allMatch(write -> write.getOp() == Write.Op.UPDATE
+                                    && !write.hasTags()
+                                    && !write.hasFields()
+                                    && !write.hasTtlSeconds());
         }
 
         List<Errand> reportsAfter(Errand report) {
@@ -179,7 +181,7 @@ final class Writers {
         Write first;
         do {
             first = inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot());
-        } while (first.getOp() == Write.Op.UPDATE && !first.hasTags());
+        } while (first.getOp() == Write.Op.UPDATE && !first.hasTags() && !first.hasFields());
         Errand second = begin(inputs.report(id, phone.epoch, ++phone.seq, history.newestSnapshot()));
         second.overtakes = first;
         phone.reports.add(second);

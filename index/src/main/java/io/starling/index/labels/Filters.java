@@ -60,10 +60,10 @@ public final class Filters {
             byNumber[filter.number] = null;
             numbers.giveBack(filter.number);
             for (int condition : filter.required) {
-                sets.releaseTag(Condition.tag(condition));
+                sets.releaseCondition(condition);
             }
             for (int condition : filter.alternatives) {
-                sets.releaseTag(Condition.tag(condition));
+                sets.releaseCondition(condition);
             }
         }
     }
@@ -80,6 +80,9 @@ public final class Filters {
         for (int i = 0; i < source.getNoneCount(); i++) {
             addOnce(required, Condition.lacking(sets.acquireTag(source.getNoneBytes(i))));
         }
+        for (int i = 0; i < source.getWhereCount(); i++) {
+            addOnce(required, sets.acquireRange(source.getWhere(i)));
+        }
         IntArrayList alternatives = new IntArrayList(source.getAnyCount());
         for (int i = 0; i < source.getAnyCount(); i++) {
             addOnce(alternatives, Condition.having(sets.acquireTag(source.getAnyBytes(i))));
@@ -94,7 +97,7 @@ public final class Filters {
 
     private void addOnce(IntArrayList conditions, int condition) {
         if (conditions.contains(condition)) {
-            sets.releaseTag(Condition.tag(condition));
+            sets.releaseCondition(condition);
         } else {
             conditions.add(condition);
         }

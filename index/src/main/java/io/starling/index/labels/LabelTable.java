@@ -2,9 +2,12 @@ package io.starling.index.labels;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Fields;
+import io.starling.api.rows.FieldSet;
+import io.starling.api.v1.Range;
 import io.starling.index.store.ByteStrings;
 import io.starling.index.store.Hashes;
 import io.starling.model.IndexBytes;
+import io.starling.model.Ranges;
 import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.Int2IntAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -13,6 +16,9 @@ import java.util.Arrays;
 /**
  * Keeps each tag once, and each combination of tags and marks once. Both are known by small numbers. A mark counts as the
  * tag with the same text.
+ *
+ * <p>An object's <i>labels</i> are the number of such a set or, if it has fields, of its entry in the {@link FieldRecords}. A list
+ * of field names is kept like a set, and each name like a tag.
  */
 public final class LabelTable {
     /** In place of a set: there is no such object. */
@@ -27,6 +33,9 @@ public final class LabelTable {
 
     /** Each is the fields of a {@code Member} that hold its tags and marks, with their numbers as its notes. */
     private final ByteStrings sets = new ByteStrings();
+
+    public final FieldRecords records = new FieldRecords();
+    public final RangeTable ranges = new RangeTable(tags);
 
     private int[] generations = {};
     private long labels;
@@ -63,6 +72,56 @@ public final class LabelTable {
         return set;
     }
 
+    /** The set of tags and marks in an object's labels, which may be {@link #ABSENT}. */
+    public int setOf(int labelsOfObject) {
+        return FieldRecords.isRecord(labelsOfObject) ? records.set(labelsOfObject) : labelsOfObject;
+    }
+
+    /** The same for the list of field names. */
+    public int namesOf(int labelsOfObject) {
+        return FieldRecords.isRecord(labelsOfObject) ? records.names(labelsOfObject) : ABSENT;
+    }
+
+    /** Returns NaN if the object has no field whose name is this tag. */
+    public double value(int labelsOfObject, int field) {
+        int index = FieldRecords.isRecord(labelsOfObject) ? sets.indexOfNote(records.names(labelsOfObject), field) : -1;
+        return index < 0 ? Double.NaN : FieldSet.valueOf(records.cell(labelsOfObject, index));
+    }
+
+    /** They are valid until a set is released. */
+    public void readFields(int labelsOfObject, FieldSet into) {
+        int names = namesOf(labelsOfObject);
+        into.clear();
+        if (names != ABSENT) {
+            into.setNames(
+                    sets.page(names), sets.start(names), sets.end(names) - sets.start(names), sets.noteCount(names));
+            for (int index = 0; index < into.count(); index++) {
+                into.setCell(index, records.cell(labelsOfObject, index));
+            }
+        }
+    }
+
+    /** Adds a user to the list of their names, and returns its number. */
+    public int acquireNames(FieldSet fields) {
+        int hash = Hashes.of(fields.names(), fields.namesAt(), fields.namesLength());
+        return acquire(hash, fields.names(), fields.namesAt(), fields.namesLength());
+    }
+
+    public boolean areNamesOf(int names, FieldSet fields) {
+        return fields.hasNames(sets.page(names), sets.start(names), sets.end(names));
+    }
+
+    /** The most that an object's tags, marks and fields take in a member. */
+    public int memberBytes(int labelsOfObject) {
+        int names = namesOf(labelsOfObject);
+        return encodedBytes(setOf(labelsOfObject))
+                + (names == ABSENT ? 0 : FieldSet.encodedBytes(encodedBytes(names), tagCount(names)));
+    }
+
+    public void retain(int set) {
+        sets.retain(set);
+    }
+
     public void release(int set) {
         if (sets.users(set) == 1) {
             for (int i = 0; i < tagCount(set); i++) {
@@ -86,12 +145,29 @@ public final class LabelTable {
         return tags.hash(tag);
     }
 
-    public void retainTag(int tag) {
-        tags.retain(tag);
+    /** Returns the condition, with a user. */
+    public int acquireRange(Range range) {
+        int field = acquireTag(range.getFieldBytes());
+        int condition = ranges.acquire(field, Ranges.min(range), Ranges.max(range));
+        tags.release(field);
+        return condition;
     }
 
-    public void releaseTag(int tag) {
-        tags.release(tag);
+    /** Adds a user to a {@link Condition}'s tag or range. */
+    public void retainCondition(int condition) {
+        if (Condition.isRange(condition)) {
+            ranges.retain(condition);
+        } else {
+            tags.retain(Condition.tag(condition));
+        }
+    }
+
+    public void releaseCondition(int condition) {
+        if (Condition.isRange(condition)) {
+            ranges.release(condition);
+        } else {
+            tags.release(Condition.tag(condition));
+        }
     }
 
     /** One that is both a tag and a mark is there twice. {@link #ABSENT} has none. */
@@ -108,15 +184,14 @@ public final class LabelTable {
         return one == ABSENT || other == ABSENT ? 0 : sets.sharedNotes(one, other);
     }
 
-    public boolean has(int set, int tag) {
-        return set != ABSENT && sets.hasNote(set, tag);
+    public boolean has(int labelsOfObject, int tag) {
+        return labelsOfObject != ABSENT && sets.hasNote(setOf(labelsOfObject), tag);
     }
 
     /** Whether its first tag is the hidden one of a space. The sets of {@code default} have none. */
-    public boolean hasSpaceTag(int set) {
-        return prefixedSets > 0
-                && set != ABSENT
-                && SpacePrefix.isInLabels(sets.page(set), sets.start(set), sets.end(set));
+    public boolean hasSpaceTag(int labelsOfObject) {
+        int set = prefixedSets > 0 ? setOf(labelsOfObject) : ABSENT;
+        return set != ABSENT && SpacePrefix.isInLabels(sets.page(set), sets.start(set), sets.end(set));
     }
 
     public int encodedBytes(int set) {
@@ -145,14 +220,14 @@ public final class LabelTable {
         return setsByLength.isEmpty() ? 0 : setsByLength.lastIntKey();
     }
 
-    /** Whether the sets are so many that it pays to fetch those of a batch together. */
+    /** Whether the sets or records are so many that it pays to fetch those of a batch together. */
     public boolean areMany() {
-        return sets.size() > FEW;
+        return sets.size() + records.size() > FEW;
     }
 
-    /** Notes a set for the next {@link #fetch}. */
-    public void fetchLater(int set) {
-        toFetch.add(Math.max(0, set));
+    /** Notes an object's labels for the next {@link #fetch}. */
+    public void fetchLater(int labelsOfObject) {
+        toFetch.add(Math.max(0, setOf(labelsOfObject)));
     }
 
     /** Prepares for {@link #acquire} with these hashes, which it spoils. The encodings lie one after another. */
@@ -186,7 +261,7 @@ public final class LabelTable {
     }
 
     public void fetch() {
-        sets.fetch(toFetch.elements(), toFetch.size());
+        sets.fetch(toFetch.elements(), sets.size() > FEW ? toFetch.size() : 0);
         toFetch.clear();
     }
 
@@ -201,7 +276,9 @@ public final class LabelTable {
     }
 
     public long bytes() {
-        return IndexBytes.ofLabels(tags.bytes(), tags.size()) + IndexBytes.ofSets(sets.size(), sets.bytes(), labels);
+        return IndexBytes.ofLabels(tags.bytes(), tags.size())
+                + IndexBytes.ofSets(sets.size(), sets.bytes(), labels)
+                + records.bytes();
     }
 
     private void addTags(int set) {

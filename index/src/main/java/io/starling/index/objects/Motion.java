@@ -50,6 +50,11 @@ public final class Motion {
         return projectedMicros(motion) * 1e-6;
     }
 
+    /** As in {@link ObjectState#speedMicros}. */
+    public static int speedMicros(long motion) {
+        return Packed.high(motion);
+    }
+
     public static int headingE7(long motion) {
         return Packed.low(motion);
     }

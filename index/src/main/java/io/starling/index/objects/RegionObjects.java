@@ -1,5 +1,6 @@
 package io.starling.index.objects;
 
+import io.starling.index.labels.FieldRecords;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Packed;
@@ -37,11 +38,12 @@ public final class RegionObjects {
     private final Expiry expiry = new Expiry(table);
     private final IntConsumer dropper = this::drop;
     private final PendingReports pending = new PendingReports();
+    private final PendingFields pendingFields = new PendingFields(labels);
     private final ObjectHistory history = new ObjectHistory();
     private final IntArrayList batch = new IntArrayList(0);
     private int[] likelySlots = {};
 
-    /** Pairs: a position in the history, and the label set or the complement of the slot that it is the last to need. */
+    /** Pairs: a position in the history, and the set, the record of fields or the complement of the slot that it is the last to need. */
     private final LongArrayFIFOQueue retired = new LongArrayFIFOQueue();
 
     private boolean logging;
@@ -60,6 +62,9 @@ public final class RegionObjects {
     public void put(ObjectState report) {
         if (!box.contains(report.lonE7, report.latE7)) {
             Invariant.check(false, "Object %d at %d, %d is outside %s", report.key, report.lonE7, report.latE7, box);
+        }
+        if (report.fields.count() > 0) {
+            pendingFields.add(pending.size(), report.fields);
         }
         pending.addReport(report);
         flushIfFull();
@@ -136,6 +141,10 @@ public final class RegionObjects {
             likelySlots = new int[Math.min(BATCH, 2 * count)];
         }
         findSlots(count);
+        boolean anyFields = labels.records.size() > 0 || !pendingFields.isEmpty();
+        if (anyFields) {
+            fetchFields(count);
+        }
         if (pending.labeled > 0 && labels.areMany()) {
             fetchLabels(count);
         }
@@ -147,11 +156,17 @@ public final class RegionObjects {
             boolean plain = pending.labels(i) == PendingReports.SAME_LABELS && pending.idLength(i) == 0;
             if (plain && table.key(slot) == pending.key(i) && table.isPresent(slot)) {
                 apply(slot, i);
+                if (anyFields) {
+                    relabel(slot, pendingFields.labelsWith(labels.setOf(table.labels(slot)), i, table.labels(slot)));
+                }
             } else {
                 applyUnusual(i);
             }
         }
         pending.clear();
+        if (anyFields) {
+            pendingFields.clear();
+        }
         log.readLatest();
         if (!settled) {
             history.forgetAll();
@@ -168,6 +183,14 @@ public final class RegionObjects {
         }
         slotsByKey.getAll(likelySlots, count);
         table.fetch(likelySlots, count);
+    }
+
+    private void fetchFields(int count) {
+        for (int i = 0; i < count; i++) {
+            batch.add(table.labels(likelySlots[i]));
+        }
+        labels.records.fetch(batch.elements(), count);
+        batch.clear();
     }
 
     private void fetchLabels(int count) {
@@ -219,11 +242,13 @@ public final class RegionObjects {
             size++;
         }
         apply(slot, report);
-        if (set == table.labels(slot)) {
+        int oldSet = labels.setOf(table.labels(slot));
+        if (set == oldSet) {
             labels.release(set);
-        } else if (set != PendingReports.SAME_LABELS) {
-            relabel(slot, set);
         }
+        relabel(
+                slot,
+                pendingFields.labelsWith(set == PendingReports.SAME_LABELS ? oldSet : set, report, table.labels(slot)));
     }
 
     private int slotForId(int known, int report) {
@@ -264,9 +289,34 @@ public final class RegionObjects {
         }
     }
 
-    private void relabel(int slot, int set) {
-        int oldSet = table.labels(slot);
-        table.setLabels(slot, set);
+    /** An object is a user of its set and of its list of names. The caller has acquired the set, if that changes. */
+    private void relabel(int slot, int after) {
+        int before = table.labels(slot);
+        if (after == before) {
+            return;
+        }
+        table.setLabels(slot, after);
+        if (labels.setOf(before) != labels.setOf(after)) {
+            changeSet(slot, labels.setOf(before), labels.setOf(after));
+        }
+        if (labels.namesOf(before) != labels.namesOf(after)) {
+            changeNames(labels.namesOf(before), labels.namesOf(after));
+        }
+        if (FieldRecords.isRecord(before)) {
+            retire(before);
+        }
+    }
+
+    private void changeNames(int oldNames, int names) {
+        if (names != LabelTable.ABSENT) {
+            labels.retain(names);
+        }
+        if (oldNames != LabelTable.ABSENT) {
+            retire(oldNames);
+        }
+    }
+
+    private void changeSet(int slot, int oldSet, int set) {
         if (logging) {
             log.restate(slot);
         }
@@ -286,7 +336,9 @@ public final class RegionObjects {
         while (!retired.isEmpty() && retired.firstLong() <= history.first()) {
             long position = retired.dequeueLong();
             int setOrSlot = (int) retired.dequeueLong();
-            if (setOrSlot >= 0) {
+            if (FieldRecords.isRecord(setOrSlot)) {
+                labels.records.free(setOrSlot);
+            } else if (setOrSlot >= 0) {
                 batch.add(setOrSlot);
             } else if (table.wasDroppedAt(~setOrSlot, position)) {
                 slotsByKey.remove(table.key(~setOrSlot), ~setOrSlot);

@@ -61,6 +61,7 @@ final class NearestQuery extends RegionQuery {
                 && maxMeters == other.maxMeters // It counts again when one of them moves.
                 && aheadSeconds == other.aheadSeconds
                 && filter == other.filter
+                && includes == other.includes
                 && exclusions == null
                 && other.exclusions == null;
     }

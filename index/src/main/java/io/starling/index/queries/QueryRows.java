@@ -4,6 +4,7 @@ import io.starling.index.QueryCost;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slab;
+import io.starling.model.Includes;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
@@ -37,12 +38,15 @@ final class QueryRows extends Slab {
     /** It is a nearest query that keeps its candidates current, in silence, until it starts again at another place. */
     static final int LEAVING = 128;
 
+    /** Its members have some of the {@link Includes}. */
+    static final int INCLUDING = 256;
+
     static final int HEAD_WORDS = 3;
 
     private static final int TAG = 0;
     private static final int COST_AND_PERIOD = 1;
     private static final int NUMBER_FILTER_AND_FLAGS = 2;
-    private static final int FLAG_BITS = 8;
+    private static final int FLAG_BITS = 9;
 
     /** A cost loses half its weight in each such period of snapshot time, about half a second. */
     private static final int COST_PERIOD_BITS = 19;

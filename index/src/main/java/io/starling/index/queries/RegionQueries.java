@@ -6,6 +6,7 @@ import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.PartialSink;
 import io.starling.index.store.Room;
+import io.starling.model.Includes;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -97,6 +98,7 @@ public final class RegionQueries {
         RegionQuery query = polygons == null && source.hasNearest()
                 ? nearestQuery(source, filter, reachMeters)
                 : new AreaQuery(table, source, polygons, filter, moves);
+        query.include(Includes.of(source));
         table.add(query);
         int handle = table.newHandle();
         subscribe(query, handle, tag);
@@ -108,8 +110,10 @@ public final class RegionQueries {
         guests -= isGuest(query) ? 1 : 0;
         if (query.followers != null) {
             table.unsubscribe(query, handle);
+            int includes = query.includes;
             query = new NearestQuery(
                     table, table.filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
+            query.include(includes);
             table.add(query);
         }
         query.aim(lonE7, latE7, reachMeters);

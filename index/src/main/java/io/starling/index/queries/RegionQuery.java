@@ -5,6 +5,7 @@ import io.starling.index.cells.Zone;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.IdTable;
 import io.starling.index.store.Blocks;
+import io.starling.model.Includes;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
@@ -29,6 +30,9 @@ public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
     final double aheadSeconds;
     final LabelFilter filter;
     final @Nullable Exclusions exclusions;
+
+    /** See {@link Includes}. */
+    int includes;
 
     // Its first subscriber, and the handles of any others.
     int handle;
@@ -96,6 +100,11 @@ public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
 
     final long place() {
         return Place.of(lonE7, latE7);
+    }
+
+    final void include(int values) {
+        includes = values;
+        table.rows.set(row, QueryRows.INCLUDING, values != Includes.NONE);
     }
 
     final void setCentre(int toLonE7, int toLatE7) {

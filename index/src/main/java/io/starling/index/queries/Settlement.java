@@ -89,6 +89,9 @@ final class Settlement {
         long bytes = (long) writer.bytes() * subscribers(row);
         workedNanos += (long) MEMBER_NANOS * writer.events() + bytes / BYTES_PER_NANO;
         sentBytes += bytes;
+        if (table.rows.is(row, QueryRows.INCLUDING)) {
+            writer.include(table.at(row).includes);
+        }
         writer.end(table.rows.tag(row), count, lastMeters);
         for (int subscriber = 1; subscriber < subscribers(row); subscriber++) {
             writer.repeat(table.tag(table.at(row).handle(subscriber)));

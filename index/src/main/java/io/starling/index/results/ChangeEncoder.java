@@ -2,11 +2,13 @@ package io.starling.index.results;
 
 import io.starling.api.ChangeBuffer;
 import io.starling.api.PackedMember;
+import io.starling.api.rows.FieldSet;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.objects.IdTable;
 import io.starling.index.objects.Motion;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
+import io.starling.model.Includes;
 import io.starling.model.Limits;
 import io.starling.model.geo.Place;
 
@@ -19,6 +21,8 @@ final class ChangeEncoder {
     private final IdTable ids;
     private final LabelTable labels;
     private final PackedMember member = new PackedMember();
+    private final FieldSet fields = new FieldSet();
+    private byte[] included = {};
 
     ChangeEncoder(RegionObjects fleet) {
         table = fleet.table;
@@ -30,15 +34,29 @@ final class ChangeEncoder {
         change.endAt(change.addReport(report(slot, meters), false, false, 0));
     }
 
-    void whole(int slot, double meters, boolean enters, ChangeBuffer change) {
-        int set = table.labels(slot);
-        int labelBytes = labels.encodedBytes(set);
+    void whole(int slot, double meters, boolean enters, int includes, ChangeBuffer change) {
+        int set = labels.setOf(table.labels(slot));
+        int includedBytes = includes == Includes.NONE ? 0 : encodeIncluded(slot, includes);
+        int labelBytes = labels.encodedBytes(set) + includedBytes;
         int at = change.addReport(report(slot, meters), enters, true, ID_ROOM_BYTES + labelBytes);
         if (enters) {
             at = ids.write(slot, change.array(), at);
         }
         at = PackedMember.beginState(change.array(), at, table.epoch(slot), labelBytes);
-        change.endAt(labels.encode(set, change.array(), at));
+        at = labels.encode(set, change.array(), at);
+        if (includedBytes > 0) {
+            System.arraycopy(included, 0, change.array(), at, includedBytes);
+        }
+        change.endAt(at + includedBytes);
+    }
+
+    /** Returns their length. */
+    private int encodeIncluded(int slot, int includes) {
+        labels.readFields(table.labels(slot), fields);
+        int room = Includes.MOST_OTHER_BYTES + fields.encodedBytes();
+        included = included.length >= room ? included : new byte[2 * room];
+        long motion = table.motion(slot);
+        return Includes.write(includes, fields, Motion.speedMicros(motion), Motion.headingE7(motion), included, 0);
     }
 
     private PackedMember report(int slot, double meters) {

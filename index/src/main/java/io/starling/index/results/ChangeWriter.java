@@ -3,6 +3,7 @@ package io.starling.index.results;
 import io.starling.api.ChangeBuffer;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
+import io.starling.model.Includes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -37,6 +38,7 @@ public final class ChangeWriter {
     private static final int PUT_OFF = 16;
     private static final int REFUSED = 32;
     private static final int WHOLE_MOVES = 64;
+    private static final int INCLUDES_SHIFT = 8;
 
     // A change's words.
     private static final int TAG = 0;
@@ -86,6 +88,11 @@ public final class ChangeWriter {
     /** The present change goes on from an earlier snapshot than the last, so none of its moves may be lean. */
     public void wholeMoves() {
         flags |= WHOLE_MOVES;
+    }
+
+    /** The present change's members have these {@link Includes}. Any report may change those, so no move is lean. */
+    public void include(int includes) {
+        flags |= includes << INCLUDES_SHIFT | WHOLE_MOVES;
     }
 
     /** The present change applies to an empty result. */
@@ -140,7 +147,7 @@ public final class ChangeWriter {
     public int bytes() {
         for (; fleet.labels.areLong() && countedEvents < events; countedEvents++) {
             if (kinds[countedEvents] != LEFT) {
-                labelBytes += fleet.labels.encodedBytes(fleet.table.labels(slots[countedEvents]));
+                labelBytes += fleet.labels.memberBytes(fleet.table.labels(slots[countedEvents]));
             }
         }
         return USUAL_BYTES * events() + labelBytes;
@@ -195,7 +202,7 @@ public final class ChangeWriter {
                 from = (kind & REPEAT) == 0 ? to : from;
                 to = (int) changes[at + EVENTS_END];
                 lean = wantsLean;
-                encode((kind & RESET) != 0, lean, from, to);
+                encode((kind & RESET) != 0, lean, kind >>> INCLUDES_SHIFT, from, to);
             }
             sink.partial(
                     changes[at + TAG],
@@ -227,7 +234,7 @@ public final class ChangeWriter {
         change.begin(snapshot, KEPT_BYTES);
     }
 
-    private void encode(boolean reset, boolean lean, int from, int to) {
+    private void encode(boolean reset, boolean lean, int includes, int from, int to) {
         change.begin(snapshot, Integer.MAX_VALUE);
         if (reset) {
             change.reset();
@@ -239,7 +246,7 @@ public final class ChangeWriter {
             } else if (kinds[event] == MOVED && lean && !fleet.log.isRestated(slot)) {
                 encoder.leanMove(slot, meters[event], change);
             } else {
-                encoder.whole(slot, meters[event], kinds[event] == ENTERED, change);
+                encoder.whole(slot, meters[event], kinds[event] == ENTERED, includes, change);
             }
         }
     }

@@ -66,9 +66,11 @@ public final class GridChooser {
         for (int condition : filter.required) {
             if (!selection.requires(condition)) {
                 hasAll = false;
-                int objects = objectsIfAvailable(selection, condition);
+                Selection around = Condition.isRange(condition) ? tree.childAround(selection, condition) : null;
+                int implied = around == null ? condition : around.lastCondition();
+                int objects = objectsIfAvailable(selection, implied);
                 if (objects < bestObjects) {
-                    best = condition;
+                    best = implied;
                     bestObjects = objects;
                 }
             }
@@ -103,6 +105,8 @@ public final class GridChooser {
         Selection child = tree.child(selection, condition);
         if (child != null) {
             return tree.objects(child);
+        } else if (Condition.isRange(condition)) {
+            return UNAVAILABLE;
         }
         // One search for so rare a tag would read more objects than have it.
         long having = fleet.tagLists.count(Condition.tag(condition));

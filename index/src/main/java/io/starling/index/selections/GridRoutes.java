@@ -6,16 +6,22 @@ import io.starling.index.labels.LabelTable;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers for each label set which grids have its objects. So a report costs the grids that its object is in, however
  * many tags, filters and grids the region has. A route is a grid's root and its speed class. Each list of routes is
  * kept once, and is known by where it starts in one array.
+ *
+ * <p>A set's list has the grids of all ranges that its objects could be in. Those that one is in follow from that list and its
+ * {@link Bands}, and are remembered too.
  */
 public final class GridRoutes {
     /** Follows the last route of a list. */
@@ -41,6 +47,15 @@ public final class GridRoutes {
 
     private int version;
 
+    /** The selections of the grids with ranges, by root. */
+    private final Int2ObjectOpenHashMap<Selection> ranged = new Int2ObjectOpenHashMap<>(0);
+
+    /** Null unless there are such grids. */
+    private @Nullable Bands bands;
+
+    /** By a set's list and the key of some bands. */
+    private final Long2IntOpenHashMap byBands = new Long2IntOpenHashMap(0);
+
     // The grids that are being filled have only the objects in the slots so far.
     private List<Grid> filling = List.of();
     private int filledSlots = Integer.MAX_VALUE;
@@ -61,7 +76,7 @@ public final class GridRoutes {
 
     /** This comes before any of these changes is routed. */
     public void fetch(ChangeLog log, int from, int to) {
-        if (starts.size() > SPARE_LISTS + 2 * sets.size()) {
+        if (starts.size() > SPARE_LISTS + 2 * sets.size() || byBands.size() > 16 * SPARE_LISTS) {
             forgetAll();
         }
         if (bySet.length <= sets.limit()) {
@@ -70,7 +85,7 @@ public final class GridRoutes {
         }
         long sum = 0;
         for (int change = from; change < to; change++) {
-            sum += bySet[log.labels(change) + 1] | bySet[log.oldLabels(change) + 1];
+            sum += bySet[sets.setOf(log.labels(change)) + 1] | bySet[sets.setOf(log.oldLabels(change)) + 1];
         }
         Prefetch.keep(sum);
     }
@@ -81,16 +96,21 @@ public final class GridRoutes {
     }
 
     /** Returns where the object's list starts. That is valid until the next {@link #fetch}. */
-    public int of(int set, int slot) {
+    public int of(int labels, int slot) {
+        int set = sets.setOf(labels);
         int routes = bySet[set + 1];
         if (routes == UNKNOWN) {
             routes = find(set);
         }
+        if (bands != null) {
+            routes = withinRanges(routes, labels, bands.keyOf(labels));
+        }
         return slot < filledSlots ? routes : withoutUnfilled(routes);
     }
 
-    /** An object has taken the set. Its routes may be those of an earlier set, or have missed grids while none had it. */
-    public void confirm(int set) {
+    /** An object has taken these labels. The routes of their set may be those of an earlier set, or have missed grids while none had it. */
+    public void confirm(int labels) {
+        int set = sets.setOf(labels);
         if (set == LabelTable.ABSENT) {
             return;
         }
@@ -106,7 +126,19 @@ public final class GridRoutes {
         version++;
     }
 
-    void forget(int set) {
+    /** Takes the selection of a new grid with ranges, or null if the grid is being dropped. */
+    void setRanged(Grid grid, @Nullable Selection selection) {
+        if (selection == null) {
+            ranged.remove(grid.root);
+        } else {
+            ranged.put(grid.root, selection);
+        }
+        bands = ranged.isEmpty() ? null : new Bands(ranged.values(), sets);
+        byBands.clear();
+    }
+
+    void forget(int labels) {
+        int set = sets.setOf(labels);
         if (set + 1 < bySet.length && bySet[set + 1] != UNKNOWN) {
             bySet[set + 1] = UNKNOWN;
         }
@@ -115,6 +147,7 @@ public final class GridRoutes {
     void forgetAll() {
         Arrays.fill(bySet, UNKNOWN);
         starts.clear();
+        byBands.clear();
         lists.size(1);
     }
 
@@ -129,6 +162,25 @@ public final class GridRoutes {
     void setFilling(List<Grid> grids, int slots) {
         filling = grids;
         filledSlots = grids.isEmpty() ? Integer.MAX_VALUE : slots;
+    }
+
+    private int withinRanges(int routes, int labels, int key) {
+        int known = byBands.get(Packed.of(routes, key));
+        if (known != UNKNOWN) {
+            return known;
+        }
+        found.clear();
+        for (int place = routes; at(place) != END; place++) {
+            Selection selection = ranged.get(root(at(place)));
+            if (selection == null || selection.accepts(labels, sets)) {
+                found.add(at(place));
+            }
+        }
+        int start = keepFound();
+        if (key != Bands.NO_KEY) {
+            byBands.put(Packed.of(routes, key), start);
+        }
+        return start;
     }
 
     private int withoutUnfilled(int routes) {
@@ -188,9 +240,9 @@ public final class GridRoutes {
                 addRoutes(child, set);
             }
         }
-        for (int i = 0; i < selection.childrenLacking.size(); i++) {
-            Selection child = selection.childrenLacking.get(i);
-            if (Condition.holds(child.lastCondition(), set, sets)) {
+        for (int i = 0; i < selection.testedChildren.size(); i++) {
+            Selection child = selection.testedChildren.get(i);
+            if (Condition.isRange(child.lastCondition()) || Condition.holds(child.lastCondition(), set, sets)) {
                 addRoutes(child, set);
             }
         }

@@ -104,7 +104,7 @@ public final class Grids {
                 Grid grid = selection.grids.get(i);
                 grid.wantedAt = grid.users > 0 ? snapshot : grid.wantedAt;
                 if (snapshot - grid.wantedAt >= LINGER_MICROS) {
-                    drop(selection.grids.remove(i));
+                    drop(selection.grids.remove(i), selection);
                 } else {
                     reviewedEntries += grid.objects;
                     reshaper.retile(grid);
@@ -143,6 +143,9 @@ public final class Grids {
                 cells.addGrid(speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
         grid.wantedAt = snapshot;
         selection.grids.add(grid);
+        if (selection.hasRanges()) {
+            routes.setRanged(grid, selection);
+        }
         count++;
         room.charge(GRID_BYTES);
         return grid;
@@ -174,7 +177,7 @@ public final class Grids {
         budget.spend(NANOS_PER_GRID + (long) NANOS_PER_OBJECT * slots.size());
         Selection selection = tree.of(grid);
         slots.removeIf(slot -> !selection.accepts(fleet.table.labels(slot), fleet.labels));
-        forgetRoutes(slots);
+        forgetRoutes(selection, slots);
         insert(grid, slots, budget);
         grid.filled = true;
     }
@@ -192,7 +195,7 @@ public final class Grids {
             }
         }
         budget.spend(NANOS_PER_GRID + (long) NANOS_PER_SLOT * (to - from));
-        forgetRoutes(slots);
+        forgetRoutes(selection, slots);
         boolean done = to == fleet.table.slots();
         for (Grid grid : filling) {
             insert(grid, slots, budget);
@@ -219,7 +222,11 @@ public final class Grids {
         budget.spend((long) NANOS_PER_OBJECT * slots.size());
     }
 
-    private void drop(Grid grid) {
+    private void drop(Grid grid, Selection selection) {
+        if (selection.hasRanges()) {
+            routes.setRanged(grid, null);
+            routesAreWrong = true;
+        }
         count--;
         room.charge(-GRID_BYTES);
         routes.onGridChanged();
@@ -245,6 +252,15 @@ public final class Grids {
         }
         forgetRoutes(slots);
         return true;
+    }
+
+    /** Sets have a route to the grid of a range even if none of their objects is in it. */
+    private void forgetRoutes(Selection selection, IntArrayList slots) {
+        if (selection.hasRanges()) {
+            routes.forgetAll();
+        } else {
+            forgetRoutes(slots);
+        }
     }
 
     private void forgetRoutes(IntArrayList slots) {

@@ -20,11 +20,14 @@ final class Selection {
     /** At most one for the present, and any number that look ahead. */
     final List<Grid> grids = new ArrayList<>(1);
 
-    /** The children that add the lack of a tag. The others are found by the tags that an object has. */
-    final List<Selection> childrenLacking = new ArrayList<>(0);
+    /** The children that add the lack of a tag, or a range. The others are found by the tags that an object has. */
+    final List<Selection> testedChildren = new ArrayList<>(0);
 
     int childrenHaving;
     long wantedAt;
+
+    /** If its last condition is a range: about what part of its parent's objects passed that when it was made. */
+    double share = 1;
 
     /** All objects of {@code default}. */
     Selection(int number) {
@@ -69,6 +72,10 @@ final class Selection {
         return hasSpaceTag && conditions.length == 1;
     }
 
+    boolean hasRanges() {
+        return Arrays.stream(conditions).anyMatch(Condition::isRange);
+    }
+
     boolean hasGrid(boolean lookingAhead) {
         for (int i = 0; i < grids.size(); i++) {
             if (grids.get(i).looksAhead() == lookingAhead) {
@@ -79,6 +86,6 @@ final class Selection {
     }
 
     boolean isBare() {
-        return grids.isEmpty() && childrenHaving == 0 && childrenLacking.isEmpty();
+        return grids.isEmpty() && childrenHaving == 0 && testedChildren.isEmpty();
     }
 }

@@ -20,6 +20,7 @@ public final class SelectionTree {
     private final Long2ObjectOpenHashMap<Selection> children = new Long2ObjectOpenHashMap<>(0);
     private @Nullable Selection[] byNumber;
     private long additions;
+    private int ranges;
 
     public SelectionTree(RegionObjects fleet) {
         this.fleet = fleet;
@@ -62,6 +63,25 @@ public final class SelectionTree {
         return root != null ? root : add(everything, filter.required[0], true, snapshot);
     }
 
+    /** Counts the selections whose last condition is a range. */
+    int ranges() {
+        return ranges;
+    }
+
+    /** The smallest child whose range encloses this one. */
+    @Nullable
+    Selection childAround(Selection parent, int range) {
+        Selection smallest = null;
+        for (int i = 0; i < parent.testedChildren.size(); i++) {
+            Selection child = parent.testedChildren.get(i);
+            if (fleet.labels.ranges.encloses(child.lastCondition(), range)
+                    && (smallest == null || child.share < smallest.share)) {
+                smallest = child;
+            }
+        }
+        return smallest;
+    }
+
     Selection add(Selection parent, int condition, long snapshot) {
         return add(parent, condition, parent.hasSpaceTag, snapshot);
     }
@@ -75,11 +95,12 @@ public final class SelectionTree {
         }
         byNumber[child.number] = child;
         children.put(Packed.of(parent.number, condition), child);
-        fleet.labels.retainTag(Condition.tag(condition));
+        fleet.labels.retainCondition(condition);
+        ranges += Condition.isRange(condition) ? 1 : 0;
         if (Condition.isHaving(condition)) {
             parent.childrenHaving++;
         } else {
-            parent.childrenLacking.add(child);
+            parent.testedChildren.add(child);
         }
         return child;
     }
@@ -91,15 +112,16 @@ public final class SelectionTree {
         byNumber[child.number] = null;
         numbers.giveBack(child.number);
         children.remove(Packed.of(parent.number, condition));
-        fleet.labels.releaseTag(Condition.tag(condition));
+        fleet.labels.releaseCondition(condition);
+        ranges -= Condition.isRange(condition) ? 1 : 0;
         if (Condition.isHaving(condition)) {
             parent.childrenHaving--;
         } else {
-            parent.childrenLacking.remove(child);
+            parent.testedChildren.remove(child);
         }
     }
 
-    /** Counts its objects if it has a grid for the present, and else returns at least their number. */
+    /** Counts its objects if it has a grid for the present, and else estimates them on the high side. */
     int objects(Selection selection) {
         for (int i = 0; i < selection.grids.size(); i++) {
             if (selection.grids.get(i).filled && !selection.grids.get(i).looksAhead()) {
@@ -109,7 +131,9 @@ public final class SelectionTree {
         if (selection.isOtherSpace()) {
             return fleet.tagLists.count(Condition.tag(selection.lastCondition()));
         }
-        return selection.parent == null ? fleet.size() : mostObjects(selection.parent, selection.lastCondition());
+        return selection.parent == null
+                ? fleet.size()
+                : (int) (selection.share * mostObjects(selection.parent, selection.lastCondition()));
     }
 
     /** How many objects such a child would have, if its condition has nothing to do with its parent's. */
@@ -124,6 +148,9 @@ public final class SelectionTree {
 
     /** In all spaces. */
     private int meeting(int condition) {
+        if (Condition.isRange(condition)) {
+            return fleet.size();
+        }
         int having = fleet.tagLists.count(Condition.tag(condition));
         return Condition.isHaving(condition) ? having : Math.max(0, fleet.size() - having);
     }

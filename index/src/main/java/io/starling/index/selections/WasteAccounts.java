@@ -4,8 +4,11 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Grid;
 import io.starling.index.labels.Condition;
 import io.starling.index.labels.LabelFilter;
+import io.starling.index.labels.RangeTable;
 import io.starling.index.objects.RegionObjects;
+import io.starling.index.store.Hashes;
 import io.starling.index.store.Packed;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /**
@@ -29,12 +32,21 @@ public final class WasteAccounts {
 
     private static final double LEAST_SECONDS_APART = 0.25;
 
+    /** A new set of tags is tested against each of them. */
+    private static final int MOST_RANGES = 256;
+
     private final RegionObjects fleet;
     private final SelectionTree tree;
     private final Grids grids;
 
     /** By a selection's number, and a condition or the complement of a slice of time. */
     private final Long2IntOpenHashMap accounts = new Long2IntOpenHashMap(0);
+
+    /** The same by a hash of the selection, a field and the ranks of a widened range. */
+    private final Long2IntOpenHashMap rangeAccounts = new Long2IntOpenHashMap(0);
+
+    /** By field, for this period. */
+    private final Int2ObjectOpenHashMap<FieldSample> samples = new Int2ObjectOpenHashMap<>(0);
 
     private long snapshot;
     private long periodStart = Long.MIN_VALUE / 2;
@@ -54,6 +66,9 @@ public final class WasteAccounts {
         periodStart = next;
         accounts.clear();
         accounts.trim(1 << 10);
+        rangeAccounts.clear();
+        rangeAccounts.trim(1 << 10);
+        samples.clear();
         return true;
     }
 
@@ -89,7 +104,11 @@ public final class WasteAccounts {
     private boolean blame(Selection selection, LabelFilter filter, int set, int amount) {
         int narrowest = -1;
         for (int condition : filter.required) {
-            if (!Condition.holds(condition, set, fleet.labels)
+            if (Condition.isRange(condition)) {
+                if (!Condition.holds(condition, set, fleet.labels) && blameRange(selection, condition, set, amount)) {
+                    return true;
+                }
+            } else if (!Condition.holds(condition, set, fleet.labels)
                     && (narrowest < 0
                             || tree.mostObjects(selection, condition) < tree.mostObjects(selection, narrowest))) {
                 narrowest = condition;
@@ -100,6 +119,9 @@ public final class WasteAccounts {
         }
         int missing = 0;
         for (int condition : filter.alternatives) {
+            if (Condition.holds(condition, set, fleet.labels)) {
+                return false; // It has failed only a range.
+            }
             missing += tree.child(selection, condition) == null ? 1 : 0;
         }
         boolean made = false;
@@ -117,6 +139,35 @@ public final class WasteAccounts {
         }
         tree.add(selection, condition, snapshot);
         return true;
+    }
+
+    private boolean blameRange(Selection selection, int range, int labels, int amount) {
+        RangeTable ranges = fleet.labels.ranges;
+        int field = ranges.field(range);
+        if (tree.ranges() >= MOST_RANGES || tree.childAround(selection, range) != null || !hasSample(field, amount)) {
+            return false;
+        }
+        FieldSample.Widened wider = samples.get(field).widen(range, selection, ranges);
+        double value = fleet.labels.value(labels, field);
+        int price = (int) (UPKEEP_PER_OBJECT * wider.share() * tree.objects(selection))
+                + filling(selection, filling(range));
+        long account = Hashes.mix(Packed.of(selection.number, field), wider.ranks());
+        if ((value >= wider.min() && value <= wider.max()) || !pays(rangeAccounts, account, amount, price)) {
+            return false;
+        }
+        int condition = ranges.acquire(field, wider.min(), wider.max());
+        tree.add(selection, condition, snapshot).share = wider.share();
+        fleet.labels.releaseCondition(condition);
+        return true;
+    }
+
+    /** A sample too is taken only once waste has paid for it. */
+    private boolean hasSample(int field, int amount) {
+        if (!samples.containsKey(field)
+                && pays(rangeAccounts, field, amount, Math.min(FieldSample.MOST_OBJECTS, fleet.size()))) {
+            samples.put(field, new FieldSample(fleet, field));
+        }
+        return samples.containsKey(field);
     }
 
     /** Lowers that price if one of the selection's conditions has a shorter list. */
@@ -137,11 +188,14 @@ public final class WasteAccounts {
     }
 
     private boolean pays(Selection selection, int cause, int amount, int price) {
-        long key = Packed.of(selection.number, cause);
-        if (accounts.addTo(key, amount) + amount < PRICE_OF_A_GRID + price) {
+        return pays(accounts, Packed.of(selection.number, cause), amount, price);
+    }
+
+    private boolean pays(Long2IntOpenHashMap book, long key, int amount, int price) {
+        if (book.addTo(key, amount) + amount < PRICE_OF_A_GRID + price) {
             return false;
         }
-        accounts.remove(key);
+        book.remove(key);
         return grids.hasRoomFor(1) && grids.entries() <= (long) MOST_GRIDS_PER_OBJECT * fleet.size();
     }
 }

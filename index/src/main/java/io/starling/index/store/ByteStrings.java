@@ -134,6 +134,18 @@ public final class ByteStrings {
         return found < 0;
     }
 
+    /** Returns -1 if it has no such note. */
+    public int indexOfNote(int number, int note) {
+        byte[] page = page(number);
+        int first = records.offset(number) + NOTES * Integer.BYTES;
+        for (int index = 0, count = noteCount(number); index != count; index++) {
+            if ((int) INT.get(page, first + index * Integer.BYTES) == note) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
     /** Brings strings into the cache. */
     public void fetch(int[] which, int count) {
         Prefetch.keep(records.touch(which, count));

@@ -24,7 +24,7 @@ final class Fleet {
     enum Detail {
         PRESENCE,
         PLACE,
-        /** Its place, tags and marks. */
+        /** Its place, tags and marks, and the values that the query includes. */
         LABELS,
         EVERYTHING
     }
@@ -144,6 +144,7 @@ final class Fleet {
                 : state -> state.mayExistAt(snapshot)
                         && isAt(member, state)
                         && isCurrent(member, state)
+                        && state.fields().areThoseOf(reply.getObject())
                         && state.holders().equals(reply.getObject().getMarkHoldersMap());
         if (!isExplained(event, life, span, snapshot, fits)) {
             findings.add(
@@ -186,6 +187,7 @@ final class Fleet {
         return detail == Detail.PRESENCE
                 || (isAt(member, state)
                         && question.isRightDistance(member, state)
+                        && (detail == Detail.PLACE || question.hasIncludedValues(member, state))
                         && (detail == Detail.PLACE
                                 || (detail == Detail.LABELS ? hasLabels(member, state) : isCurrent(member, state))));
     }

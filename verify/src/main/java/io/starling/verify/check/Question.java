@@ -1,7 +1,9 @@
 package io.starling.verify.check;
 
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Write;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,20 @@ final class Question {
 
     boolean isRightDistance(Member member, State state) {
         return !hasCentre() || Math.abs(member.getMeters() - meters(state)) <= PRECISION_METERS;
+    }
+
+    boolean hasIncludedValues(Member member, State state) {
+        List<Include> asked = query.getIncludeList();
+        Write report = state.report();
+        return member.hasFields() == asked.contains(Include.FIELDS)
+                && member.hasSpeed() == (asked.contains(Include.SPEED) && report.hasSpeed())
+                && member.hasHeading() == (asked.contains(Include.HEADING) && report.hasHeading())
+                && (!member.hasFields()
+                        || member.getFields()
+                                .getValuesMap()
+                                .equals(state.fields().values()))
+                && (!member.hasSpeed() || member.getSpeed() == report.getSpeed())
+                && (!member.hasHeading() || member.getHeading() == report.getHeading());
     }
 
     boolean hasCentre() {

@@ -25,7 +25,8 @@ record State(
         boolean dated,
         Set<String> tags,
         Map<String, Tenure> marks,
-        Version ofTags) {
+        Version ofTags,
+        HeldFields fields) {
     /**
      * @param holder empty if the mark has none
      * @param expires the first snapshot that lacks the mark
@@ -43,13 +44,23 @@ record State(
             true,
             Set.of(),
             Map.of(),
-            Version.NONE);
+            Version.NONE,
+            HeldFields.NONE);
 
     State after(Write write, long snapshot, boolean exactly) {
         return switch (write.getOp()) {
             case MARK -> marked(write.getMark(), exactly ? expiry(write, snapshot) : Long.MAX_VALUE);
             case REMOVE ->
-                new State(Version.of(write), write, point, snapshot, exactly, Set.of(), Map.of(), Version.of(write));
+                new State(
+                        Version.of(write),
+                        write,
+                        point,
+                        snapshot,
+                        exactly,
+                        Set.of(),
+                        Map.of(),
+                        Version.of(write),
+                        fields.after(write));
             default ->
                 new State(
                         Version.of(write),
@@ -59,7 +70,8 @@ record State(
                         exactly,
                         write.hasTags() ? Set.copyOf(write.getTags().getValuesList()) : tags,
                         marks,
-                        write.hasTags() ? Version.of(write) : ofTags);
+                        write.hasTags() ? Version.of(write) : ofTags,
+                        fields.after(write));
         };
     }
 
@@ -76,7 +88,8 @@ record State(
                 dated,
                 retags ? Set.copyOf(write.getTags().getValuesList()) : tags,
                 removes ? Map.copyOf(Maps.filterValues(marks, mark -> !late.isAbove(mark.under))) : marks,
-                retags ? late : ofTags);
+                retags ? late : ofTags,
+                fields.after(write));
     }
 
     private State marked(Mark mark, long expires) {
@@ -94,7 +107,16 @@ record State(
                             mark.getRenew() && old != null ? Math.max(old.expires, expires) : expires,
                             version));
         }
-        return new State(version, report, point, reported, dated, tags, Map.copyOf(changed), ofTags);
+        return new State(
+                version,
+                report,
+                point,
+                reported,
+                dated,
+                tags,
+                Map.copyOf(changed),
+                ofTags,
+                fields.after(mark, version));
     }
 
     /** Without the marks that have expired. */
@@ -104,7 +126,7 @@ record State(
         }
         var left = new HashMap<>(marks);
         left.values().removeIf(tenure -> tenure.expires <= snapshot);
-        return new State(version, report, point, reported, dated, tags, left, ofTags);
+        return new State(version, report, point, reported, dated, tags, left, ofTags, fields);
     }
 
     /** Each mark that has a holder, with that holder. */
@@ -176,7 +198,8 @@ record State(
     boolean matches(Filter filter) {
         return count(filter.getAllList()) == filter.getAllCount()
                 && (filter.getAnyCount() == 0 || count(filter.getAnyList()) > 0)
-                && count(filter.getNoneList()) == 0;
+                && count(filter.getNoneList()) == 0
+                && fields.match(filter);
     }
 
     private int count(Iterable<String> labels) {
@@ -191,6 +214,6 @@ record State(
     public String toString() {
         return report.getOp() + " " + version + (dated ? " at " : " unknown, after ") + reported + " place "
                 + point.lonE7() + "," + point.latE7() + (report.hasTtlSeconds() ? " ttl " + report.getTtlSeconds() : "")
-                + " tags " + tags + " marks " + marks;
+                + " tags " + tags + " marks " + marks + " fields " + fields.values();
     }
 }

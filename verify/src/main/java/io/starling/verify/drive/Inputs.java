@@ -1,6 +1,7 @@
 package io.starling.verify.drive;
 
 import io.starling.api.v1.Area;
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Ring;
@@ -12,6 +13,8 @@ final class Inputs {
     static final String FREE = "verify:free";
     static final String VAN = "verify:van";
     static final String CLAIMED = "verify:claimed";
+    static final String CHARGE = "verify:charge";
+    static final String SEATS = "verify:seats";
     static final int OBJECTS = 120;
 
     /** Places on this lattice make piles, and lie on the corners and edges of the areas. */
@@ -107,7 +110,21 @@ final class Inputs {
             case 2 -> query.addExclude(anyId());
             default -> {}
         }
+        if (chance(0.25)) {
+            filter.addWhere(chance(0.5) ? Queries.atLeast(CHARGE, charge()) : Queries.atMost(CHARGE, charge()));
+        }
+        if (chance(0.1)) {
+            filter.addWhere(Queries.between(SEATS, 1, random.nextInt(1, 5)));
+        }
+        random.ints(chance(0.4) ? 3 : 0, Include.FIELDS_VALUE, Include.HEADING_VALUE + 1)
+                .distinct()
+                .forEach(query::addIncludeValue);
         return query.setFilter(filter).build();
+    }
+
+    /** Values often equal a bound, and half of them have no short decimal. */
+    double charge() {
+        return random.nextInt(8) / (chance(0.5) ? 7.0 : 10.0);
     }
 
     /** An id may come twice, and one in 121 is nobody's. */

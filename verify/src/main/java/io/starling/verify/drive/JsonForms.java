@@ -7,9 +7,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Message;
 import io.starling.api.v1.Area;
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.IdList;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
@@ -26,13 +29,28 @@ final class JsonForms {
     private JsonForms() {}
 
     static String line(Write write) {
-        ObjectNode line = fields(
-                        write.toBuilder().clearOp().clearTags().clearMark().build())
+        ObjectNode line = fields(write.toBuilder()
+                        .clearOp()
+                        .clearTags()
+                        .clearFields()
+                        .clearMark()
+                        .build())
                 .put("op", write.getOp().name().toLowerCase(Locale.ROOT));
         if (write.hasTags()) {
             line.putPOJO("tags", write.getTags().getValuesList());
         }
-        line.setAll(fields(write.getMark().toBuilder().clearCondition().build()));
+        Mark mark = write.getMark();
+        if (write.hasFields() || mark.getSetFieldsCount() + mark.getDropFieldsCount() > 0) {
+            ObjectNode values = line.putObject("fields");
+            write.getFields().getValuesMap().forEach(values::put);
+            mark.getSetFieldsMap().forEach(values::put);
+            mark.getDropFieldsList().forEach(values::putNull);
+        }
+        line.setAll(fields(mark.toBuilder()
+                .clearCondition()
+                .clearSetFields()
+                .clearDropFields()
+                .build()));
         if (write.getMark().hasCondition()) {
             line.set("if", fields(write.getMark().getCondition()));
         }
@@ -91,10 +109,23 @@ final class JsonForms {
                 .setMeters(object.path("meters").asDouble());
         object.path("tags").forEach(tag -> member.addTags(tag.asText()));
         object.path("marks").forEach(mark -> member.addMarks(mark.asText()));
+        if (object.has("fields")) {
+            var values = member.getFieldsBuilder();
+            object.get("fields")
+                    .properties()
+                    .forEach(field ->
+                            values.putValues(field.getKey(), field.getValue().asDouble()));
+        }
+        if (object.has("speed")) {
+            member.setSpeed(object.get("speed").asDouble());
+        }
+        if (object.has("heading")) {
+            member.setHeading(object.get("heading").asDouble());
+        }
         return member;
     }
 
-    /** But for areas and ids, the two interfaces name their fields alike. */
+    /** But for areas, ids, ranges and included values, the two interfaces name their fields alike. */
     private static ObjectNode fields(Message message) {
         ObjectNode object = JSON.createObjectNode();
         message.getAllFields().forEach((field, value) -> {
@@ -102,6 +133,17 @@ final class JsonForms {
                 object.putPOJO(field.getJsonName(), Map.of("type", "MultiPolygon", "coordinates", coordinates(area)));
             } else if (value instanceof IdList ids) {
                 object.putPOJO(field.getJsonName(), ids.getValuesList());
+            } else if (message instanceof Filter filter && field.getNumber() == Filter.WHERE_FIELD_NUMBER) {
+                ObjectNode where = object.putObject("where");
+                filter.getWhereList()
+                        .forEach(range -> where.set(
+                                range.getField(),
+                                fields(range.toBuilder().clearField().build())));
+            } else if (message instanceof Query query && field.getNumber() == Query.INCLUDE_FIELD_NUMBER) {
+                object.putPOJO(
+                        "include",
+                        Lists.transform(
+                                query.getIncludeList(), each -> each.name().toLowerCase(Locale.ROOT)));
             } else {
                 object.putPOJO(field.getJsonName(), value instanceof Message nested ? fields(nested) : value);
             }

@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 
 /**
  * One object's life, as rounds that follow one another. The check relies on two rules. No later state depends on whether
- * a write that is left unknown applied: an update with tags follows such an update, and a release of all marks follows a
+ * a write that is left unknown applied: an update with tags and fields follows such an update, and a release of all marks follows a
  * renewal, which has no key. And marks that race have keys that agree up to the slash.
  */
 final class Mover {
@@ -114,6 +114,12 @@ final class Mover {
             String key = round + "/" + racer;
             var claim = Writes.claim(id, Inputs.CLAIMED, Queries.having(Inputs.FREE), key).toBuilder();
             claim.getMarkBuilder().addAdd(winner(racer));
+            if (inputs.chance(0.3)) {
+                claim.getMarkBuilder()
+                        .putSetFields(Inputs.SEATS, racer)
+                        .getConditionBuilder()
+                        .addWhere(Queries.atLeast(Inputs.CHARGE, inputs.charge()));
+            }
             if (withHolders && inputs.chance(0.9)) {
                 // Only the holder keeps the other racers out.
                 claim.getMarkBuilder().setHolder(key).getConditionBuilder().clearNone();
@@ -129,7 +135,7 @@ final class Mover {
     }
 
     private void release() {
-        var release = dropAll().setKey(round + "/");
+        var release = dropAll().addDropFields(Inputs.SEATS).setKey(round + "/");
         send(List.of(Writes.mark(id, release)), true, outcome -> needsRelease &= outcome != Outcome.APPLIED);
     }
 
@@ -191,6 +197,13 @@ final class Mover {
             }
             if (inputs.chance(0.3)) {
                 tags.addValues(Inputs.VAN);
+            }
+            var fields = update.getFieldsBuilder();
+            if (inputs.chance(0.9)) {
+                fields.putValues(Inputs.CHARGE, inputs.charge());
+            }
+            if (inputs.chance(0.7)) {
+                fields.putValues(Inputs.SEATS, inputs.random.nextInt(6));
             }
         }
         return update.build();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inputs {
     public static final String LONE_SURROGATE =
-            "An id, name, tag, mark or key has a lone surrogate, which is no Unicode text";
+            "An id, name, tag, mark, field or key has a lone surrogate, which is no Unicode text";
 
     /** More than any valid query has, and with the rest of its message under the gateway's 500,000. */
     private static final int MOST_ENTRIES = 350_000;
@@ -28,7 +28,8 @@ public final class Inputs {
                 + query.getIds().getValuesCount()
                 + filter.getAllCount()
                 + filter.getAnyCount()
-                + filter.getNoneCount();
+                + filter.getNoneCount()
+                + 2L * filter.getWhereCount();
         for (Polygon polygon : query.getWithin().getPolygonsList()) {
             entries += 1 + 2L * polygon.getRingsCount();
         }
@@ -67,12 +68,18 @@ public final class Inputs {
     private static boolean isText(Mark mark) {
         return isText(mark.getAddList())
                 && isText(mark.getDropList())
+                && isText(List.copyOf(mark.getSetFieldsMap().keySet()))
+                && isText(mark.getDropFieldsList())
                 && isText(mark.getKey())
                 && isText(mark.getHolder())
                 && isText(mark.getCondition());
     }
 
     private static boolean isText(Filter filter) {
-        return isText(filter.getAllList()) && isText(filter.getAnyList()) && isText(filter.getNoneList());
+        return isText(filter.getAllList())
+                && isText(filter.getAnyList())
+                && isText(filter.getNoneList())
+                && (filter.getWhereCount() == 0
+                        || filter.getWhereList().stream().allMatch(range -> isText(range.getField())));
     }
 }

@@ -38,6 +38,9 @@ final class DroppedWrites {
     private static final int REPORT_WITH_TAGS = 1;
     private static final int REMOVAL = 2;
 
+    /** In place of a rank. A report's fields are missing apart from the rest of it, until later ones or a removal. */
+    private static final int FIELDS = 3;
+
     private static final int MOST_TAGS_BYTES = 8 << 20;
     private static final int BYTES_PER_TAGS = 100;
 
@@ -93,13 +96,20 @@ final class DroppedWrites {
     void add(Submission submission, int index, long nowNanos) {
         lapse(nowNanos);
         missingSinceNanos = missing == 0 ? nowNanos : missingSinceNanos;
+        addPart(submission, index, rank(submission.sheet(), index), tagsOf(submission.sheet(), index));
+        if (submission.sheet().has(Columns.FIELD_NAMES, index)) {
+            addPart(submission, index, FIELDS, null);
+        }
+    }
+
+    private void addPart(Submission submission, int index, int rank, @Nullable Tags own) {
         if (4L * used >= 3L * droppedIn.length) {
             makeRoom();
         }
-        long key = key(submission, index, rank(submission.sheet(), index));
+        long key = key(submission, index, rank);
         long seq = submission.sheet().get(Columns.SEQ, index, 0);
         int slot = find(key);
-        Tags newest = tagsOf(submission.sheet(), index);
+        Tags newest = own;
         if (isMissing(droppedIn[slot])) {
             newest = seq > entries[2 * slot + 1] ? newest : tags[slot];
             seq = Math.max(seq, entries[2 * slot + 1]);
@@ -117,6 +127,9 @@ final class DroppedWrites {
             int own = rank(sheet, index);
             for (int rank = own; rank >= REPORT; rank--) {
                 makeGood(key(submission, index, rank), seq);
+            }
+            if (own == REMOVAL || sheet.has(Columns.FIELD_NAMES, index)) {
+                makeGood(key(submission, index, FIELDS), seq);
             }
             if (own == REPORT && tagsBytes > 0 && overtaken.bytes < Batch.MAX_BYTES / 2) {
                 overtake(key(submission, index, REPORT_WITH_TAGS), seq, sheet, index);
@@ -162,6 +175,7 @@ final class DroppedWrites {
             Write write = Packing.spelled(sheet, row).toBuilder()
                     .setSeq(entries[2 * slot + 1])
                     .setTags(dropped)
+                    .clearFields()
                     .build();
             overtaken.writes.add(write);
             overtaken.keys.add(key);

@@ -1,5 +1,6 @@
 package io.starling.client.internal.writes;
 
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
 import io.starling.client.WriteBuffer;
@@ -14,6 +15,8 @@ public final class WritePage {
     /** About what a report's numbers take when it is spelled out. */
     private static final int ROW_BYTES = 56;
 
+    private static final int VALUE_BYTES = FieldSet.encodedBytes(0, 1);
+
     /** As {@link WriteRows} describes. */
     public final Sheet sheet = new Sheet();
 
@@ -22,6 +25,9 @@ public final class WritePage {
 
     /** For each write, the hash of its id above the bit {@link #ALONE}. */
     long[] idHashes;
+
+    /** Those of all its writes' fields. */
+    private int values;
 
     /** How many submissions still read it. It must not change meanwhile. */
     public final AtomicInteger readers = new AtomicInteger();
@@ -45,7 +51,9 @@ public final class WritePage {
 
     /** The last row has all its cells. */
     public void complete() {
-        starts[sheet.rows()] = sheet.textBytes() + ROW_BYTES * sheet.rows();
+        int row = sheet.rows() - 1;
+        values = (row == 0 ? 0 : values) + FieldSet.countValues(sheet, row);
+        starts[sheet.rows()] = sheet.textBytes() + ROW_BYTES * sheet.rows() + VALUE_BYTES * values;
     }
 
     /** Whether a copy would take far less memory. */
@@ -56,6 +64,7 @@ public final class WritePage {
     public WritePage copy() {
         var copy = new WritePage(sheet.rows());
         copy.sheet.addAll(sheet);
+        copy.values = values;
         System.arraycopy(starts, 0, copy.starts, 0, sheet.rows() + 1);
         System.arraycopy(idHashes, 0, copy.idHashes, 0, sheet.rows());
         return copy;

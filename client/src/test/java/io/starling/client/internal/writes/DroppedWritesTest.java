@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.rows.Columns;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Write;
 import java.util.BitSet;
@@ -15,6 +16,7 @@ class DroppedWritesTest {
     private enum Kind {
         REPORT,
         TAGS,
+        FIELDS,
         REMOVAL,
         CLAIM,
         RELEASE
@@ -30,6 +32,10 @@ class DroppedWritesTest {
         "TAGS, REPORT, 6, false",
         "TAGS, REMOVAL, 6, true",
         "REMOVAL, TAGS, 6, false",
+        "FIELDS, TAGS, 6, false",
+        "TAGS, FIELDS, 6, false",
+        "FIELDS, FIELDS, 6, true",
+        "FIELDS, REMOVAL, 6, true",
         "CLAIM, CLAIM, 5, true",
         "CLAIM, RELEASE, 6, false",
         "CLAIM, REPORT, 6, false",
@@ -74,6 +80,7 @@ class DroppedWritesTest {
             switch (kind) {
                 case REPORT -> {}
                 case TAGS -> page.sheet.setText(Columns.LIST, row, text, 0, 1);
+                case FIELDS -> new FieldSet().write(page.sheet, row);
                 case REMOVAL -> page.sheet.set(Columns.KIND, row, Write.Op.REMOVE_VALUE);
                 case CLAIM, RELEASE -> {
                     page.sheet.set(Columns.KIND, row, WriteRows.OTHER);

@@ -2,17 +2,22 @@ package io.starling.cluster.ledger.catalog;
 
 import io.starling.api.Fields;
 import io.starling.api.v1.Filter;
+import io.starling.model.Ranges;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 
 /** A fence's filter, which tests tags and marks where they lie. */
 public final class LabelFilter {
+    /** These must hold too. */
+    public final Ranges ranges;
+
     private final byte[][] all;
     private final byte[][] any;
     private final byte[][] none;
 
     LabelFilter(Filter filter) {
+        ranges = new Ranges(filter);
         all = encoded(filter.getAllList());
         any = encoded(filter.getAnyList());
         none = encoded(filter.getNoneList());

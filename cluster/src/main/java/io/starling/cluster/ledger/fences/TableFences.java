@@ -161,7 +161,7 @@ public final class TableFences {
         return judge.wouldGain();
     }
 
-    /** The same at another place. With new tags, it counts as passing every filter. */
+    /** The same at another place. With new tags or fields, it counts as passing every filter. */
     public boolean wouldGainAt(int slot, int lonE7, int latE7, boolean retags) {
         read(slot);
         return judge.wouldGainAt(lonE7, latE7, retags);

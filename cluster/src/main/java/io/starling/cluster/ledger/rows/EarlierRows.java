@@ -71,10 +71,13 @@ public final class EarlierRows {
     /** A restore's payload, without what its release did not know. That kept such fields in its log, and ignored them. */
     public static StoredObject stored(Row row, byte[] bytes) {
         StoredObject stored = row.payload(bytes, StoredObject.parser());
-        if (row.format >= 4) {
+        if (row.format >= 5) {
             return stored;
         }
-        var known = stored.toBuilder().clearInsist();
+        var known = stored.toBuilder().clearFields().clearFieldsVersion().clearMarkFields();
+        if (row.format <= 3) {
+            known.clearInsist();
+        }
         var key = stored.getKey().toBuilder();
         if (row.format <= 2) {
             known.clearMarkHolders();

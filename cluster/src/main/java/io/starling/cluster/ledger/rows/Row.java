@@ -5,8 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.rows.Columns;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
+import io.starling.model.FieldParser;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
@@ -23,6 +25,7 @@ import java.nio.ByteOrder;
  * head:    flags 1 (the op in the low bits), the id's length 1, seq 6, lon 4, lat 4, speed 4, heading 4, ttl 4
  * then:    the id, and as the flags say: epoch 8 and seq 8, ttl 8, fix time 8, a payload's length 1 or 4 and the payload
  * payload: an update's tags as a LabelRecord, a Mark with sorted lists, a StoredObject or a Forget
+ * last:    only in a debt, a byte and then an update's FieldValues, if it has any
  * </pre>
  *
  * The numbers of a usual report all lie in the head, so it is read in a few words. What an op lacks is 0, and a forget's
@@ -94,6 +97,11 @@ public final class Row {
     public int payloadOffset;
     public int payloadLength;
 
+    /** Whether a report replaces its object's fields, and with what. */
+    public boolean hasFields;
+
+    public final FieldSet fields = new FieldSet();
+
     /** Whether the release that logged this row had that rule. */
     public boolean follows(RowRule rule) {
         return format >= rule.since;
@@ -150,12 +158,20 @@ public final class Row {
         headingE7 = (int) (motion >> Integer.SIZE);
         ttlMicros = Integer.toUnsignedLong((int) INT.get(bytes, row + TTL));
         fixTime = NO_FIX_TIME;
+        hasFields = false;
         hasPayload = (flags & PAYLOAD) != 0;
         payloadOffset = idOffset + idLength + (hasPayload ? 1 : 0);
         payloadLength = (flags & ~OP) == PAYLOAD ? Byte.toUnsignedInt(bytes[payloadOffset - 1]) : 0;
         if ((flags & ~(OP | PAYLOAD)) != 0) {
             readRest(bytes, flags);
         }
+    }
+
+    /** Reads all that {@link #spell} gave. */
+    public void readDebt(byte[] spelled) {
+        read(spelled, 0);
+        int end = hasPayload ? payloadOffset + payloadLength : ID + idLength + wideBytes(spelled[0]);
+        hasFields = end < spelled.length && new FieldParser().read(spelled, end + 1, spelled.length, fields);
     }
 
     /** Reads one that {@link RowWriter} made. The offsets that it sets are those of the sheet's texts. */
@@ -178,6 +194,7 @@ public final class Row {
         hasPayload = payload != Sheet.ABSENT;
         payloadOffset = hasPayload ? Sheet.textStart(payload) : 0;
         payloadLength = Sheet.textLength(payload);
+        hasFields = sheet.uses(Columns.FIELD_NAMES) && op == Write.Op.UPDATE_VALUE && fields.read(sheet, row);
     }
 
     /** Its spelled form. Takes the array that it was read from. */
@@ -189,7 +206,8 @@ public final class Row {
                 | (fixTime == NO_FIX_TIME ? 0 : FIX_TIME)
                 | (hasPayload ? PAYLOAD : 0)
                 | (payloadLength > MOST_NARROW_PAYLOAD ? WIDE_PAYLOAD : 0);
-        byte[] spelled = new byte[ID + idBytes + wideBytes(flags) + Integer.BYTES + payloadLength];
+        int fieldsBytes = hasFields ? 1 + fields.encodedBytes() : 0;
+        byte[] spelled = new byte[ID + idBytes + wideBytes(flags) + Integer.BYTES + payloadLength + fieldsBytes];
         ByteBuffer out = ByteBuffer.wrap(spelled).order(ByteOrder.LITTLE_ENDIAN);
         out.putLong(seq << SEQ_SHIFT | idBytes << Byte.SIZE | flags);
         out.putInt(lonE7).putInt(latE7).putInt(speedMicros).putInt(headingE7).putInt((int) ttlMicros);
@@ -208,8 +226,8 @@ public final class Row {
         } else if (hasPayload) {
             out.put((byte) payloadLength);
         }
-        return UnsafeByteOperations.unsafeWrap(
-                spelled, 0, out.put(bytes, payloadOffset, payloadLength).position());
+        int end = out.put(bytes, payloadOffset, payloadLength).position();
+        return UnsafeByteOperations.unsafeWrap(spelled, 0, hasFields ? fields.encode(spelled, end + 1) : end);
     }
 
     private static int wideBytes(int flags) {

@@ -33,7 +33,9 @@ public final class RowResult {
         TOO_MANY_MARKS("add would take the object over the limit of " + Limits.TAGS + " marks; drop some first"),
         FORGOTTEN(
                 "the cluster may have forgotten this id since the report's fixTime, so it cannot tell whether the report is"
-                        + " outdated; leave the report out, or send it with a higher epoch to bring the object back");
+                        + " outdated; leave the report out, or send it with a higher epoch to bring the object back"),
+        TOO_MANY_FIELDS("fields would take the object over the limit of " + Limits.FIELDS
+                + " fields from marks, or add over that of " + Limits.TAGS + " marks; drop some first");
 
         private final String error;
 

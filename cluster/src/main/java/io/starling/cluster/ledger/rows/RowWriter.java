@@ -9,13 +9,17 @@ import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.Range;
 import io.starling.api.v1.Write;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
+import io.starling.model.FieldRules;
 import io.starling.model.Limits;
 import io.starling.model.TagFields;
 import io.starling.model.WriteFields;
 import io.starling.model.WriteRules;
+import java.util.Comparator;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -100,6 +104,9 @@ public final class RowWriter {
         if (write.hasTags()) {
             setTags(sheet, row, write.bytes(), write.tags());
         }
+        if (write.hasFields()) {
+            write.fields().write(sheet, row);
+        }
     }
 
     private static void setPayload(Sheet sheet, int row, MessageLite message) {
@@ -121,7 +128,14 @@ public final class RowWriter {
                 .setRenew(mark.getRenew())
                 .addAllAdd(new TreeSet<>(mark.getAddList()))
                 .addAllDrop(new TreeSet<>(mark.getDropList()));
+        if (FieldRules.changesFields(mark)) {
+            new TreeMap<>(mark.getSetFieldsMap()).forEach((name, value) -> sorted.putSetFields(name, value + 0.0));
+            sorted.addAllDropFields(new TreeSet<>(mark.getDropFieldsList()));
+        }
         if (mark.hasCondition()) {
+            mark.getCondition().getWhereList().stream()
+                    .sorted(Comparator.comparing(Range::getField))
+                    .forEach(sorted.getConditionBuilder()::addWhere);
             sorted.getConditionBuilder()
                     .addAllAll(new TreeSet<>(mark.getCondition().getAllList()))
                     .addAllAny(new TreeSet<>(mark.getCondition().getAnyList()))

@@ -41,6 +41,9 @@ final class Effects {
             Malformed.unless(
                     row.idLength <= SpacePrefix.ID_BYTES && (row.idLength > 0 || row.op == Write.Op.FORGET_VALUE),
                     "the id is out of range");
+            if (row.hasFields) {
+                TableFields.check(row.fields);
+            }
             if (row.follows(RowRule.KEYS_SKIP_OUTAGES)
                     && (row.op == Write.Op.MARK_VALUE || row.op == Write.Op.RESTORE_VALUE)) {
                 table.keys.clock.skipOutages();
@@ -86,7 +89,8 @@ final class Effects {
             return table.fences.wouldGain(slot);
         }
         boolean retags = ReportEffects.changesTags(table, table.labelsNumber(slot), row, bytes);
-        return table.fences.wouldGainAt(slot, row.lonE7, row.latE7, retags);
+        return table.fences.wouldGainAt(
+                slot, row.lonE7, row.latE7, retags || ReportEffects.changesFields(table, slot, row));
     }
 
     private static void judge(Table table, int slot, Row row, byte[] bytes) {

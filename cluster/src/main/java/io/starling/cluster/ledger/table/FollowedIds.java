@@ -1,8 +1,11 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.starling.api.v1.Member;
+import io.starling.cluster.port.Encodings;
 import io.starling.index.objects.Motion;
+import io.starling.model.Includes;
 import io.starling.model.ObjectState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -124,7 +127,9 @@ public final class FollowedIds {
 
     private Member read(int slot) {
         table.readReport(slot, state);
-        return Member.newBuilder()
+        byte[] included = new byte[Includes.MOST_OTHER_BYTES + state.fields.encodedBytes()];
+        int end = Includes.write(Includes.ALL, state.fields, state.speedMicros, state.headingE7, included, 0);
+        return Encodings.parse(Member.parser(), UnsafeByteOperations.unsafeWrap(included, 0, end)).toBuilder()
                 .setEpoch(state.epoch)
                 .setSeq(state.seq)
                 .setLonE7(state.lonE7)

@@ -43,6 +43,16 @@ final class Growth {
         return Math.max(0, 110 + 2 * shownBytes + 80 * labels - LIGHT_SET_BYTES);
     }
 
+    /** For so many objects with fields of one kind, and so many values together. */
+    static long weightOfFields(long objects, long values) {
+        return 60 * objects + 40 * values;
+    }
+
+    /** For a list of field names, with its length in bytes and in names. A region keeps it like a set. */
+    static int weightOfNames(int bytes, int names) {
+        return weightOfSet(bytes, names);
+    }
+
     static boolean allowsId(Row row) {
         return GrowthLimit.allowsNewIds(row.limit);
     }
@@ -52,7 +62,7 @@ final class Growth {
         return GrowthLimit.allowsReturns(row.limit) || table.isPresent(found);
     }
 
-    /** For a row that leaves its id with these labels, and adds a key of this weight. */
+    /** For a row that leaves its id with these labels, and adds a key or fields of this weight. */
     static boolean allows(Table table, int found, Row row, LabelSet labels, long keyWeight) {
         if (fits(table, row, ID_WEIGHT + 2L * labels.weight() + keyWeight, false)) { // The most that it can add.
             return found != IdIndex.ABSENT || allowsId(row);

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.LabelRecord;
@@ -12,8 +13,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** A {@link LabelSet} taken apart, to be read or changed. */
 final class LabelDraft {
@@ -26,6 +29,7 @@ final class LabelDraft {
     private final Map<String, Version> versions = new TreeMap<>();
 
     private final TreeSet<String> dropped;
+    private final TreeSet<String> droppedFields;
     private Collection<String> tags;
     private Drops drops;
     private long keptFrom;
@@ -50,6 +54,7 @@ final class LabelDraft {
             }
         }
         dropped = new TreeSet<>(record.getDroppedList());
+        droppedFields = new TreeSet<>(record.getDroppedFieldsList());
         drops = record.getDrops();
         keptFrom = record.getKeptFrom();
     }
@@ -59,6 +64,7 @@ final class LabelDraft {
                 .addAllTags(tags)
                 .addAllMarks(marks.keySet())
                 .addAllDropped(dropped)
+                .addAllDroppedFields(droppedFields)
                 .setDrops(drops)
                 .setKeptFrom(keptFrom);
         boolean expiring = false;
@@ -179,9 +185,39 @@ final class LabelDraft {
 
     /** No restore may add these marks any more. */
     void noteDrops(List<String> names) {
-        if (drops == Drops.LISTED && dropped.addAll(names) && dropped.size() > Limits.TAGS) {
+        noteDrops(names, dropped);
+    }
+
+    /** The same for the fields of marks. */
+    void noteFieldDrops(List<String> names) {
+        noteDrops(names, droppedFields);
+    }
+
+    private void noteDrops(List<String> names, Set<String> list) {
+        if (drops == Drops.LISTED && list.addAll(names) && list.size() > Limits.TAGS) {
             dropped.clear();
+            droppedFields.clear();
             drops = Drops.UNKNOWN;
+        }
+    }
+
+    boolean hasDroppedField(String name) {
+        return drops == Drops.ALL || droppedFields.contains(name);
+    }
+
+    /** Whether a backup's marks must be left out, since some may have been dropped without a trace. */
+    boolean doubts(StoredObject stored, boolean dropsForgotten) {
+        return (dropsForgotten || drops == Drops.UNKNOWN) && !stored.getInsist();
+    }
+
+    void noteRestoredFields(StoredObject stored) {
+        noteInsisted(stored, stored.getMarkFieldsList().stream().map(MarkField::getName), droppedFields);
+    }
+
+    /** Their next drop may leave no trace, and the same restore may run again. */
+    private void noteInsisted(StoredObject stored, Stream<String> names, Set<String> list) {
+        if (drops == Drops.UNKNOWN && stored.getInsist()) {
+            names.takeWhile(name -> list.size() < Limits.TAGS).forEach(list::add);
         }
     }
 
@@ -192,7 +228,7 @@ final class LabelDraft {
      */
     boolean addMarksOf(StoredObject stored, Table table, boolean dropsForgotten) {
         long now = table.markClock.timeAt(table.snapshot);
-        boolean doubtful = (dropsForgotten || drops == Drops.UNKNOWN) && !stored.getInsist();
+        boolean doubtful = doubts(stored, dropsForgotten);
         Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
             long expires = table.markClock.timeAt(stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER));
@@ -204,12 +240,7 @@ final class LabelDraft {
             return false;
         }
         marks.putAll(missing);
-        if (drops == Drops.UNKNOWN && stored.getInsist()) {
-            // Their next drop will leave no trace, and the same restore may run again.
-            stored.getMarksList().stream()
-                    .takeWhile(mark -> dropped.size() < Limits.TAGS)
-                    .forEach(dropped::add);
-        }
+        noteInsisted(stored, stored.getMarksList().stream(), dropped);
         return true;
     }
 

@@ -29,9 +29,10 @@ public final class Lacks {
                 || (!table.isPresent(found) && ReportEffects.isBehindHorizon(table, row, bytes))) {
             return false;
         }
-        return retags
-                ? Growth.allows(
-                        table, found, row, table.labels(found).withTags(bytes, row.payloadOffset, row.payloadLength), 0)
+        boolean setsFields =
+                ReportEffects.hasNewerFields(table, found, row) && ReportEffects.changesFields(table, found, row);
+        return (retags || setsFields)
+                ? ReportEffects.labelsIfRoom(table, found, row, bytes, retags, setsFields) != null
                 : moves;
     }
 
@@ -41,6 +42,8 @@ public final class Lacks {
             return false;
         }
         return isNewerThanTags(table, found, row)
+                || (table.fields.reported.has(found) && Version.of(row).isAfter(table.versions.ofFields(found)))
+                || table.fields.ofMarks(found).eraseBefore(Version.of(row))
                 || (table.labels(found).hasMarks()
                         && Version.of(row).isAfter(table.versions.of(Versions.Part.MARKS, found)));
     }

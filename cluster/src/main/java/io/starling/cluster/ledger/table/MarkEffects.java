@@ -1,6 +1,8 @@
 package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.rows.FieldSet;
+import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail.Reason;
@@ -9,8 +11,10 @@ import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.model.FieldRules;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
+import io.starling.model.Ranges;
 import io.starling.model.WriteRules;
 import java.util.HexFormat;
 import java.util.List;
@@ -103,7 +107,11 @@ final class MarkEffects {
     private void answer(Table table, Mark mark, Verdict verdict, long snapshot) {
         switch (verdict.outcome) {
             case REFUSED -> exceptions.refuse();
-            case INVALID -> exceptions.invalid(RowResult.Fault.TOO_MANY_MARKS);
+            case INVALID ->
+                exceptions.invalid(
+                        mark.getSetFieldsCount() == 0
+                                ? RowResult.Fault.TOO_MANY_MARKS
+                                : RowResult.Fault.TOO_MANY_FIELDS);
             case CONFLICT -> exceptions.conflict(verdict.reason, snapshot);
             default -> {
                 if (!mark.getHolder().isEmpty() && verdict.expires != ObjectState.NEVER) {
@@ -121,7 +129,11 @@ final class MarkEffects {
         long keyRoom = name == null ? 0 : Growth.roomForKey(table, row, name);
         boolean present = table.isPresent(found);
         var labels = new LabelDraft(table.labels(found));
-        Reason obstacle = obstacle(row, mark, labels, present);
+        Filter condition = mark.getCondition();
+        boolean matches = labels.matches(condition)
+                && (condition.getWhereCount() == 0
+                        || new Ranges(condition).holdFor(table.fields.read(found, new FieldSet())));
+        Reason obstacle = obstacle(row, mark, labels, present, matches);
         if (obstacle != Reason.NO_REASON) {
             return Growth.allowsKey(table, row, keyRoom)
                     ? new Verdict(Outcome.CONFLICT, obstacle, ObjectState.NEVER)
@@ -129,7 +141,8 @@ final class MarkEffects {
         }
         int marksBefore = labels.markCount();
         labels.spellOutVersions(table.versions.of(Versions.Part.MARKS, found));
-        if (mark.getDropCount() > 0) {
+        if (mark.getDropCount() + mark.getDropFieldsCount() > 0) {
+            labels.noteFieldDrops(mark.getDropFieldsList());
             labels.drop(mark.getDropList(), mark.getHolder());
             labels.keepFrom(present ? 0 : table.snapshot);
         }
@@ -146,21 +159,29 @@ final class MarkEffects {
         if (row.follows(RowRule.ENDED_MARKS_ARE_NOTED)) {
             noteEnds(mark, labels, present, expires);
         }
-        if (labels.markCount() > Limits.TAGS) {
+        MarkFields fields = table.fields.ofMarks(FieldRules.changesFields(mark) ? found : IdIndex.ABSENT);
+        int fieldsBefore = fields.count();
+        fields.apply(mark, ofReport);
+        addsNothing |= mark.getAddCount() == 0 && fields.count() < fieldsBefore;
+        if (labels.markCount() > Limits.TAGS || fields.count() > Limits.FIELDS) {
             return Verdict.of(Growth.allowsKey(table, row, keyRoom) ? Outcome.INVALID : Outcome.REFUSED);
         }
         LabelSet after = labels.build();
+        long fieldsWeight = table.fields.marked.weightOfChange(found, fields.values());
         // A release that frees a mark always has room for its key: there are no more of those than there were marks.
         boolean allowed = isKeyedRelease(row, mark)
                 ? labels.markCount() < marksBefore
                         || (Growth.allows(table, found, row, after, 0) && Growth.allowsIdleRelease(table, row, keyRoom))
-                : Growth.allows(table, found, row, after, keyRoom)
-                        || (addsNothing && Growth.allowsRelease(table, row, keyWeight));
+                : Growth.allows(table, found, row, after, keyRoom + fieldsWeight)
+                        || (addsNothing && fieldsWeight == 0 && Growth.allowsRelease(table, row, keyWeight));
         if (!allowed) {
             return Verdict.of(Outcome.REFUSED);
         }
         int slot = table.slotFor(found, row, bytes);
-        table.relabel(slot, after, table.snapshot, watcher);
+        boolean otherFields = FieldRules.changesFields(mark) && fields.saveTo(table.fields.marked, slot);
+        if (table.setLabels(slot, after) || otherFields) {
+            table.tellLabels(slot, table.snapshot, watcher);
+        }
         if (after.hasMarks()) {
             table.beforeChange(slot);
             table.versions.set(Versions.Part.MARKS, slot, newest);
@@ -181,13 +202,13 @@ final class MarkEffects {
     }
 
     /** The condition sees the labels of an absent object too, so that its claim can be renewed or released. */
-    private static Reason obstacle(Row row, Mark mark, LabelDraft labels, boolean present) {
+    private static Reason obstacle(Row row, Mark mark, LabelDraft labels, boolean present, boolean matches) {
         boolean claims = row.follows(RowRule.ABSENT_CLAIMS_RENEW)
                 ? !mark.getRenew() && !labels.hasMarks(mark.getAddList())
                 : mark.getAddCount() > 0;
         if (claims && mark.hasCondition() && !present) {
             return Reason.ABSENT;
-        } else if (!labels.matches(mark.getCondition())) {
+        } else if (!matches) {
             return Reason.FILTER;
         } else if (mark.getRenew()) {
             List<String> renewed = renewed(mark, labels);

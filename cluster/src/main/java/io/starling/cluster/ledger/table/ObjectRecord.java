@@ -31,6 +31,9 @@ final class ObjectRecord {
     static final int TAGS_BEHIND = 4;
     static final int MARKS_BEHIND = 8;
 
+    /** The report had fields. This bit is the other way round, so that records from before fields need none. */
+    static final int WITH_FIELDS = 16;
+
     // Offsets of the fields of eight bytes.
     private static final int SEQ = 0;
     private static final int EPOCH = 8;
@@ -66,7 +69,7 @@ final class ObjectRecord {
     }
 
     boolean hasUnknownBits() {
-        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND)) != 0;
+        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND | WITH_FIELDS)) != 0;
     }
 
     boolean isBehind(int part) {
@@ -79,6 +82,14 @@ final class ObjectRecord {
 
     void setBehind(int part, boolean behind) {
         page[at + STATE] = (byte) (behind ? page[at + STATE] | part : page[at + STATE] & ~part);
+    }
+
+    static boolean cameWithFields(byte[] page, int at) {
+        return (page[at + STATE] & WITH_FIELDS) != 0;
+    }
+
+    void setWithFields(boolean with) {
+        setBehind(WITH_FIELDS, with);
     }
 
     /** That of the last report or removal. */
@@ -212,7 +223,7 @@ final class ObjectRecord {
         INT.set(page, at + LABELS, number);
     }
 
-    /** Takes the parts that the report leaves behind. */
+    /** Takes the parts that the report leaves behind, and {@link #WITH_FIELDS}. */
     static void place(byte[] page, int at, Row row, long applied, long expires, int behind) {
         setOrder(page, at, row, applied, PLACED | behind, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
         LONG.set(page, at + EXPIRES, expires);

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * A page of an image, as a legend and one run with a row for each slot. A free slot's row is empty. Any other has the
- * columns that {@link ObjectRecord#save} and {@link Versions#save} give it.
+ * columns that {@link ObjectRecord#save}, {@link Versions#save} and {@link TableFields.Image#save} give it.
  */
 final class PageRows {
     /** The snapshot that applied the report or removal. */
@@ -26,15 +26,18 @@ final class PageRows {
 
     static final int FIRST_VERSION = LABELS + 1;
 
-    private static final long COLUMNS = (WriteRows.COLUMNS & ~Columns.mask(Columns.LIST, Columns.PAYLOAD))
+    private static final long COLUMNS = (WriteRows.COLUMNS & ~Columns.mask(Columns.LIST))
             | Columns.mask(
                     IntStream.range(APPLIED, FIRST_VERSION + Versions.COLUMNS).toArray());
 
+    /** More than an id and all fields take. */
+    private static final int MOST_ROW_TEXT_BYTES = 8 << 10;
+
     private final Sheet sheet = new Sheet();
     private final RunWriter writer = new RunWriter();
-    private final RunReader reader = new RunReader(Pages.PAGE_SLOTS, Pages.PAGE_SLOTS * SpacePrefix.ID_BYTES);
+    private final RunReader reader = new RunReader(Pages.PAGE_SLOTS, Pages.PAGE_SLOTS * MOST_ROW_TEXT_BYTES);
 
-    ByteString save(int page, int slots, KeptRecords records, Versions versions) {
+    ByteString save(int page, int slots, KeptRecords records, Versions versions, TableFields.Image fields) {
         sheet.clear();
         int first = page * Pages.PAGE_SLOTS;
         sheet.add(Math.min(Pages.PAGE_SLOTS, slots - first));
@@ -43,6 +46,7 @@ final class PageRows {
             if (record.state() != ObjectRecord.FREE) {
                 record.save(sheet, row);
                 versions.save(first + row, sheet, row);
+                fields.save(first + row, sheet, row);
             }
         }
         return writer.encode(sheet).whole();
@@ -66,6 +70,7 @@ final class PageRows {
                 table.pages.occupy(slot, sheet.texts(), Sheet.textStart(id), length);
                 table.pages.record(slot).load(sheet, row);
                 table.versions.load(slot, sheet, row);
+                table.fields.load(slot, sheet, row);
             }
         }
     }

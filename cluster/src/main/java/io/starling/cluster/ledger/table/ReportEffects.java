@@ -33,7 +33,7 @@ final class ReportEffects {
     }
 
     /**
-     * Applies the usual update: a newer one of the present object in this slot, with the tags that it has. Returns false
+     * Applies the usual update: a newer one of the present object in this slot, with the tags and the names of fields that it has. Returns false
      * for any other. It is {@link #update} with one look at the record.
      */
     boolean move(Table table, int slot, Row row, byte[] bytes) {
@@ -44,6 +44,7 @@ final class ReportEffects {
         if (!ObjectRecord.isMovedBy(page, at, row, bytes, snapshot)
                 || expires <= snapshot
                 || changesTags(table, ObjectRecord.labels(page, at), row, bytes)
+                || (row.hasFields && !table.fields.reported.hasNamesOf(slot, row.fields))
                 || table.fences.isCrowded()) {
             return false;
         }
@@ -52,6 +53,9 @@ final class ReportEffects {
         int oldLonE7 = ObjectRecord.lonE7(page, at);
         int oldLatE7 = ObjectRecord.latE7(page, at);
         store(table, slot, page, at, row, snapshot, expires);
+        if (row.hasFields) {
+            table.fields.reported.setValues(slot, row.fields);
+        }
         table.fences.afterChange(slot, row.sentFixTime);
         if (watcher != null) {
             watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
@@ -72,10 +76,13 @@ final class ReportEffects {
         boolean retags = found == IdIndex.ABSENT || changesTags(table, table.labelsNumber(found), row, bytes);
         int slot = !Growth.allowsPlace(table, found, row)
                 ? IdIndex.ABSENT
-                : retags ? retag(table, found, row, bytes) : found;
+                : makeRoom(table, found, row, bytes, retags, row.hasFields);
         if (slot == IdIndex.ABSENT) {
             exceptions.refuse();
             return;
+        }
+        if (row.hasFields) {
+            table.fields.reported.set(slot, row.fields);
         }
         long expires = expiry(row, table.snapshot);
         deriveSpeed(table.pages.chunk(slot), table.pages.at(slot), row, table.snapshot);
@@ -85,30 +92,41 @@ final class ReportEffects {
         }
     }
 
-    /** A report that is no newer than the stored one moves nothing, but its tags may be the newest. */
+    /** A report that is no newer than the stored one moves nothing, but its tags or its fields may be the newest. */
     private void updateLate(Table table, int slot, Row row, byte[] bytes) {
         Version ofTags = table.versions.of(Part.TAGS, slot);
         boolean retags = row.hasPayload
                 && row.follows(RowRule.VERSIONED_LABELS)
                 && Version.of(row).isAfter(ofTags);
         boolean otherTags = changesTags(table, table.labelsNumber(slot), row, bytes);
-        if (retags && ofTags.equals(Version.NONE) && isBehindHorizon(table, row, bytes)) {
+        boolean setsFields = hasNewerFields(table, slot, row);
+        boolean otherFields = changesFields(table, slot, row);
+        boolean mayBeForgotten = (retags && ofTags.equals(Version.NONE))
+                || (setsFields && table.versions.ofFields(slot).equals(Version.NONE));
+        if (mayBeForgotten && isBehindHorizon(table, row, bytes)) {
             exceptions.invalid(RowResult.Fault.FORGOTTEN);
             return;
-        } else if (retags) {
-            if (otherTags && retag(table, slot, row, bytes) == IdIndex.ABSENT) {
-                exceptions.refuse();
-                return;
-            }
+        } else if (makeRoom(table, slot, row, bytes, retags && otherTags, setsFields) == IdIndex.ABSENT) {
+            exceptions.refuse();
+            return;
+        }
+        if (retags) {
             table.beforeChange(slot);
             table.versions.set(Part.TAGS, slot, Version.of(row));
-            if (otherTags) {
-                table.tellLabels(slot, table.snapshot, watcher);
-            }
+        }
+        if (setsFields) {
+            table.beforeChange(slot);
+            table.fields.reported.set(slot, row.fields);
+            table.versions.setFields(slot, Version.of(row));
+        }
+        if ((retags && otherTags) || (setsFields && otherFields)) {
+            table.tellLabels(slot, table.snapshot, watcher);
         }
         ObjectRecord record = table.pages.record(slot);
-        boolean repeats =
-                record.compareTo(row.epoch, row.seq) == 0 && record.isPlacedAt(row.lonE7, row.latE7) && !otherTags;
+        boolean repeats = record.compareTo(row.epoch, row.seq) == 0
+                && record.isPlacedAt(row.lonE7, row.latE7)
+                && !otherTags
+                && !otherFields;
         exceptions.passOver(repeats, record, table.snapshot);
     }
 
@@ -126,16 +144,18 @@ final class ReportEffects {
         }
         int slot = table.slotFor(found, row, bytes);
         table.setLabels(slot, left);
+        table.fields.clear(slot);
         unplace(table, slot, row, table.snapshot);
     }
 
-    /** A removal that a newer report has overtaken still ends the tags and marks that are older than it. */
+    /** A removal that a newer report has overtaken still ends the tags, marks and fields that are older than it. */
     private void removeLate(Table table, int slot, Row row) {
         ObjectRecord record = table.pages.record(slot);
         Version removal = Version.of(row);
         boolean overtaken = record.version().isAfter(removal);
         if (overtaken && row.follows(RowRule.VERSIONED_LABELS) && removal.isAfter(table.versions.ofLastRemoval(slot))) {
             table.beforeChange(slot);
+            boolean endsFields = endFieldsBefore(table, slot, removal);
             table.versions.keepRemoval(slot, removal);
             LabelSet left = table.labels(slot);
             if (removal.isAfter(table.versions.of(Part.TAGS, slot))) {
@@ -147,9 +167,18 @@ final class ReportEffects {
                 draft.keepFrom(table.isPresent(slot) ? 0 : table.snapshot);
                 left = draft.build();
             }
-            table.relabel(slot, left, table.snapshot, watcher);
+            if (table.setLabels(slot, left) || endsFields) {
+                table.tellLabels(slot, table.snapshot, watcher);
+            }
         }
         exceptions.passOver(!overtaken && record.state() == ObjectRecord.REMOVED, record, table.snapshot);
+    }
+
+    /** Returns whether there were any. */
+    private static boolean endFieldsBefore(Table table, int slot, Version removal) {
+        boolean ofReports = removal.isAfter(table.versions.ofFields(slot)) && table.fields.reported.clear(slot);
+        MarkFields ofMarks = table.fields.ofMarks(slot);
+        return (ofMarks.eraseBefore(removal) && ofMarks.saveTo(table.fields.marked, slot)) || ofReports;
     }
 
     private static LabelSet withoutMarks(LabelSet labels) {
@@ -185,6 +214,7 @@ final class ReportEffects {
         ObjectRecord record = table.pages.record(slot);
         boolean wasPlaced = record.state() == ObjectRecord.PLACED;
         table.beforeChange(slot);
+        table.versions.keepFields(slot);
         table.versions.beforeEpoch(slot, row.epoch - record.epoch());
         record.unplace(row, applied);
         if (wasPlaced && watcher != null) {
@@ -200,8 +230,11 @@ final class ReportEffects {
         if (!ObjectRecord.areBehind(page, at, behind)) {
             table.versions.beforeReport(slot, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
         }
+        if (ObjectRecord.cameWithFields(page, at) && !row.hasFields) {
+            table.versions.keepFields(slot);
+        }
         table.versions.beforeEpoch(slot, row.epoch - ObjectRecord.epoch(page, at));
-        ObjectRecord.place(page, at, row, applied, expires, behind);
+        ObjectRecord.place(page, at, row, applied, expires, behind | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
     }
 
     private static long taken(Row row, long snapshot) {
@@ -224,6 +257,14 @@ final class ReportEffects {
         return row.hasPayload && !table.labelSets.hasTags(labels, bytes, row.payloadOffset, row.payloadLength);
     }
 
+    static boolean changesFields(Table table, int found, Row row) {
+        return row.hasFields && !table.fields.reported.hasJust(found, row.fields);
+    }
+
+    static boolean hasNewerFields(Table table, int found, Row row) {
+        return row.hasFields && Version.of(row).isAfter(table.versions.ofFields(found));
+    }
+
     static boolean isNewer(Table table, int found, Row row) {
         return found == IdIndex.ABSENT || table.pages.record(found).compareTo(row.epoch, row.seq) > 0;
     }
@@ -236,13 +277,26 @@ final class ReportEffects {
                         row, bytes, Horizon.Of.REPORT, row.fixTime * 1000 - CLOCK_LEAD_MICROS, Version.of(row));
     }
 
-    /** Stores a new id or new tags, and returns the slot, or {@link IdIndex#ABSENT} if there is no room for them. */
-    private static int retag(Table table, int found, Row row, byte[] bytes) {
+    /** The labels that the row would leave, or null if there is no room for those and for its fields. */
+    static @Nullable LabelSet labelsIfRoom(
+            Table table, int found, Row row, byte[] bytes, boolean retags, boolean setsFields) {
         if (found == IdIndex.ABSENT && !Growth.allowsId(row)) {
-            return IdIndex.ABSENT;
+            return null;
         }
-        LabelSet labels = table.labels(found).withTags(bytes, row.payloadOffset, row.payloadLength);
-        if (!Growth.allows(table, found, row, labels, 0)) {
+        LabelSet labels = retags
+                ? table.labels(found).withTags(bytes, row.payloadOffset, row.payloadLength)
+                : table.labels(found);
+        long fieldsWeight = setsFields ? table.fields.reported.weightOfChange(found, row.fields) : 0;
+        return Growth.allows(table, found, row, labels, fieldsWeight) ? labels : null;
+    }
+
+    /** Stores a new id or new tags, and returns the slot, or {@link IdIndex#ABSENT} if there is no room for the row. */
+    private static int makeRoom(Table table, int found, Row row, byte[] bytes, boolean retags, boolean setsFields) {
+        if (!retags && !setsFields) {
+            return found;
+        }
+        LabelSet labels = labelsIfRoom(table, found, row, bytes, retags, setsFields);
+        if (labels == null) {
             return IdIndex.ABSENT;
         }
         int slot = table.slotFor(found, row, bytes);

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
@@ -41,7 +42,7 @@ final class RestoreEffects {
         }
     }
 
-    /** Of the report and of the tags the newer stays, and the file's marks join the object's own. */
+    /** Of the report, its tags and its fields the newer stays. The file's marks and their fields join the object's own. */
     private void merge(Table table, int found, Row row, byte[] bytes, StoredObject stored) {
         // An object that has never reported is older than any report.
         int order = found == IdIndex.ABSENT
@@ -63,6 +64,15 @@ final class RestoreEffects {
         }
         boolean allMarks = left.getMarksCount() == 0
                 || labels.addMarksOf(left, table, isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        MarkFields markFields = table.fields.ofMarks(found);
+        allMarks &= stored.getMarkFieldsCount() == 0
+                || markFields.addThoseOf(
+                        stored,
+                        table.versions.ofLastRemoval(found),
+                        labels,
+                        isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        boolean setsFields = Version.ofFields(stored).isAfter(table.versions.ofFields(found));
+        FieldSet fields = setsFields ? FieldSet.of(stored.getFields()) : new FieldSet();
         Version ofMarks = labels.takeNewestVersion();
         if (versioned ? Version.ofTags(stored).isAfter(ofTags) : order > 0) {
             labels.setTags(stored.getTagsList());
@@ -71,17 +81,28 @@ final class RestoreEffects {
             labels.keepFrom(table.snapshot);
         }
         LabelSet after = labels.build();
-        if (!Growth.allows(table, found, row, after, 0)
+        long fieldsWeight = table.fields.reported.weightOfChange(found, fields)
+                + table.fields.marked.weightOfChange(found, markFields.values());
+        if (!Growth.allows(table, found, row, after, fieldsWeight)
                 || (order > 0 && stored.getPlaced() && !Growth.allowsPlace(table, found, row))) {
             exceptions.refuse();
             return;
         }
 
         int slot = table.slotFor(found, row, bytes);
+        boolean shows = table.setLabels(slot, after);
+        shows |= markFields.saveTo(table.fields.marked, slot);
+        if (setsFields) {
+            shows |= !table.fields.reported.hasJust(slot, fields);
+            table.fields.reported.set(slot, fields);
+        }
         if (order > 0) {
-            restoreReport(table, slot, row, stored, table.setLabels(slot, after));
-        } else {
-            table.relabel(slot, after, table.snapshot, watcher);
+            restoreReport(table, slot, row, stored, shows);
+        } else if (shows) {
+            table.tellLabels(slot, table.snapshot, watcher);
+        }
+        if (setsFields && (stored.hasFields() || stored.hasFieldsVersion())) {
+            table.versions.setFields(slot, Version.ofFields(stored));
         }
         if (versioned) {
             table.versions.set(Part.TAGS, slot, ofTags.max(Version.ofTags(stored)));
@@ -110,7 +131,7 @@ final class RestoreEffects {
                 : record.state() == ObjectRecord.REMOVED;
     }
 
-    /** Whether it would bring back a place or tags that the table may have ended and forgotten since the export. */
+    /** Whether it would bring back a place, tags or fields that the table may have ended and forgotten since the export. */
     private static boolean isForgotten(Table table, int found, Row row, byte[] bytes, StoredObject stored) {
         if (!stored.getPlaced() || stored.getRevive()) {
             return false;
@@ -120,8 +141,9 @@ final class RestoreEffects {
         if (found == IdIndex.ABSENT) {
             bringsBack = true;
         } else if (table.pages.record(found).state() == ObjectRecord.PLACED) {
-            bringsBack = stored.getTagsCount() > 0
-                    && table.versions.of(Part.TAGS, found).equals(Version.NONE);
+            bringsBack = (stored.getTagsCount() > 0
+                            && table.versions.of(Part.TAGS, found).equals(Version.NONE))
+                    || (stored.hasFields() && table.versions.ofFields(found).equals(Version.NONE));
         } else {
             bringsBack = version.isAfter(table.pages.record(found).version());
         }

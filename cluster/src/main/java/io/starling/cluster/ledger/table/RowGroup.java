@@ -42,6 +42,9 @@ final class RowGroup {
             known += ~slots[row] >>> 31;
         }
         sum += table.pages.touch(numbers, known);
+        if (!table.fields.reported.isEmpty()) {
+            sum += table.fields.reported.touch(numbers, known);
+        }
         if (table.versions.hasTagsBehind()) {
             sum += table.versions.touchTags(numbers, findLeavingTags(table, count));
         }

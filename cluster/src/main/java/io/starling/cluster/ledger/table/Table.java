@@ -41,6 +41,7 @@ public final class Table implements ShardWatcher.Contents {
     final int shard;
     final Pages pages = new Pages();
     final Versions versions = new Versions(pages::record);
+    final TableFields fields = new TableFields();
     final Horizon horizon = new Horizon();
     final IdIndex index;
     final LabelSetPool labelSets;
@@ -87,6 +88,7 @@ public final class Table implements ShardWatcher.Contents {
                 + labelSets.heldBytes()
                 + keys.bytes()
                 + versions.bytes()
+                + fields.bytes()
                 + horizon.bytes()
                 + fences.bytes();
     }
@@ -96,7 +98,7 @@ public final class Table implements ShardWatcher.Contents {
         return TableSize.newBuilder()
                 .setHeld(bytes() + spare + index.bytes() + keys.indexBytes() + markExpiry.bytes())
                 .setSpare(spare)
-                .setIndexed((long) ids * IndexBytes.OBJECT + labelSets.indexedBytes())
+                .setIndexed((long) ids * IndexBytes.OBJECT + labelSets.indexedBytes() + fields.indexedBytes())
                 .setWeight(weight())
                 .setMostKeys(keys.shares.largest())
                 .setSnapshot(snapshot)
@@ -123,7 +125,7 @@ public final class Table implements ShardWatcher.Contents {
     /** The same by its slot, present or not. */
     public StoredObject stored(int slot, long atSnapshot) {
         LabelSet set = labels(slot).at(markClock.timeAt(atSnapshot));
-        return new LabelDraft(set).addTo(versions.stored(slot, set.hasMarks()), markClock);
+        return new LabelDraft(set).addTo(fields.addTo(versions.stored(slot, set.hasMarks()), slot), markClock);
     }
 
     /**
@@ -178,6 +180,12 @@ public final class Table implements ShardWatcher.Contents {
 
     @Override
     public void readReport(int slot, ObjectState into) {
+        readRecord(slot, into);
+        fields.read(slot, into.fields);
+    }
+
+    /** The same without the fields. */
+    void readRecord(int slot, ObjectState into) {
         into.key = key(slot);
         ObjectRecord.readReport(pages.chunk(slot), pages.at(slot), into);
     }
@@ -206,6 +214,7 @@ public final class Table implements ShardWatcher.Contents {
                 + labelSets.weight()
                 + labelSets.copiesWeight()
                 + keys.weight()
+                + fields.weight()
                 + fences.weight();
     }
 
@@ -311,11 +320,12 @@ public final class Table implements ShardWatcher.Contents {
         return pages.bytes() * ids / Math.max(1, pages.heldSlots());
     }
 
-    /** An id with marks stays, since they are another service's data. */
+    /** An id with marks or their fields stays, since they are another service's data. */
     private void freeIfGone(int slot, long goneBefore) {
         ObjectRecord record = pages.recordOrBlank(slot);
         if (record.goneSince() >= goneBefore
                 || labels(slot).hasMarks()
+                || fields.marked.has(slot)
                 || fences.isVisiting(slot)
                 || labels(slot).keptFrom() >= goneBefore) {
             return;
@@ -327,6 +337,7 @@ public final class Table implements ShardWatcher.Contents {
     void free(int slot) {
         spaces.count(slot, -1);
         versions.free(slot);
+        fields.clear(slot);
         labelSets.release(labelsNumber(slot));
         index.remove(slot);
         pages.free(slot);

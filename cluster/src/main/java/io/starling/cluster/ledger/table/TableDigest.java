@@ -38,7 +38,7 @@ public final class TableDigest implements AutoCloseable {
             ObjectRecord record = image.record(slot);
             if (record.state() != ObjectRecord.FREE) {
                 long labels = ofLabels.computeIfAbsent(record.labels(), this::hashLabels);
-                digest += record.digest(labels + slot);
+                digest += record.digest(image.fields.digest(slot, labels + slot));
             }
         }
         return count;

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.Fields;
+import io.starling.api.rows.FieldSet;
 import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.fences.Fleet;
 import io.starling.model.ObjectState;
@@ -11,6 +12,7 @@ import io.starling.model.SpacePrefix;
 final class TableFleet implements Fleet {
     private final Table table;
     private final Fields reader = new Fields();
+    private final FieldSet fields = new FieldSet();
 
     TableFleet(Table table) {
         this.table = table;
@@ -26,7 +28,7 @@ final class TableFleet implements Fleet {
         if (!table.pages.takesMemory(slot)) {
             return false;
         }
-        table.readReport(slot, into);
+        table.readRecord(slot, into);
         return table.pages.record(slot).state() == ObjectRecord.PLACED;
     }
 
@@ -47,7 +49,8 @@ final class TableFleet implements Fleet {
 
     @Override
     public boolean matches(int slot, LabelFilter filter) {
-        return table.labels(slot).matches(filter, reader);
+        return table.labels(slot).matches(filter, reader)
+                && (filter.ranges.isEmpty() || filter.ranges.holdFor(table.fields.read(slot, fields)));
     }
 
     @Override

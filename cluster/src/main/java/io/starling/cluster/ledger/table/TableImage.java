@@ -32,6 +32,7 @@ public final class TableImage implements AutoCloseable {
     private final Versions versions;
     private final List<ImageForgotten> forgotten;
     final FenceImage fences;
+    final TableFields.Image fields;
     private final int labelParts;
     private final int pageParts;
     private @Nullable PageRows pageRows;
@@ -53,6 +54,7 @@ public final class TableImage implements AutoCloseable {
         versions = ofParts.frozen(records::record);
         forgotten = table.horizon.save();
         fences = table.fences.image();
+        fields = table.fields.image();
         labelParts = (labels.size() + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = table.markClock
@@ -73,6 +75,7 @@ public final class TableImage implements AutoCloseable {
     @Override
     public void close() {
         pages.drop(records);
+        fields.close();
     }
 
     /** Of the records that have changed since it was taken. */
@@ -92,7 +95,8 @@ public final class TableImage implements AutoCloseable {
         }
         var clock = MarkClock.of(head);
         LabelSet set = labels.get(record.labels()).at(clock.timeAt(snapshot));
-        return Optional.of(new LabelDraft(set).addTo(fences.addTo(versions.stored(slot, set.hasMarks()), slot), clock));
+        StoredObject.Builder stored = fields.addTo(versions.stored(slot, set.hasMarks()), slot);
+        return Optional.of(new LabelDraft(set).addTo(fences.addTo(stored, slot), clock));
     }
 
     public int space(int slot) {
@@ -137,7 +141,7 @@ public final class TableImage implements AutoCloseable {
             }
         } else if (page < pageParts) {
             pageRows = pageRows == null ? new PageRows() : pageRows;
-            part.getPageBuilder().setRows(pageRows.save(page, slots(), records, versions));
+            part.getPageBuilder().setRows(pageRows.save(page, slots(), records, versions, fields));
         } else if (page < pageParts + keys.size()) {
             part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
         } else {

@@ -25,6 +25,14 @@ record Version(long epoch, long seq) {
         return stored.hasTagsVersion() ? of(stored.getTagsVersion()) : ofReport(stored);
     }
 
+    /** A removal has ended all fields, whether or not there were any. */
+    static Version ofFields(StoredObject stored) {
+        if (stored.hasFieldsVersion()) {
+            return of(stored.getFieldsVersion());
+        }
+        return stored.hasFields() || !stored.getPlaced() ? ofReport(stored) : NONE;
+    }
+
     static Version ofMark(StoredObject stored, String name) {
         if (stored.containsOlderMarks(name)) {
             return of(stored.getOlderMarksOrThrow(name));

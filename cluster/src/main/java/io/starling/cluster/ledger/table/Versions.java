@@ -31,9 +31,10 @@ final class Versions {
         }
     }
 
-    static final int COLUMNS = 6;
+    static final int COLUMNS = 8;
 
     private static final int REMOVAL_COLUMN = 4;
+    private static final int FIELDS_COLUMN = 6;
 
     /**
      * A version takes two: how far its epoch is below the record's, which is seldom anything, and its seq plus one. Their order
@@ -72,6 +73,31 @@ final class Versions {
         }
         ObjectRecord record = records.apply(found);
         return record.state() == ObjectRecord.REMOVED ? record.version() : read(REMOVAL_COLUMN, found);
+    }
+
+    /** That of the last report with fields, or of the last removal. A fleet that never sends fields has none kept. */
+    Version ofFields(int found) {
+        return found == IdIndex.ABSENT ? Version.NONE : ofLastFields(found).max(ofLastRemoval(found));
+    }
+
+    /** As {@link #set}. */
+    void setFields(int slot, Version version) {
+        ObjectRecord record = records.apply(slot);
+        boolean behind = record.version().isAfter(version);
+        record.setWithFields(!behind);
+        if (behind) {
+            write(FIELDS_COLUMN, slot, version);
+        }
+    }
+
+    /** Comes before a report with fields gives way to a write without. */
+    void keepFields(int slot) {
+        write(FIELDS_COLUMN, slot, ofLastFields(slot));
+    }
+
+    private Version ofLastFields(int slot) {
+        ObjectRecord record = records.apply(slot);
+        return ObjectRecord.cameWithFields(record.page, record.at) ? record.version() : read(FIELDS_COLUMN, slot);
     }
 
     /** For the newest removal of an object that is back, or about to be. */
@@ -124,6 +150,9 @@ final class Versions {
         StoredObject.Builder stored = record.stored();
         if (record.isBehind(Part.TAGS.bit)) {
             stored.setTagsVersion(of(Part.TAGS, slot).stored());
+        }
+        if (!ofLastFields(slot).equals(Version.NONE)) {
+            stored.setFieldsVersion(ofFields(slot).stored());
         }
         if (hasMarks && record.isBehind(Part.MARKS.bit)) {
             stored.setMarksVersion(of(Part.MARKS, slot).stored());

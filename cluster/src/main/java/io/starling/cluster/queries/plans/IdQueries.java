@@ -1,12 +1,15 @@
 package io.starling.cluster.queries.plans;
 
 import io.starling.api.ChangeBuffer;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.cluster.queries.follows.Followed;
 import io.starling.cluster.queries.follows.Follows;
+import io.starling.model.Includes;
+import io.starling.model.Ranges;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,6 +46,8 @@ final class IdQueries {
         private final Plan plan;
         private final Set<String> excluded;
         private final Filter filter;
+        private final Ranges ranges;
+        private final int includes;
         private final long floor;
         private final List<Followed> objects = new ArrayList<>();
         private final Change.Builder change = Change.newBuilder();
@@ -51,6 +56,8 @@ final class IdQueries {
             this.plan = plan;
             this.floor = floor;
             filter = query.getFilter();
+            ranges = new Ranges(filter);
+            includes = Includes.of(query);
             excluded = Set.copyOf(query.getExcludeList());
             query.getIds().getValuesList().stream()
                     .distinct()
@@ -68,10 +75,12 @@ final class IdQueries {
                 return;
             }
             if (after != null && accepts(after)) {
-                if (before != null && accepts(before)) {
-                    change.addMoved(after.toBuilder().clearId());
-                } else {
-                    change.addEntered(after);
+                Member.Builder shown = Includes.only(includes, after);
+                if (before == null || !accepts(before)) {
+                    change.addEntered(shown);
+                } else if (before.getSeq() != after.getSeq()
+                        || !shown.build().equals(Includes.only(includes, before).build())) {
+                    change.addMoved(shown.clearId());
                 }
             } else if (before != null && accepts(before)) {
                 change.addLeft(before.getKey());
@@ -114,7 +123,7 @@ final class IdQueries {
             for (Followed object : objects) {
                 Member member = object.member();
                 if (member != null && accepts(member)) {
-                    change.addEntered(member);
+                    change.addEntered(Includes.only(includes, member));
                 }
             }
             ChangeBuffer packed = takeChange(snapshot);
@@ -149,6 +158,7 @@ final class IdQueries {
             Predicate<String> has = label -> member.getTagsList().contains(label)
                     || member.getMarksList().contains(label);
             return !excluded.contains(member.getId())
+                    && (ranges.isEmpty() || ranges.holdFor(FieldSet.of(member.getFields())))
                     && filter.getAllList().stream().allMatch(has)
                     && filter.getNoneList().stream().noneMatch(has)
                     && (filter.getAnyCount() == 0

@@ -161,7 +161,7 @@ public final class Search {
     }
 
     private static int tagsOf(Filter filter) {
-        return filter.getAllCount() + filter.getAnyCount() + filter.getNoneCount();
+        return filter.getAllCount() + filter.getAnyCount() + filter.getNoneCount() + 2 * filter.getWhereCount();
     }
 
     private static boolean canMatch(Filter filter) {

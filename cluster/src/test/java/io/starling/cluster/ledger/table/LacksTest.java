@@ -72,11 +72,20 @@ class LacksTest {
         aWriteIsMissingUntilItHasHadItsOutcome("id:'car' op:REMOVE seq:6");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {CAR + "seq:7 fields{values{key:'a' value:2}}", CAR + "seq:7 fields{}", "id:'car' op:REMOVE seq:7"
+            })
+    void aLateWriteIsMissingIfItWouldChangeOnlyFields(String write) {
+        table.write(CAR + "seq:6 fields{values{key:'a' value:1}}", CAR + "seq:8 tags{values:'free'}");
+        aWriteIsMissingUntilItHasHadItsOutcome(write);
+    }
+
     private boolean isMissing(String write) {
         byte[] bytes = TestTable.spell(List.of(TestTable.parse(write))).toByteArray();
         var row = new Row();
         row.limit = table.limit;
-        row.read(bytes, 0);
+        row.readDebt(bytes);
         return Lacks.isMissing(table.table, row, bytes);
     }
 }

@@ -7,6 +7,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.FenceInputs;
 import io.starling.cluster.simulation.FenceOracle;
+import io.starling.cluster.simulation.FieldInputs;
 import io.starling.cluster.wire.Step;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ class RandomFencesTest {
     private final FencedTable steady = new FencedTable();
     private final FencedTable reloaded = new FencedTable();
     private final FenceOracle oracle = new FenceOracle();
+
+    private FieldInputs fields = FieldInputs.NONE;
 
     static LongStream seeds() {
         return LongStream.range(0, 5);
@@ -63,9 +66,17 @@ class RandomFencesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void fencesWithRangesFollowTheFields(long seed) {
+        fields = new FieldInputs(seed);
+        aSmallTableMakesTheOraclesEventsInTheirSteps(seed);
+    }
+
     private void run(long seed, int objects, int steps, int mostWrites, boolean timed) {
         var random = new SplittableRandom(seed);
         var inputs = new FenceInputs(random, timed);
+        inputs.fields = fields;
         for (int left = steps; left > 0 || steady.rows.table.fences.chores() > 0; left--) {
             List<FenceOp> ops = Stream.generate(() -> inputs.change("f" + random.nextInt(6), "all"))
                     .limit(left > 0 && random.nextInt(8) == 0 ? random.nextInt(1, 4) : 0)

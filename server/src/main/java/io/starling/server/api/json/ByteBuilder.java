@@ -167,4 +167,16 @@ public final class ByteBuilder {
             bytes = Arrays.copyOf(bytes, Math.max(size + more, Math.max(64, 2 * bytes.length)));
         }
     }
+
+    /** Writes a finite number so that it is read back as the same. */
+    ByteBuilder number(double value) {
+        double e7 = Math.rint(value * 1e7);
+        if (Math.abs(e7) < 1e15 && e7 / 1e7 == value) {
+            return decimal((long) e7);
+        }
+        return add(ascii(
+                Math.abs(value) < 0x1p53 && value == Math.rint(value)
+                        ? Long.toString((long) value)
+                        : NumberOutput.toString(value, true)));
+    }
 }

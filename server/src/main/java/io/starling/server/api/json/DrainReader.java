@@ -11,7 +11,7 @@ public final class DrainReader {
     public static DrainRequest parse(byte[] json) {
         return JsonInput.parse(json, 0, json.length, in -> {
             DrainRequest.Builder drain = DrainRequest.newBuilder();
-            int seen = in.object(DRAIN, name -> {
+            long seen = in.object(DRAIN, name -> {
                 if (name.equals("node")) {
                     drain.setNode(in.text());
                 } else {

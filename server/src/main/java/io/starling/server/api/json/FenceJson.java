@@ -10,6 +10,7 @@ import io.starling.api.v1.FenceMember;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Polygon;
+import io.starling.api.v1.Range;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -125,6 +126,7 @@ public final class FenceJson {
             texts("all", fence.getFilter().getAllList(), out);
             texts("any", fence.getFilter().getAnyList(), out);
             texts("none", fence.getFilter().getNoneList(), out);
+            ranges(fence.getFilter().getWhereList(), out);
             out.add('}').array()[open] = '{';
         }
         if (fence.getLeaveAfterSeconds() != 0) {
@@ -149,6 +151,23 @@ public final class FenceJson {
             array(area.getPolygonsCount(), out, p -> polygon.accept(area.getPolygons(p)));
         }
         out.add('}');
+    }
+
+    private static void ranges(List<Range> ranges, ByteBuilder out) {
+        for (int i = 0; i < ranges.size(); i++) {
+            Range range = ranges.get(i);
+            (i == 0 ? out.add(key("where")).add('{') : out.add(','))
+                    .quoted(range.getField())
+                    .add(':')
+                    .add('{');
+            if (range.hasMin()) {
+                out.add(ascii("\"min\":")).number(range.getMin());
+            }
+            if (range.hasMax()) {
+                out.add(ascii(range.hasMin() ? ",\"max\":" : "\"max\":")).number(range.getMax());
+            }
+            out.add(ascii(i + 1 < ranges.size() ? "}" : "}}"));
+        }
     }
 
     private static void texts(String name, List<String> texts, ByteBuilder out) {

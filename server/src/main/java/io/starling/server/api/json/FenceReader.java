@@ -56,7 +56,7 @@ public final class FenceReader {
         var fence = Fence.newBuilder();
         var query = Query.newBuilder();
         var op = new StringBuilder();
-        int seen = in.object(OP, name -> {
+        long seen = in.object(OP, name -> {
             switch (name) {
                 case "op" -> op.append(in.text());
                 case "fence" -> fence.setName(in.text());
@@ -74,13 +74,13 @@ public final class FenceReader {
             }
         });
         in.require(OP, seen, OP.setOf("op", "fence"));
-        if (Integer.bitCount(seen & OP.setOf("circle", "within")) > 1) {
+        if (Long.bitCount(seen & OP.setOf("circle", "within")) > 1) {
             throw new BadInput("a fence has one of circle and within, not both");
         }
         return switch (op.toString()) {
             case "put" -> FenceOp.newBuilder().setPut(fence).build();
             case "delete" -> {
-                int misplaced = seen & ~OP.setOf("op", "fence", "version");
+                long misplaced = seen & ~OP.setOf("op", "fence", "version");
                 if (misplaced != 0) {
                     throw BadInput.of("a delete has only fence and version, not %s", OP.describe(misplaced));
                 }

@@ -63,7 +63,7 @@ final class GeoJsonReader {
 
         private void read() throws IOException {
             int polygonsBefore = area.getPolygonsCount();
-            int seen = in.object(MEMBERS, this::member, this::foreignMember);
+            long seen = in.object(MEMBERS, this::member, this::foreignMember);
             in.require(MEMBERS, seen, MEMBERS.bit("type"));
             if (WITHOUT_AREA.contains(type) && (seen & ~MEMBERS.setOf("type", "coordinates")) == 0) {
                 stray = type;
@@ -80,7 +80,7 @@ final class GeoJsonReader {
                 default -> throw notAnArea(type);
             };
             in.require(MEMBERS, seen, MEMBERS.bit(content));
-            int misplaced = seen & ~MEMBERS.setOf("type", content);
+            long misplaced = seen & ~MEMBERS.setOf("type", content);
             if (misplaced != 0) {
                 throw in.bad("is a " + type + ", which cannot have " + MEMBERS.describe(misplaced));
             }

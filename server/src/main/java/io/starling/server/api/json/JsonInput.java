@@ -88,17 +88,17 @@ final class JsonInput {
     }
 
     /** Hands each field of an object to the reader, and returns the set of those that it had. */
-    int object(FieldNames fields, FieldReader reader) throws IOException {
+    long object(FieldNames fields, FieldReader reader) throws IOException {
         return object(fields, reader, name -> {
             throw BadInput.of("unknown field %s; the fields here are %s", BadInput.quote(path()), fields.describe(-1));
         });
     }
 
-    int object(FieldNames fields, FieldReader known, FieldReader unknown) throws IOException {
+    long object(FieldNames fields, FieldReader known, FieldReader unknown) throws IOException {
         expect(token() == JsonToken.START_OBJECT, "an object");
-        int seen = 0;
+        long seen = 0;
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            int bit = fields.bit(name);
+            long bit = fields.bit(name);
             if ((seen & bit) != 0) {
                 throw bad("is given twice");
             }
@@ -109,14 +109,29 @@ final class JsonInput {
         return seen;
     }
 
+    /** Hands the reader each field of an object whose names are the caller's own. */
+    void map(int most, FieldReader reader) throws IOException {
+        expect(token() == JsonToken.START_OBJECT, "an object");
+        List<String> names = new ArrayList<>();
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            if (names.contains(wellFormed(name))) {
+                throw bad("is given twice");
+            } else if (names.size() == most) {
+                throw bad("is over the limit of " + most + " fields");
+            }
+            names.add(name);
+            parser.nextToken();
+            reader.read(name);
+        }
+    }
+
     /** Call it after an object has been read. */
-    void require(FieldNames fields, int seen, int needed) {
-        int missing = needed & ~seen;
+    void require(FieldNames fields, long seen, long needed) {
+        long missing = needed & ~seen;
         if (missing != 0) {
             String path = path();
             throw BadInput.of(
-                    "%s%s is missing",
-                    path.isEmpty() ? "" : path + ".", fields.describe(Integer.lowestOneBit(missing)));
+                    "%s%s is missing", path.isEmpty() ? "" : path + ".", fields.describe(Long.lowestOneBit(missing)));
         }
     }
 
@@ -139,7 +154,10 @@ final class JsonInput {
 
     String text() throws IOException {
         expect(token() == JsonToken.VALUE_STRING, "a string");
-        String text = parser.getText();
+        return wellFormed(parser.getText());
+    }
+
+    private String wellFormed(String text) {
         for (int i = 0; i < text.length(); ) {
             int point = text.codePointAt(i);
             if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
@@ -241,7 +259,9 @@ final class JsonInput {
         StringBuilder path = new StringBuilder();
         for (JsonStreamContext at = parser.getParsingContext(); !at.inRoot(); at = at.getParent()) {
             if (at.hasCurrentName()) {
-                path.insert(0, "." + at.getCurrentName());
+                path.insert(
+                        0,
+                        "." + new String(at.getCurrentName().getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8));
             } else if (at.inArray() && at.hasCurrentIndex()) {
                 path.insert(0, "[" + at.getCurrentIndex() + "]");
             }

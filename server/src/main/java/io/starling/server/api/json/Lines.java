@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the operations of {@code /v1/write}, {@code /v1/watch} and trace files. */
 public final class Lines {
     private static final String[] UPDATE_NAMES = {
-        "id", "epoch", "seq", "lon", "lat", "speed", "heading", "tags", "ttlSeconds", "fixTime"
+        "id", "epoch", "seq", "lon", "lat", "speed", "heading", "tags", "ttlSeconds", "fixTime", "fields"
     };
     private static final String[] OTHER_NAMES = {
         "op", "at", "add", "drop", "if", "key", "holder", "renew", "query", "version", "moves", "changes", "token"
@@ -27,21 +27,22 @@ public final class Lines {
     private static final FieldNames ALL = new FieldNames(ObjectArrays.concat(
             ObjectArrays.concat(OTHER_NAMES, UPDATE_NAMES, String.class), QueryReader.NAMES, String.class));
 
-    private static final int COMMON = ALL.setOf("op", "at");
-    private static final int OP = ALL.bit("op");
+    private static final long COMMON = ALL.setOf("op", "at");
+    private static final long OP = ALL.bit("op");
+    private static final long FIELDS = ALL.bit("fields");
 
     private enum Op {
         UPDATE(ALL.setOf(UPDATE_NAMES), ALL.setOf("id", "seq", "lon", "lat")),
         REMOVE(ALL.setOf("id", "epoch", "seq"), ALL.setOf("id", "seq")),
-        MARK(ALL.setOf("id", "add", "drop", "if", "key", "holder", "renew", "ttlSeconds"), ALL.bit("id")),
+        MARK(ALL.setOf("id", "add", "drop", "if", "key", "holder", "renew", "ttlSeconds", "fields"), ALL.bit("id")),
         WATCH(ALL.setOf("query", "version", "moves", "changes") | ALL.setOf(QueryReader.NAMES), ALL.bit("query")),
         UNWATCH(ALL.bit("query"), ALL.bit("query")),
         PING(ALL.bit("token"), ALL.bit("token"));
 
-        final int allowed;
-        final int needed;
+        final long allowed;
+        final long needed;
 
-        Op(int allowed, int needed) {
+        Op(long allowed, long needed) {
             this.allowed = allowed;
             this.needed = needed;
         }
@@ -73,7 +74,7 @@ public final class Lines {
     private Watch.@Nullable Builder watch;
     private String opName = "";
     private @Nullable String unknownField;
-    private int nulls;
+    private long nulls;
     private boolean changes;
     private long token;
     private double atMs;
@@ -169,20 +170,23 @@ public final class Lines {
         nulls = 0;
         changes = false;
         atMs = Double.NaN;
-        int seen = in.object(ALL, known, unknown);
+        long seen = in.object(ALL, known, unknown);
         refuseNulls((seen & OP) == 0 ? nulls & Op.UPDATE.needed : 0);
         in.require(ALL, seen, OP);
         Op op = op();
         // A mark that lost its time to live would hold for ever.
         refuseNulls(op == Op.UPDATE || op == Op.REMOVE ? nulls & op.needed : nulls & op.allowed);
-        int misplaced = seen & ~(op.allowed | COMMON | nulls);
+        long misplaced = seen & ~(op.allowed | COMMON | nulls);
         if (unknownField != null || misplaced != 0) {
-            String name = unknownField != null ? unknownField : ALL.describe(Integer.lowestOneBit(misplaced));
+            String name = unknownField != null ? unknownField : ALL.describe(Long.lowestOneBit(misplaced));
             throw BadInput.of(
                     "unknown field %s; the fields of %s are %s",
                     BadInput.quote(name), opName, ALL.describe(op.allowed));
         }
         in.require(ALL, seen, op.needed);
+        if ((seen & FIELDS) != 0) {
+            write.placeFields(op == Op.MARK);
+        }
         if (op == Op.REMOVE || op == Op.MARK) {
             write.setWhole(Write.OP_FIELD_NUMBER, op == Op.MARK ? Write.Op.MARK_VALUE : Write.Op.REMOVE_VALUE);
         }
@@ -208,7 +212,7 @@ public final class Lines {
         };
     }
 
-    private Line watching(WatchOp.Builder op, int seen) {
+    private Line watching(WatchOp.Builder op, long seen) {
         watch = null;
         return new Line.Watching(op.build(), changes, (seen & ALL.bit("version")) != 0, atMs);
     }
@@ -237,6 +241,7 @@ public final class Lines {
             case "ttlSeconds" -> write.setDouble(Write.TTL_SECONDS_FIELD_NUMBER, in.number());
             case "fixTime" -> write.setWhole(Write.FIX_TIME_FIELD_NUMBER, (long) Math.floor(in.number()));
             case "tags" -> write.readTags(in, Limits.TAGS);
+            case "fields" -> write.readFields(in);
             case "add" -> write.mark().addAllAdd(in.texts(Limits.TAGS));
             case "drop" -> write.mark().addAllDrop(in.texts(Limits.TAGS));
             case "if" -> write.mark().setCondition(QueryReader.filter(in));
@@ -252,10 +257,12 @@ public final class Lines {
         }
     }
 
-    private static void refuseNulls(int fields) {
+    private static void refuseNulls(long fields) {
         if (fields != 0) {
-            String name = ALL.describe(Integer.lowestOneBit(fields));
-            throw BadInput.of("%s must be %s, but is null", name, name.equals("id") ? "a string" : "a number");
+            String name = ALL.describe(Long.lowestOneBit(fields));
+            throw BadInput.of(
+                    "%s must be %s, but is null",
+                    name, name.equals("id") ? "a string" : name.equals("fields") ? "an object" : "a number");
         }
     }
 

@@ -17,6 +17,10 @@ final class MemberFields {
     long reported;
     int speedClass;
     boolean marked;
+
+    /** It has values that its query includes. */
+    boolean including;
+
     private int labelsStart;
     private int labelsEnd;
 
@@ -31,6 +35,7 @@ final class MemberFields {
         reported = 0;
         speedClass = 0;
         marked = false;
+        including = false;
         labelsStart = to;
         labelsEnd = to;
         for (field.open(bytes, from, to); field.next(); ) {
@@ -46,8 +51,13 @@ final class MemberFields {
                 case Member.METERS_FIELD_NUMBER -> meters = field.doubleValue();
                 case Member.REPORTED_FIELD_NUMBER -> reported = field.value();
                 case Member.SPEED_CLASS_FIELD_NUMBER -> speedClass = (int) field.value();
-                case Member.TAGS_FIELD_NUMBER, Member.MARKS_FIELD_NUMBER -> {
+                case Member.TAGS_FIELD_NUMBER,
+                        Member.MARKS_FIELD_NUMBER,
+                        Member.FIELDS_FIELD_NUMBER,
+                        Member.SPEED_FIELD_NUMBER,
+                        Member.HEADING_FIELD_NUMBER -> {
                     marked |= field.number() == Member.MARKS_FIELD_NUMBER;
+                    including |= field.number() >= Member.FIELDS_FIELD_NUMBER;
                     labelsStart = Math.min(labelsStart, field.fieldStart());
                     labelsEnd = field.end();
                 }
@@ -72,8 +82,10 @@ final class MemberFields {
             labelsStart = member.labelsAt();
             labelsEnd = member.stateAt + member.stateBytes;
             marked = false;
+            including = false;
             for (field.open(member.bytes(), labelsStart, labelsEnd); field.next(); ) {
                 marked |= field.number() == Member.MARKS_FIELD_NUMBER;
+                including |= field.number() >= Member.FIELDS_FIELD_NUMBER;
             }
         }
     }
@@ -83,7 +95,7 @@ final class MemberFields {
         return field.bytes();
     }
 
-    /** A run of fields that holds all the tags and marks. */
+    /** A run of fields that holds all the tags, the marks and the included values. */
     Fields labels() {
         return field.open(bytes(), labelsStart, labelsEnd);
     }

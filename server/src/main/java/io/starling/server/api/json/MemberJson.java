@@ -15,6 +15,9 @@ final class MemberJson {
     private static final byte[] METERS = ascii(",\"meters\":");
     private static final byte[] TAGS = ascii(",\"tags\":[");
     private static final byte[] MARKS = ascii(",\"marks\":[");
+    private static final byte[] FIELDS = ascii(",\"fields\":{");
+    private static final byte[] SPEED = ascii(",\"speed\":");
+    private static final byte[] HEADING = ascii(",\"heading\":");
     private static final byte[] SPEED_CLASS = ascii(",\"speedClass\":");
     private static final byte[] AGE = ascii(",\"ageMs\":");
 
@@ -43,10 +46,19 @@ final class MemberJson {
         }
     }
 
+    /** With them go the values that the query includes, since a change of either is a move. */
     static void labels(MemberFields member, ByteBuilder out) {
         labels(member, Member.TAGS_FIELD_NUMBER, out.add(TAGS));
         if (member.marked) {
             labels(member, Member.MARKS_FIELD_NUMBER, out.add(MARKS));
+        }
+        for (Fields field = member.labels(); member.including && field.next(); ) {
+            switch (field.number()) {
+                case Member.FIELDS_FIELD_NUMBER -> fields(field.inside(), out.add(FIELDS));
+                case Member.SPEED_FIELD_NUMBER -> out.add(SPEED).number(field.doubleValue());
+                case Member.HEADING_FIELD_NUMBER -> out.add(HEADING).number(field.doubleValue());
+                default -> {}
+            }
         }
     }
 
@@ -73,5 +85,21 @@ final class MemberJson {
             }
         }
         out.add(']');
+    }
+
+    /** Each entry has a name and then a value. */
+    private static void fields(Fields entries, ByteBuilder out) {
+        int first = out.size();
+        while (entries.next()) {
+            if (out.size() > first) {
+                out.add(',');
+            }
+            Fields entry = entries.inside();
+            entry.next();
+            out.quoted(entry.bytes(), entry.start(), entry.end()).add(':');
+            entry.next();
+            out.number(entry.doubleValue());
+        }
+        out.add('}');
     }
 }

@@ -6,22 +6,24 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.IdList;
 import io.starling.api.v1.Nearest;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Range;
 import io.starling.model.BadInput;
+import io.starling.model.Includes;
 import io.starling.model.Limits;
 import io.starling.model.QueryRules;
 import java.io.IOException;
-import java.util.List;
 
 /** Reads the JSON form of a query. */
 public final class QueryReader {
     static final String[] NAMES = {
-        "nearest", "circle", "within", "ids", "count", "filter", "exclude", "aheadSeconds", "sampleOneIn"
+        "nearest", "circle", "within", "ids", "count", "filter", "exclude", "aheadSeconds", "sampleOneIn", "include"
     };
 
     private static final FieldNames QUERY = new FieldNames(NAMES);
     private static final FieldNames NEAREST = new FieldNames("lon", "lat", "k", "maxMeters");
     private static final FieldNames CIRCLE = new FieldNames("lon", "lat", "meters");
-    private static final FieldNames FILTER = new FieldNames("all", "any", "none");
+    private static final FieldNames FILTER = new FieldNames("all", "any", "none", "where");
+    private static final FieldNames RANGE = new FieldNames("min", "max");
 
     private QueryReader() {}
 
@@ -44,6 +46,11 @@ public final class QueryReader {
         switch (name) {
             case "filter" -> query.setFilter(filter(in));
             case "exclude" -> query.addAllExclude(in.texts(Limits.EXCLUDES));
+            case "include" -> {
+                while (in.nextText(query.getIncludeCount(), Limits.FIELDS)) {
+                    query.addInclude(Includes.named(in.text()));
+                }
+            }
             case "count" -> query.setCount(in.flag());
             case "aheadSeconds" -> query.setAheadSeconds(in.number());
             case "sampleOneIn" -> query.setSampleOneIn((int) in.whole(1, Integer.MAX_VALUE));
@@ -54,14 +61,25 @@ public final class QueryReader {
     static Filter filter(JsonInput in) throws IOException {
         Filter.Builder filter = Filter.newBuilder();
         in.object(FILTER, name -> {
-            List<String> tags = in.texts(Limits.FILTER_TAGS);
             switch (name) {
-                case "all" -> filter.addAllAll(tags);
-                case "any" -> filter.addAllAny(tags);
-                default -> filter.addAllNone(tags);
+                case "all" -> filter.addAllAll(in.texts(Limits.FILTER_TAGS));
+                case "any" -> filter.addAllAny(in.texts(Limits.FILTER_TAGS));
+                case "none" -> filter.addAllNone(in.texts(Limits.FILTER_TAGS));
+                default -> in.map(Limits.RANGES, field -> filter.addWhere(range(in, field)));
             }
         });
         return filter.build();
+    }
+
+    private static Range range(JsonInput in, String field) throws IOException {
+        Range.Builder range = Range.newBuilder().setField(field);
+        in.object(RANGE, name -> {
+            switch (name) {
+                case "min" -> range.setMin(in.number());
+                default -> range.setMax(in.number());
+            }
+        });
+        return range.build();
     }
 
     private static void shape(JsonInput in, String name, Query.Builder query) throws IOException {
@@ -78,7 +96,7 @@ public final class QueryReader {
 
     private static Nearest nearest(JsonInput in) throws IOException {
         Nearest.Builder nearest = Nearest.newBuilder();
-        int seen = in.object(NEAREST, name -> {
+        long seen = in.object(NEAREST, name -> {
             switch (name) {
                 case "lon" -> nearest.setLon(in.number());
                 case "lat" -> nearest.setLat(in.number());

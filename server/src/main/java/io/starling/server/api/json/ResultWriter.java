@@ -9,6 +9,7 @@ import io.starling.api.Bytes;
 import io.starling.api.Fields;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.MarkField;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.StoredObject;
@@ -17,9 +18,11 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the public messages as JSON Lines. Numbers are plain decimals, never with an exponent. */
+/** Writes the public messages as JSON Lines. Numbers are plain decimals. Only a field's value may have an exponent. */
 public final class ResultWriter {
     private static final long E7 = 10_000_000;
     private static final int PIECE_BYTES = 16 << 10;
@@ -175,6 +178,7 @@ public final class ResultWriter {
         }
         texts("tags", object.getTagsList());
         texts("marks", object.getMarksList());
+        fields(object);
         if (object.getMarkExpiresCount() > 0) {
             json.writeObjectFieldStart("markExpires");
             for (var mark : object.getMarkExpiresMap().entrySet()) {
@@ -196,6 +200,26 @@ public final class ResultWriter {
         }
         json.writeNumberField("snapshot", reply.getSnapshot());
         endLine();
+    }
+
+    /** All that filters see, and the names of those among them that marks have set. */
+    private void fields(StoredObject object) throws IOException {
+        Map<String, Double> values = new TreeMap<>(object.getFields().getValuesMap());
+        object.getMarkFieldsList().forEach(field -> values.put(field.getName(), field.getValue()));
+        if (!values.isEmpty()) {
+            json.writeObjectFieldStart("fields");
+            for (var field : values.entrySet()) {
+                json.writeFieldName(field.getKey());
+                json.writeRawValue(
+                        new String(new ByteBuilder().number(field.getValue()).toArray(), StandardCharsets.US_ASCII));
+            }
+            json.writeEndObject();
+        }
+        if (object.getMarkFieldsCount() > 0) {
+            texts(
+                    "markFields",
+                    object.getMarkFieldsList().stream().map(MarkField::getName).toList());
+        }
     }
 
     /** The reply to a post for a stream. */

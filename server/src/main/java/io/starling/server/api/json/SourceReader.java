@@ -23,7 +23,7 @@ public final class SourceReader {
     private static Watermark parse(byte[] json, FieldNames fields) {
         return JsonInput.parse(json, 0, json.length, in -> {
             Watermark.Builder watermark = Watermark.newBuilder();
-            int seen = in.object(fields, name -> {
+            long seen = in.object(fields, name -> {
                 switch (name) {
                     case "source" -> watermark.setSource(in.text());
                     case "snapshot" -> watermark.setSnapshot(in.whole(0, Long.MAX_VALUE));

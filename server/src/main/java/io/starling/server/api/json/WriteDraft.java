@@ -1,23 +1,39 @@
 package io.starling.server.api.json;
 
+import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Bytes;
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Encodings;
+import io.starling.model.BadInput;
+import io.starling.model.Limits;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Write} that one line after another is read into. It makes no object for an update. */
+/** The {@link Write} that one line after another is read into. It makes no object for an update without fields. */
 public final class WriteDraft {
     private static final int KEPT_BYTES = 16 << 10;
+
+    // The fields of an entry in a protobuf map.
+    private static final int ENTRY_KEY = 1;
+    private static final int ENTRY_VALUE = 2;
 
     private final ByteBuilder id = new ByteBuilder();
     private final ByteBuilder tag = new ByteBuilder();
     private final ByteBuilder tags = new ByteBuilder();
     private final ByteBuilder encoded = new ByteBuilder();
+
+    // The line's fields, whose meaning depends on an op that may come after them. NaN stands for null.
+    private final List<String> fieldNames = new ArrayList<>();
+    private final double[] fieldValues = new double[Limits.FIELDS];
+    private final ByteBuilder fields = new ByteBuilder();
 
     /** By field number, which also gives each its bit in the two sets. */
     private final long[] numbers = new long[Integer.SIZE];
@@ -31,6 +47,7 @@ public final class WriteDraft {
         tag.clear(KEPT_BYTES);
         tags.clear(KEPT_BYTES);
         encoded.clear(KEPT_BYTES);
+        fieldNames.clear();
         present = 0;
         mark = null;
     }
@@ -56,6 +73,36 @@ public final class WriteDraft {
             delimited(Tags.VALUES_FIELD_NUMBER, tag.array(), tag.size(), tags);
         }
         present |= 1 << Write.TAGS_FIELD_NUMBER;
+    }
+
+    void readFields(JsonInput in) throws IOException {
+        in.map(Limits.FIELDS, name -> {
+            fieldValues[fieldNames.size()] = in.token() == JsonToken.VALUE_NULL ? Double.NaN : in.number();
+            fieldNames.add(name);
+        });
+        present |= 1 << Write.FIELDS_FIELD_NUMBER;
+    }
+
+    /** Comes once the op is known, if the line has fields. */
+    void placeFields(boolean ofMark) {
+        present &= ofMark ? ~(1 << Write.FIELDS_FIELD_NUMBER) : -1;
+        fields.clear();
+        for (int index = 0; index < fieldNames.size(); index++) {
+            String name = fieldNames.get(index);
+            double value = fieldValues[index];
+            if (ofMark && Double.isNaN(value)) {
+                mark().addDropFields(name);
+            } else if (ofMark) {
+                mark().putSetFields(name, value);
+            } else if (Double.isNaN(value)) {
+                throw BadInput.of("fields.%s must be a number, but is null; leave it out to drop it", name);
+            } else {
+                byte[] utf8 = name.getBytes(StandardCharsets.UTF_8);
+                delimited(ENTRY_KEY, utf8, utf8.length, tag.clear());
+                tag.add(ENTRY_VALUE << 3 | WireFormat.WIRETYPE_FIXED64).fixed64(Double.doubleToRawLongBits(value));
+                delimited(FieldValues.VALUES_FIELD_NUMBER, tag.array(), tag.size(), fields);
+            }
+        }
     }
 
     Mark.Builder mark() {
@@ -92,6 +139,8 @@ public final class WriteDraft {
                 delimited(field, id.array(), id.size(), encoded);
             } else if (field == Write.TAGS_FIELD_NUMBER) {
                 delimited(field, tags.array(), tags.size(), encoded);
+            } else if (field == Write.FIELDS_FIELD_NUMBER) {
+                delimited(field, fields.array(), fields.size(), encoded);
             } else if (field == Write.MARK_FIELD_NUMBER) {
                 byte[] message = mark().build().toByteArray();
                 delimited(field, message, message.length, encoded);

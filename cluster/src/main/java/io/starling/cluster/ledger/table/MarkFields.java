@@ -1,0 +1,97 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.rows.FieldSet;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.MarkField;
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.model.Limits;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The fields that marks have given one object, taken apart to be read or changed. Like a mark, each has the version of the
+ * report that was stored when it was set, by which a late removal knows whether to end it.
+ */
+final class MarkFields {
+    /** What a {@link FieldStore} keeps beside each value: the epoch and the seq. */
+    static final int NOTES = 2;
+
+    private record Entry(double value, Version version) {}
+
+    private final Map<String, Entry> entries = new TreeMap<>();
+
+    MarkFields(FieldStore.View store, int found) {
+        var fields = new FieldSet();
+        if (store.read(found, fields)) {
+            fields.toMessage().getValuesMap().forEach((name, value) -> {
+                int field = entries.size();
+                entries.put(
+                        name, new Entry(value, new Version(store.note(found, field, 0), store.note(found, field, 1))));
+            });
+        }
+    }
+
+    int count() {
+        return entries.size();
+    }
+
+    void apply(Mark mark, Version ofReport) {
+        mark.getDropFieldsList().forEach(entries::remove);
+        mark.getSetFieldsMap().forEach((name, value) -> entries.put(name, new Entry(value, ofReport)));
+    }
+
+    /** Takes out those that are older than a removal, and says whether there were any. */
+    boolean eraseBefore(Version removal) {
+        return entries.values().removeIf(entry -> removal.isAfter(entry.version));
+    }
+
+    /** Adds a backup's, but for those that have been set, dropped or removed. Returns false, and adds none, if it cannot. */
+    boolean addThoseOf(StoredObject stored, Version removal, LabelDraft labels, boolean dropsForgotten) {
+        List<MarkField> missing = stored.getMarkFieldsList().stream()
+                .filter(field -> !entries.containsKey(field.getName())
+                        && !labels.hasDroppedField(field.getName())
+                        && !removal.isAfter(Version.of(field.getVersion())))
+                .toList();
+        if (!missing.isEmpty() && (labels.doubts(stored, dropsForgotten) || count() + missing.size() > Limits.FIELDS)) {
+            return false;
+        }
+        addAll(missing);
+        labels.noteRestoredFields(stored);
+        return true;
+    }
+
+    void addAll(List<MarkField> fields) {
+        fields.forEach(
+                field -> entries.put(field.getName(), new Entry(field.getValue(), Version.of(field.getVersion()))));
+    }
+
+    FieldSet values() {
+        var fields = new FieldSet();
+        entries.forEach(
+                (name, entry) -> Malformed.unless(fields.put(name, entry.value), "a mark's fields are out of range"));
+        return fields;
+    }
+
+    /** Returns whether that has changed a name or a value. */
+    boolean saveTo(FieldStore store, int slot) {
+        FieldSet fields = values();
+        boolean changes = !store.hasJust(slot, fields);
+        store.set(slot, fields);
+        entries.forEach((name, entry) -> {
+            int field = fields.indexOf(name.getBytes(StandardCharsets.UTF_8));
+            store.setNote(slot, field, 0, entry.version.epoch());
+            store.setNote(slot, field, 1, entry.version.seq());
+        });
+        return changes;
+    }
+
+    void addTo(StoredObject.Builder stored) {
+        entries.forEach((name, entry) -> stored.addMarkFieldsBuilder()
+                .setName(name)
+                .setValue(entry.value)
+                .setVersion(entry.version.stored()));
+    }
+}

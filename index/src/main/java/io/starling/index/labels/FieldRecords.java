@@ -1,0 +1,139 @@
+package io.starling.index.labels;
+
+import io.starling.index.store.Packed;
+import io.starling.index.store.Prefetch;
+import io.starling.model.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The labels of the objects that have fields. Each has a record of its own, with its set of tags and marks, its list of names and
+ * their values. A record never changes: a new value makes a new one. So all that tells old labels from new ones by their
+ * numbers does the same for fields.
+ */
+public final class FieldRecords {
+    /** A record's number is this plus where it starts. Those of sets are lower. */
+    private static final int FIRST = 1 << 30;
+
+    private static final int PAGE_BITS = 10;
+    private static final int PAGE_WORDS = 1 << PAGE_BITS;
+
+    // By page. All its records have the same count of values, so one is freed without being read.
+    private long[][] pages = {};
+    private byte[] counts = {};
+    private int pageCount;
+
+    /** By count of values. */
+    private final List<IntArrayList> free = new ArrayList<>(0);
+
+    private int size;
+    private long words;
+
+    /** Whether an object's labels are a record, and not just a set. */
+    public static boolean isRecord(int labels) {
+        return labels >= FIRST;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Copies so many cells. It is no user of the set or the names. */
+    public int add(int set, int names, long[] cells, int from, int count) {
+        if (count >= free.size() || free.get(count).isEmpty()) {
+            addPage(count);
+        }
+        int record = free.get(count).popInt();
+        long[] page = page(record);
+        page[at(record)] = Packed.of(set, names);
+        for (int index = 0; index != count; index++) {
+            page[at(record) + 1 + index] = cells[from + index];
+        }
+        size++;
+        words += 1 + count;
+        return record;
+    }
+
+    /** Whether {@link #add} would make an equal one. */
+    public boolean has(int record, int set, int names, long[] cells, int from, int count) {
+        long[] page = page(record);
+        if (page[at(record)] != Packed.of(set, names)) {
+            return false;
+        }
+        long difference = 0;
+        for (int index = 0; index != count; index++) {
+            difference |= page[at(record) + 1 + index] ^ cells[from + index];
+        }
+        return difference == 0;
+    }
+
+    public void free(int record) {
+        free.get(count(record)).add(record);
+        size--;
+        words -= 1 + count(record);
+    }
+
+    /** Brings those of some labels that are records into the cache, and the ones that will take their places. */
+    public void fetch(int[] labels, int count) {
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            if (isRecord(labels[i])) {
+                IntArrayList next = free.get(count(labels[i]));
+                sum += touch(labels[i]) + (i < next.size() ? touch(next.getInt(next.size() - 1 - i)) : 0);
+            }
+        }
+        Prefetch.keep(sum);
+    }
+
+    int set(int record) {
+        return Packed.high(page(record)[at(record)]);
+    }
+
+    int names(int record) {
+        return Packed.low(page(record)[at(record)]);
+    }
+
+    int count(int record) {
+        return counts[(record - FIRST) >>> PAGE_BITS];
+    }
+
+    long cell(int record, int index) {
+        return page(record)[at(record) + 1 + index];
+    }
+
+    long bytes() {
+        return Long.BYTES * (words + size);
+    }
+
+    private long touch(int record) {
+        return page(record)[at(record)] + page(record)[at(record) + count(record)];
+    }
+
+    private void addPage(int count) {
+        Invariant.check(
+                pageCount < FIRST / PAGE_WORDS, "A region holds as many values of fields as it can. Add nodes.");
+        while (free.size() <= count) {
+            free.add(new IntArrayList(0));
+        }
+        if (pageCount == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * pageCount + 1);
+            counts = Arrays.copyOf(counts, pages.length);
+        }
+        pages[pageCount] = new long[PAGE_WORDS];
+        counts[pageCount] = (byte) count;
+        for (int index = PAGE_WORDS / (1 + count) - 1; index >= 0; index--) {
+            free.get(count).add(FIRST + pageCount * PAGE_WORDS + index * (1 + count));
+        }
+        pageCount++;
+    }
+
+    private long[] page(int record) {
+        return pages[(record - FIRST) >>> PAGE_BITS];
+    }
+
+    private static int at(int record) {
+        return record & (PAGE_WORDS - 1);
+    }
+}
