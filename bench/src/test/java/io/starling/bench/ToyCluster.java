@@ -2,14 +2,17 @@ package io.starling.bench;
 
 import io.starling.api.Members;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.Range;
 import io.starling.api.v1.Ring;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
+import io.starling.bench.city.Gauges;
 import io.starling.bench.city.Timetable;
 import io.starling.bench.oracle.Evidence;
 import io.starling.bench.oracle.Fates;
@@ -141,6 +144,7 @@ public final class ToyCluster {
                     .setMeters(meters)
                     .setReported(applied.get(round)[object])
                     .addAllTags(fleet.labels().tagsOf(fix))
+                    .setFields(FieldValues.newBuilder().putAllValues(Gauges.of(fix)))
                     .addAllMarks(mark != null && mark.getValue() ? List.of(Traits.CLAIMED) : List.of())
                     .build();
             if (passes(member, query.getFilter()) && !query.getExcludeList().contains(member.getId())) {
@@ -191,6 +195,8 @@ public final class ToyCluster {
         List<String> labels = new ArrayList<>(member.getTagsList());
         labels.addAll(member.getMarksList());
         return labels.containsAll(filter.getAllList())
+                && filter.getWhereList().stream()
+                        .allMatch(range -> holds(range, member.getFields().getValuesOrThrow(range.getField())))
                 && (filter.getAnyCount() == 0 || !Collections.disjoint(labels, filter.getAnyList()))
                 && Collections.disjoint(labels, filter.getNoneList());
     }
@@ -218,5 +224,9 @@ public final class ToyCluster {
         return 2
                 * RADIUS_METERS
                 * Math.asin(Math.sqrt(north * north + Math.cos(lat) * Math.cos(centerLat) * east * east));
+    }
+
+    private static boolean holds(Range range, double value) {
+        return (!range.hasMin() || value >= range.getMin()) && (!range.hasMax() || value <= range.getMax());
     }
 }

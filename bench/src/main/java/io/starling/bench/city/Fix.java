@@ -23,6 +23,9 @@ public final class Fix extends Position {
     /** The number of its fleet, or -1. */
     public int fleet;
 
+    /** Those of the {@link Gauges#NAMES}, or none. */
+    public double[] values = {};
+
     /** It is no report but a removal. */
     public boolean removed;
 

@@ -24,6 +24,7 @@ public final class Fleet {
     private final Traffic traffic;
     private final Stadium stadium;
     private final double removedShare;
+    private final boolean hasFields;
     private final int visitors;
     private final int size;
     private final Timetable timetable;
@@ -37,6 +38,7 @@ public final class Fleet {
         projections =
                 atlas.towns().stream().map(town -> town.roads().projection).toArray(Projection[]::new);
         removedShare = traits.removedShare;
+        hasFields = traits.fields;
         visitors = traits.crowd.objects();
         size = traits.vehicles.stream().mapToInt(Traits.Vehicles::count).sum() + visitors;
         timetable = new Timetable(plan, traits, seed, size);
@@ -55,6 +57,10 @@ public final class Fleet {
 
     public Ids ids() {
         return ids;
+    }
+
+    public boolean hasFields() {
+        return hasFields;
     }
 
     public Labels labels() {
@@ -125,6 +131,9 @@ public final class Fleet {
         long character = Dice.roll(seed, object);
         fix.object = object;
         labels.fillIn(character, travellerOf(object), time, fix);
+        if (hasFields) {
+            Gauges.fillIn(character, time, fix);
+        }
         if (!fix.exact) {
             blur(Dice.roll(character, Double.doubleToLongBits(time)), fix);
         }

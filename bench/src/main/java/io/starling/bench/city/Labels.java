@@ -85,7 +85,11 @@ public final class Labels {
     }
 
     public Sieve sieve(Filter filter) {
-        return new Sieve(group(filter.getAllList()), group(filter.getAnyList()), group(filter.getNoneList()));
+        return new Sieve(
+                group(filter.getAllList()),
+                group(filter.getAnyList()),
+                group(filter.getNoneList()),
+                filter.getWhereList());
     }
 
     /** Sets the tags of a fix that has its true place. */

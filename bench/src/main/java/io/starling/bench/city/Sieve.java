@@ -1,6 +1,8 @@
 package io.starling.bench.city;
 
+import io.starling.api.v1.Range;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.List;
 
 /** A filter in the terms of {@link Labels}, which is quick enough to be held against every report. */
 public final class Sieve {
@@ -38,7 +40,16 @@ public final class Sieve {
     private final Group any;
     private final Group none;
 
-    Sieve(Group all, Group any, Group none) {
+    private final List<Range> ranges;
+
+    /** For each range, the number of its field. */
+    private final int[] fields;
+
+    Sieve(Group all, Group any, Group none, List<Range> ranges) {
+        this.ranges = ranges;
+        fields = ranges.stream()
+                .mapToInt(range -> Gauges.NAMES.indexOf(range.getField()))
+                .toArray();
         this.all = all;
         this.any = any;
         this.none = none;
@@ -57,10 +68,22 @@ public final class Sieve {
         return (bits & all.bits) == all.bits
                 && all.badgesOf(fix) == all.badges.length
                 && (any.isEmpty() || any.overlaps(bits, fix))
-                && !none.overlaps(bits, fix);
+                && !none.overlaps(bits, fix)
+                && isInRanges(fix);
     }
 
-    /** Whether an object with these bits passes, given the right badges, and with or without its mark if it has one. */
+    private boolean isInRanges(Fix fix) {
+        for (int i = 0; i < fields.length; i++) {
+            Range range = ranges.get(i);
+            double value = fix.values[fields[i]];
+            if ((range.hasMin() && value < range.getMin()) || (range.hasMax() && value > range.getMax())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Whether an object with these bits passes, given the right badges and fields, and with or without its mark if it has one. */
     public boolean mayPass(int labelBits) {
         return (labelBits & all.bits) == all.bits
                 && (any.bits == 0 || any.badges.length > 0 || (labelBits & any.bits) != 0)

@@ -5,6 +5,7 @@ import io.starling.api.v1.Write;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
+import io.starling.bench.city.Gauges;
 import io.starling.bench.city.Ids;
 import io.starling.bench.city.Timetable;
 import io.starling.client.WriteBuffer;
@@ -88,6 +89,9 @@ final class SliceReports {
                 writes.speed(fix.speed).heading(fix.heading);
             }
             writes.ttlSeconds(ttlSeconds);
+            if (fix.values.length > 0) {
+                writes.fields(Gauges.NAMES, fix.values);
+            }
             if (tagged[i]) {
                 writes.tags(tags.get(i));
             }

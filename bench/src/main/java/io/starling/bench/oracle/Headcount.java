@@ -2,11 +2,13 @@ package io.starling.bench.oracle;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Include;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
+import io.starling.bench.city.Gauges;
 import io.starling.bench.geometry.Bounds;
 import io.starling.bench.geometry.Polygons;
 import io.starling.bench.plan.Traits;
@@ -49,7 +51,11 @@ public final class Headcount {
         }
         List<Query> tiles = new ArrayList<>();
         city.bounds().pieces().forEach(piece -> quarter(piece, sample, tiles));
-        return tiles;
+        return city.fleet().hasFields()
+                ? tiles.stream()
+                        .map(tile -> tile.toBuilder().addInclude(Include.FIELDS).build())
+                        .toList()
+                : tiles;
     }
 
     private static void quarter(Bounds all, List<Fix> sample, List<Query> tiles) {
@@ -102,6 +108,16 @@ public final class Headcount {
                                         member.getMarksList(),
                                         fix,
                                         tags));
+            }
+            if (fleet.hasFields() && !Gauges.of(fix).equals(member.getFields().getValuesMap())) {
+                evidence.found(
+                        Finding.Kind.WRONG_ANSWER,
+                        "The final count has %s seq %d with the fields %s, but it reported %s."
+                                .formatted(
+                                        member.getId(),
+                                        round,
+                                        member.getFields().getValuesMap(),
+                                        Gauges.of(fix)));
             }
             stamp(object, stampOf(round), claimed, answer.getSnapshot());
         }

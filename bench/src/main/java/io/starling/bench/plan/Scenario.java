@@ -22,6 +22,8 @@ public enum Scenario {
     PULSE,
     /** Piles that leave together, many areas, and a few that cover half the city. */
     DEPOTS,
+    /** Reports have four fields, of which one always changes, and half of the queries have ranges of their own. */
+    BATTERIES,
     /** The seed draws every trait, and one incident. */
     MIXED
 }

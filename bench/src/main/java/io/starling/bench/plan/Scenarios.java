@@ -9,6 +9,7 @@ import io.starling.bench.plan.Traits.Tag;
 import io.starling.bench.plan.Traits.Vehicles;
 import io.starling.bench.plan.Traits.Zone;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Sets the traits of each scenario, starting from those of the rush hour. */
 public final class Scenarios {
@@ -46,6 +47,7 @@ public final class Scenarios {
             case GATES -> setting.gates();
             case PULSE -> setting.pulse();
             case DEPOTS -> setting.depots();
+            case BATTERIES -> setting.batteries();
             case MIXED -> new Draw(plan, setting.traits).drawAll();
         }
         return setting.traits;
@@ -160,6 +162,20 @@ public final class Scenarios {
                 blocks.counting(depots / 3 + 1).at(Place.PILE).wishing(Wish.FREE),
                 halfTheCity,
                 halfTheCity.counting(2).wishing(Wish.FREE));
+    }
+
+    private void batteries() {
+        traits.fields = true;
+        ask(Stream.of(riders, blocks).flatMap(Scenarios::halfWithRanges).toArray(Askers[]::new));
+        traits.oneShots.clear();
+        traits.oneShots.addAll(halfWithRanges(oneShots).toList());
+    }
+
+    private static Stream<Askers> halfWithRanges(Askers kind) {
+        return Stream.of(
+                part(kind, 0.5),
+                part(kind, 0.45).wishing(kind.wish().and(Wish.Own.RANGES)),
+                part(kind, 0.05).wishing(kind.wish().and(Wish.Own.RARE_RANGE)));
     }
 
     /** Returns how many of a crowd of the full size take part. Only very small cities get fewer. */

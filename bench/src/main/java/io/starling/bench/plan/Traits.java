@@ -127,6 +127,9 @@ public final class Traits {
     /** Whether reports carry tags that have not changed. */
     public boolean tagsOnEveryReport;
 
+    /** Whether every report has fields. */
+    public boolean fields;
+
     public final List<Spell> spells = new ArrayList<>();
     public Gathering crowd = new Gathering(0, 0, 0, 1, List.of());
     public Piles piles = new Piles(0, 0, false);

@@ -15,7 +15,11 @@ public record Wish(List<String> all, List<String> any, List<String> none, Own ow
         /** To {@code any}, three fleets from anywhere on the map. */
         OTHER_FLEETS,
         /** To {@code all}, the tag of a single object, anywhere on the map. */
-        OBJECT
+        OBJECT,
+        /** One or two ranges that a good part of the fleet passes. */
+        RANGES,
+        /** One that 0.1 to 1% of the fleet pass. */
+        RARE_RANGE
     }
 
     static Wish having(String... labels) {

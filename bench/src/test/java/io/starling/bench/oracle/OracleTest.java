@@ -39,7 +39,7 @@ class OracleTest {
     private final ToyCluster cluster = new ToyCluster(CITY, oracle);
 
     @ParameterizedTest
-    @EnumSource(names = {"AWKWARD", "AHEAD", "STADIUM", "FLEETS", "DEPOTS"})
+    @EnumSource(names = {"AWKWARD", "AHEAD", "STADIUM", "FLEETS", "DEPOTS", "BATTERIES"})
     void acceptsTrueAnswersThroughUnknownWritesRefusalsAndExpiry(Scenario scenario) {
         City city = Plans.city(2, scenario, 0.0005);
         Oracle judge = new Oracle(city, complaints::add);

@@ -1,9 +1,11 @@
 package io.starling.benchmarks.index;
 
 import com.google.protobuf.ByteString;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Member;
 import io.starling.bench.city.Fix;
 import io.starling.bench.city.Fleet;
+import io.starling.bench.city.Gauges;
 import io.starling.bench.city.Timetable;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
@@ -83,6 +85,12 @@ final class Feed {
         row.seq = nextRounds[slice];
         row.reported = snapshot;
         row.expires = snapshot + 1_000_000L * timetable.ttlSeconds(slice);
+        if (row.fields.count() != fix.values.length) {
+            Gauges.NAMES.forEach(name -> row.fields.put(name, 0));
+        }
+        for (int field = 0; field < fix.values.length; field++) {
+            row.fields.setCell(field, FieldSet.cellOf(fix.values[field]));
+        }
         row.idLength = 0;
         if (!stays) {
             row.idBytes = fleet.ids().of(object).toByteArray();
