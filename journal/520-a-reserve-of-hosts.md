@@ -1,0 +1,40 @@
+# A reserve of hosts
+
+## The problem
+
+The map had a box for every host thread, whatever the fleet. 1,000 processes on one machine held 80,000 objects in 2,460 regions, and were 80% stale on 30 cores.
+`benchmarks/crowd` showed the same on ten cores: 300 nodes held 24,000 objects in 664 regions, of which 598 were new within 22 s, and 99% of the time was stale.
+A host pays about a millisecond for each round however few rows it gets ([260](260-the-floor-on-many-machines.md)), and each JVM must first compile the same code.
+
+## Options
+
+| Option | Why not, or what it gave |
+|---|---|
+| Longer rounds for small loads | Makes all wait, and still has 1,000 JVMs compile the index. |
+| Fewer boxes alone | Levelling then finds most hosts idle. It gives each copy a host of its own, shares every box's queries out, and adds copies for "crowds". |
+| A number of hosts that follows the load smoothly | While a fleet joins, hosts would be called up one by one, and each would cost moves. |
+| **Hosts in reserve, in steps of two or more** | All other rules see a smaller cluster, and need no change. Kept. |
+
+A thread is worth 6,000 objects, and a query weighs ten. That is the most at which the full load still reaches all of 1,000 nodes. Cores alone would call for
+far fewer hosts, but the user wants every node to carry its part. 32 threads always work, and a cluster with under twice the wanted number uses all. So nothing
+changes below 64 threads.
+
+## What went wrong on the way
+
+| Seen | Change |
+|---|---|
+| A fleet that came in two steps stopped at 133 of 200 hosts, and the last step was too small to prove itself quickly | A step that would leave less than half in reserve takes all |
+| Dear queries were weighed by the regions' time on the wall clock. Cold hosts that waited for a core looked busy, so 32 became 50, with 125 new regions in 16 s. | It goes by CPU time: 32 hosts, and no new region |
+| Without zones, the 32 hosts were spread over all 16 groups, each with a relay that every gateway and ledger node had to serve | Four groups fill first |
+| After a restart of all nodes no box has a known cost (found by reading) | The number of boxes says how many hosts to call up |
+
+## Three faults of the local crowd
+
+- `up` names each node as a machine of its own, so the rule for hosts that share cores counted 32,000 cores. It now also goes by the address.
+- Hosts ran at the lowest priority. With 80 nodes on ten cores they got 25 ms a second each, while the central nodes' compilers took 2.2 cores. Nothing was ever fresh.
+- Eight gateways each ran the optimizing compiler, for 2.1 cores in all central nodes. Without it those took 0.65.
+
+## The round
+
+It now follows from the replicated state alone. A new leader used to run rounds of 8 ms until it had heard every member, which is six times too many among
+1,000 nodes. A lost zone shortened them from 47 to 35 ms.
