@@ -14,7 +14,7 @@ public final class FullLinks {
     private static final double FULL_SHARE = 0.25;
 
     /** A few rounds, in which a link that is still late says so again. */
-    private static final long PRESSED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+    static final long PRESSED_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     private final Map<String, Peer> peers = new TreeMap<>();
     private final Map<String, Long> heardNanos = new ConcurrentHashMap<>();

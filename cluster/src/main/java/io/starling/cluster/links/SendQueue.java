@@ -24,11 +24,9 @@ public final class SendQueue<M> {
     private static final int RECEIPTS_PER_WINDOW = 4;
 
     /** Live messages may have so many more in flight while the link shows no queue. On a narrow one they would be a long queue. */
-    private static final int TRUSTED_BYTES = 56 << 10;
+    private static final int TRUSTED_BYTES = 24 << 10;
     /** Longer than a round's burst takes on a link that keeps up. */
     private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
-
-    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
     public interface Wire<M> {
         /** Carries some bytes of a message. With its last ones the message belongs to the wire. */
@@ -57,6 +55,7 @@ public final class SendQueue<M> {
     private final RoundTrip roundTrip = new RoundTrip();
     private final ArrayDeque<Ask> asks = new ArrayDeque<>(1);
     private int trustedBytes = TRUSTED_BYTES;
+    private long deliveredNanos;
     private int swampedSlots;
     private long heldBytes;
     private boolean full;
@@ -114,7 +113,7 @@ public final class SendQueue<M> {
             live.onDelivered(ask.liveBytes, nowNanos);
             repair.onDelivered(ask.repairBytes, nowNanos);
             boolean queued = roundTrip.queuedNanos() > LATE_NANOS;
-            trustedBytes = queued ? trustedBytes / 2 : (int) Math.min(TRUSTED_BYTES, trustedBytes + ask.liveBytes / 8);
+            trust(ask.liveBytes, queued, nowNanos);
             if (queued && ask.liveBytes > 0) {
                 late = true;
                 node.onLate(nowNanos);
@@ -126,11 +125,29 @@ public final class SendQueue<M> {
     }
 
     /**
+     * A narrow link delivers piece by piece. Bytes that arrive late but all at once have waited for a thread at either end, and
+     * a smaller window would only starve a node that is short of CPU.
+     */
+    private void trust(long deliveredBytes, boolean queued, long nowNanos) {
+        long next;
+        if (!queued) {
+            next = Math.max(
+                    trustedBytes - deliveredBytes / 8, Math.min(TRUSTED_BYTES, trustedBytes + deliveredBytes / 8));
+        } else if (nowNanos - deliveredNanos < LATE_NANOS / 12) {
+            next = trustedBytes + 2 * deliveredBytes;
+        } else {
+            next = trustedBytes / 2;
+        }
+        trustedBytes = (int) Math.min(Flows.MOST_MAIL_BYTES, next);
+        deliveredNanos = nowNanos;
+    }
+
+    /**
      * A network that is fair to each connection shows repair no queue while it crowds out the live messages of others. So
      * repair also rests for most of the time in which either node says that those are late.
      */
     private void rest(boolean needed, long nowNanos) {
-        restNanos = needed ? REST_NANOS : 0;
+        restNanos = needed ? FullLinks.PRESSED_NANOS : 0;
         restFromNanos = nowNanos;
         if (needed) {
             wire.wakeAfter(restNanos);
@@ -249,7 +266,7 @@ public final class SendQueue<M> {
                 return false;
             }
             long mostBytes = moreBytes + window.bytes(roundTripNanos, queuedNanos, nowNanos);
-            long leastAskBytes = (moreBytes + window.leastBytes) / 2;
+            long leastAskBytes = (Math.min(TRUSTED_BYTES, moreBytes) + window.leastBytes) / 2;
             for (int passedOver = 0; passedOver < turns.size() && flyingBytes < mostBytes; ) {
                 // A small first piece shows how long the link takes without this sender's own queue.
                 long askBytes = full && flyingBytes == 0

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Traffic;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** A link of any width, whose receiver gets to run only now and then. */
 class SendQueueTest implements SendQueue.Wire<String> {
@@ -14,9 +14,9 @@ class SendQueueTest implements SendQueue.Wire<String> {
 
     private int asks;
 
-    @ParameterizedTest(name = "every {0} ms")
-    @ValueSource(ints = {20, 50, 150})
-    void aPeerThatIsShortOfCpuStillGetsAllThatIsSent(int apartMillis) {
+    @CartesianTest(name = "every {0} ms, in one receipt: {1}")
+    void aPeerThatIsShortOfCpuStillGetsAllThatIsSent(
+            @Values(ints = {20, 50, 150}) int apartMillis, @Values(booleans = {true, false}) boolean together) {
         var queue = new SendQueue<>(this, new FullLinks(0), "b");
         Flow flow = new Flows(new Address("a", Address.LEDGER), task -> {}, () -> (from, message) -> {})
                 .to(new Address("b", Address.FIRST_HOST), Traffic.LIVE);
@@ -24,9 +24,13 @@ class SendQueueTest implements SendQueue.Wire<String> {
         for (int now = 1; now <= 3000; now++) {
             flow.onQueued(BYTES_PER_MILLI);
             queue.add(flow, "", BYTES_PER_MILLI, () -> false);
-            if (now % apartMillis == 0) {
-                queue.onReceipt(new Receipt(asks, 0, false), millis(now));
+            if (now < 100 || now % apartMillis == 0) {
+                int due = asks;
                 asks = 0;
+                for (int answered = 0; answered < due; answered += together ? due : 1) {
+                    queue.onReceipt(new Receipt(together ? due : 1, 0, false), millis(now));
+                    queue.pump(millis(now));
+                }
             }
             queue.pump(millis(now));
         }
