@@ -40,6 +40,10 @@ paths:
           in: header
           description: On the same clock, when the sender gives this attempt up. Later lines are refused. Needs Starling-Sent.
           schema: {type: integer, format: int64}
+        - name: Starling-Held
+          in: header
+          description: For how many milliseconds the sender has held these writes back for want of credit. That counts towards staleness.
+          schema: {type: integer, minimum: 0}
       requestBody:
         content:
           application/x-ndjson:
@@ -52,6 +56,9 @@ paths:
         "200":
           description: One line for each write, in order.
           headers:
+            Starling-Credit:
+              description: Keep no more writes unanswered than the node answers in so many milliseconds. More would only be refused.
+              schema: {type: integer}
             Starling-Time:
               description: The cluster's clock, in milliseconds from a start of its own. Every reply of a ready node has it.
               schema: {type: integer, format: int64}

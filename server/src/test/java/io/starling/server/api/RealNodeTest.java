@@ -108,6 +108,19 @@ class RealNodeTest {
     }
 
     @Test
+    void aReplyGrantsCreditAndARequestSaysHowLongItWaitedForThat() throws Exception {
+        String report = "{\"op\":\"update\",\"id\":\"held\",\"seq\":1,\"lon\":-120,\"lat\":-62}";
+        String path = "/v1/write?live=false";
+
+        var reply = served.post(path, report, "Starling-Held", "700");
+
+        assertThat(reply.body()).contains("\"applied\"");
+        assertThat(reply.headers().firstValueAsLong("Starling-Credit").orElse(0))
+                .isGreaterThanOrEqualTo(250);
+        assertThat(served.post(path, report, "Starling-Held", "-1").body()).contains("whole milliseconds");
+    }
+
+    @Test
     void aCountIsToldWhenItChangesAndAnIdIsFollowedAnywhere() throws Exception {
         String report = "{\"op\":\"update\",\"id\":\"followed\",\"seq\":%d,\"lon\":%s,\"lat\":-33}";
         String watch = "{\"op\":\"watch\",\"query\":\"q\",%s}";

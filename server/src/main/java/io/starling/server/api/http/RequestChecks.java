@@ -49,7 +49,9 @@ final class RequestChecks {
         HttpHeaders headers = exchange.response.headers();
         if (origin != null) {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
-                    .set(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, "starling-cluster, starling-time")
+                    .set(
+                            HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
+                            "starling-cluster, starling-time, starling-credit")
                     .set(HttpHeaderNames.VARY, "origin");
         }
         if (!exchange.request.method().equals(HttpMethod.OPTIONS)
@@ -60,7 +62,7 @@ final class RequestChecks {
         headers.set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
                         "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id,"
-                                + " starling-sent, starling-deadline")
+                                + " starling-sent, starling-deadline, starling-held")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;
     }

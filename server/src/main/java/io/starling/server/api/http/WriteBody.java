@@ -83,6 +83,7 @@ final class WriteBody implements Body, Lines.Taker {
     private final Budget disk;
     private final Copies copies;
     private final Stamp stamp;
+    private final long heldNanos;
 
     /** A body without a length or a stamp may never end, so it must go on after a failure. */
     private final boolean endless;
@@ -105,6 +106,7 @@ final class WriteBody implements Body, Lines.Taker {
     /** A proxy such as nginx has the whole body, gives its length, and sends no more once the reply has begun. */
     private boolean held;
 
+    private boolean granted;
     private boolean ended;
     private @Nullable String stopped;
 
@@ -113,6 +115,7 @@ final class WriteBody implements Body, Lines.Taker {
         this.writes = writes;
         this.disk = disk;
         stamp = StampHeaders.read(exchange.request.headers());
+        heldNanos = StampHeaders.heldNanos(exchange.request.headers());
         copies = exchange.copies();
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
@@ -227,6 +230,7 @@ final class WriteBody implements Body, Lines.Taker {
                 new Writes(request.array(), request.size())
                         .withCopies(copies)
                         .stamped(stamp)
+                        .heldFor(heldNanos)
                         .inTurn(takeTurn()),
                 batch.oldest,
                 encoded -> {
@@ -273,6 +277,10 @@ final class WriteBody implements Body, Lines.Taker {
         keptLines -= batch.lines.size();
         exchange.memory.give(batch.lines.heldBytes());
         WriteReply reply = Objects.requireNonNull(batch.reply);
+        if (!granted) {
+            granted = true;
+            StampHeaders.grant(exchange.response.headers(), reply.getCreditMs());
+        }
         while (batch.lines.hasNext()) {
             batch.lines.writeNext(reply, output.next());
         }
