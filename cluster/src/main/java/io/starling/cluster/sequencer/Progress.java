@@ -19,11 +19,18 @@ final class Progress {
     /** After all were late, they do not catch up at quite the same moment. */
     private static final long CATCH_UP_NANOS = MILLISECONDS.toNanos(50);
 
+    /** In a common shortage the gateways are late in turn. Its memory fades by a part in so many of the time that passes. */
+    private static final int FADING_PARTS = 8;
+
     private long snapshot;
     private long movedNanos;
     private long judgedSnapshot;
     private long lateNanos;
     private long likeOthersNanos;
+
+    /** How late the others have been of late, while this one kept moving. */
+    private long sharedNanos;
+
     private boolean late;
     private boolean trails;
     private boolean movedWhileTrailing;
@@ -45,6 +52,7 @@ final class Progress {
         int middle = (sorted.length - 2) / 2;
         for (Progress each : all) {
             boolean beforeMiddle = sorted.length > 1 && each.lateNanos <= sorted[middle];
+            each.sharedNanos -= MICROSECONDS.toNanos(snapshot - each.judgedSnapshot) / FADING_PARTS;
             each.judgedSnapshot = snapshot;
             each.judge(sorted[beforeMiddle ? middle + 1 : middle], roundNanos, nowNanos);
         }
@@ -83,7 +91,8 @@ final class Progress {
 
     private void judge(long usualNanos, long roundNanos, long nowNanos) {
         late = lateNanos > PATIENCE_NANOS + 2 * roundNanos;
-        if (lateNanos <= 3 * usualNanos) {
+        sharedNanos = Math.max(usualNanos, nowNanos - movedNanos < PATIENCE_NANOS ? sharedNanos : 0);
+        if (lateNanos <= 3 * sharedNanos) {
             excuse(nowNanos);
         }
         trails = lateNanos - usualNanos > PATIENCE_NANOS + 2 * roundNanos

@@ -37,6 +37,17 @@ class ProgressTest {
     }
 
     @Test
+    void norDoesOneThatLetsTheOthersOffForAMoment() {
+        run(1000, 300, 300, 300, 300, 300);
+        for (int part = 1; part <= 10; part++) {
+            int others = 300 - 20 * part;
+            assertThat(run(40, others, others, others, others, 300 + 30 * part)).isEmpty();
+        }
+
+        assertThat(run(1000, 10, 10, 10, 10, 600)).containsExactly(4);
+    }
+
+    @Test
     void oneThatMovesMayBeLaterThanOneThatStands() {
         run(1000, 10, 10, 10, 10, 280); // It stands still until it is that late.
         assertThat(run(1000, 10, 10, 10, 10, 280)).isEmpty();
