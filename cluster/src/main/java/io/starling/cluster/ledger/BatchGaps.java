@@ -65,7 +65,7 @@ final class BatchGaps {
 
     private long lastAsk;
 
-    private record Heard(long number, long nanos) {}
+    private record Heard(String gateway, long number, long nanos) {}
 
     /** @param shardsByPeer what those that have not answered yet were asked for */
     private record Ask(long number, long nanos, Map<String, Long> shardsByPeer) {}
@@ -95,7 +95,7 @@ final class BatchGaps {
         long now = env.nanos();
         if (from.slot() == Address.WRITES) {
             for (WriteBatch part : message.getBatchesList()) {
-                if (direct.put(part.getWriter(), new Heard(part.getNumber(), now)) == null) {
+                if (direct.put(part.getWriter(), new Heard(from.node(), part.getNumber(), now)) == null) {
                     direct.values().removeIf(heard -> now - heard.nanos > Hedges.SURE_NANOS);
                 }
             }
@@ -194,9 +194,12 @@ final class BatchGaps {
     /** A gateway that has sent nothing here for long is not waited for, or a broken link would delay every batch. */
     private boolean mayComeDirectly(BatchName name, long nowNanos) {
         Heard heard = direct.get(name.writer());
-        return heard != null
-                && heard.number < name.number()
-                && nowNanos - heard.nanos < hedges.patienceNanos(SILENCE_NANOS);
+        if (heard == null || heard.number >= name.number() || nowNanos - heard.nanos >= Hedges.SURE_NANOS) {
+            return false;
+        }
+        // On a full link one batch may take long, while its pieces keep coming.
+        return Math.min(nowNanos - heard.nanos, env.silenceOnFullLink(heard.gateway))
+                < hedges.patienceNanos(SILENCE_NANOS);
     }
 
     private boolean mayBeAnswered(Ask ask, long nowNanos) {
