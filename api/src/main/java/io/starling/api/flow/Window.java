@@ -25,8 +25,12 @@ public final class Window {
         return room() > 0;
     }
 
+    public long size() {
+        return least + earned;
+    }
+
     public long room() {
-        return least + earned - open;
+        return size() - open;
     }
 
     public Ticket take(long weight, long nowNanos) {

@@ -26,7 +26,6 @@ import java.util.function.IntSupplier;
  */
 public final class Audit {
     static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
-    private static final long GATHER_NANOS = MILLISECONDS.toNanos(4);
 
     /** A node sends again what is not taken. */
     private static final int MOST_OPEN = 16_384;
@@ -153,7 +152,7 @@ public final class Audit {
                 }
             }
         }
-        gathering.setBy(env.nanos() + GATHER_NANOS);
+        gathering.setBy(env.nanos()); // After the messages that have come with this one.
         keepGoing();
     }
 

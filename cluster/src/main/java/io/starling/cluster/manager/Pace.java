@@ -7,14 +7,17 @@ import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.placement.Lateness;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.HostLag;
 import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 
 /**
@@ -39,9 +42,11 @@ final class Pace {
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
+    private static final Comparator<HostLag> BY_LAG = Comparator.comparingLong(HostLag::getMicros);
+
     private long version = -1;
     private long roundMillis;
-    private long hostLagMicros;
+    private HostLag latest = HostLag.getDefaultInstance();
     private boolean mostAreLate;
 
     /**
@@ -87,13 +92,15 @@ final class Pace {
         return name.contains(":") ? name.substring(0, name.lastIndexOf(':')) : name;
     }
 
-    /** How far the latest box is behind at its quickest host, beyond what is usual. Writes are held back for that. */
-    long hostLagMicros() {
-        return hostLagMicros;
+    /** The report of the latest box's quickest host, by which writes are paced. */
+    HostLag latest() {
+        return latest;
     }
 
     Lateness lateness() {
-        return hostLagMicros == 0 ? Lateness.NONE : mostAreLate ? Lateness.MOST_HOSTS : Lateness.SOME_BOX;
+        return latest.getMicros() <= USUAL_LAG_MICROS
+                ? Lateness.NONE
+                : mostAreLate ? Lateness.MOST_HOSTS : Lateness.SOME_BOX;
     }
 
     static long lateMicros(Contact node, long timeOffsetMicros) {
@@ -101,26 +108,35 @@ final class Pace {
     }
 
     void review(Configuration configuration, Roll roll, long timeOffsetMicros) {
-        Map<Peer, Long> lagByHost = new HashMap<>();
+        Map<Peer, HostLag> lagByHost = new HashMap<>();
         for (NodeRecord member : configuration.members()) {
             Contact node = roll.of(member).orElse(null);
             if (node != null && member.getHealth() != NodeRecord.Health.SILENT) {
                 HostReport host = node.host();
                 if (host != null) {
                     // A host that its queries make late ends the dearest, and refusing writes would not help it.
-                    lagByHost.put(member.getPeer(), host.getMostlyQueries() ? 0 : lateMicros(node, timeOffsetMicros));
+                    lagByHost.put(
+                            member.getPeer(),
+                            host.getMostlyQueries()
+                                    ? HostLag.getDefaultInstance()
+                                    : HostLag.newBuilder()
+                                            .setSnapshot(host.getSnapshot())
+                                            .setMicros(node.lagMicros(timeOffsetMicros))
+                                            .build());
                 }
             }
         }
-        Map<String, Long> lagByBox = new HashMap<>();
+        Map<String, HostLag> lagByBox = new HashMap<>();
         for (RegionRecord record : configuration.regions()) {
-            Long lag = lagByHost.get(record.getRegion().getOwner());
+            HostLag lag = lagByHost.get(record.getRegion().getOwner());
             if (lag != null && record.getRegion().getPhase() == Region.Phase.SERVING) {
-                lagByBox.merge(record.getPath(), lag, Math::min);
+                lagByBox.merge(record.getPath(), lag, BinaryOperator.minBy(BY_LAG));
             }
         }
-        hostLagMicros = lagByBox.values().stream().reduce(0L, Math::max);
-        long late = lagByHost.values().stream().filter(lag -> lag > 0).count();
+        latest = lagByBox.values().stream().max(BY_LAG).orElse(HostLag.getDefaultInstance());
+        long late = lagByHost.values().stream()
+                .filter(lag -> lag.getMicros() > USUAL_LAG_MICROS)
+                .count();
         // The two hosts of one box are most of a cluster of three.
         mostAreLate = late == lagByHost.size() || (late > 2 && 2 * late > lagByHost.size());
     }

@@ -265,7 +265,7 @@ final class Term {
             pollsAll = true;
             env.execute(this::poll);
         }
-        advice.setHostLagMicros(planner.pace.hostLagMicros());
+        advice.setHostLag(planner.pace.latest());
         tell(advice);
         if (majorityNanos.isPresent() && news.hasTimeOffsetMicros() && !changing) {
             Reconfiguration change = planner.plan(news, advice, time.micros(now), now);

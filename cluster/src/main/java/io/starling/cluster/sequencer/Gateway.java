@@ -98,7 +98,7 @@ final class Gateway {
                 }
             }
         }
-        if (!waits && newest != null) {
+        if (newest != null && (!waits || newest.beat.getLarge())) {
             storing.reach(newest.beat.getHeard(), nowNanos);
             storing.excuse(nowNanos);
         }

@@ -51,6 +51,12 @@ final class CopyLinks {
         /** Answers to the probes up to this one do not know of what has been sent again. */
         long outdatedProbe = lastProbe;
 
+        /** The newest probe that has passed the queue, and when it left. How long the last one took. */
+        long urgentProbe;
+
+        long urgentNanos;
+        long distanceNanos;
+
         Link(String node) {
             to = new Address(node, Address.LEDGER);
         }
@@ -126,6 +132,16 @@ final class CopyLinks {
         }
     }
 
+    /** The round trip to most nodes, without this gateway's own queue, when commits last stood still. */
+    long distanceNanos() {
+        return links.values().stream()
+                .mapToLong(link -> link.distanceNanos)
+                .sorted()
+                .skip(links.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
+
     boolean areIdle() {
         return links.values().stream().allMatch(link -> link.waiting.isEmpty() && !link.closed);
     }
@@ -148,7 +164,16 @@ final class CopyLinks {
             probe.setWriter(batches.get(0).writer.getId()).setFirst(batches.get(0).number);
             probe.setCount(batches.size());
         }
+        long urgent = ++lastProbe;
         for (Link link : links.values()) {
+            if (!batches.isEmpty() && (link.urgentProbe == 0 || env.nanos() - link.urgentNanos > LONGEST_WAIT_NANOS)) {
+                link.urgentProbe = urgent;
+                link.urgentNanos = env.nanos();
+                link.send(
+                        LedgerMessage.newBuilder()
+                                .setProbe(BatchProbe.newBuilder().setNumber(urgent)),
+                        Traffic.URGENT);
+            }
             if ((link.closed || !batches.isEmpty()) && env.hasRoom(link.to, Traffic.LIVE)) {
                 var ofLink = probe.clone().setShards(link.shards);
                 batches.stream().filter(link.waiting::contains).forEach(unsent -> ofLink.addUnsent(unsent.number));
@@ -161,6 +186,10 @@ final class CopyLinks {
         Link link = links.get(node);
         if (link == null) {
             return;
+        }
+        if (link.urgentProbe != 0 && receipt.getProbe() == link.urgentProbe) {
+            link.urgentProbe = 0;
+            link.distanceNanos = env.nanos() - link.urgentNanos;
         }
         link.closed = receipt.getFull();
         List<OpenBatch> lost = new ArrayList<>(uncommitted);

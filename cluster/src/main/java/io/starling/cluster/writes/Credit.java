@@ -26,27 +26,52 @@ final class Credit {
     /** What that is while no node is short of anything. */
     private volatile long distanceNanos;
 
+    /** The ledger may be further away than the cutter. */
+    private volatile long ledgerNanos;
+
     private volatile long slowNanos;
     private volatile boolean wasSlow;
     private long measuredNanos;
+    private volatile long staleNanos;
 
     Credit(long nowNanos) {
         measuredNanos = nowNanos;
     }
 
-    void onRoundTrip(long nanos, long nowNanos) {
+    /**
+     * Writes give way to anything that queues, and results do not. So the longer results have lacked writes, the more credit
+     * those get.
+     */
+    void onRoundTrip(long nanos, boolean stale, long nowNanos) {
+        staleNanos = stale ? staleNanos + nowNanos - measuredNanos : 0;
+        long countedNanos = Math.max(nanos, staleNanos / (2 * RISE_PARTS));
         distanceNanos = Math.min(nanos, distanceNanos + (nowNanos - measuredNanos) / RISE_PARTS);
         measuredNanos = nowNanos;
         // On slow disks it grows with the credit, which must stop well before leases run out.
-        roundTripNanos = Math.max(distanceNanos, (roundTripNanos + Math.min(nanos, Lease.TERM_NANOS / 4)) / 2);
+        roundTripNanos = Math.max(distanceNanos, (roundTripNanos + Math.min(countedNanos, Lease.TERM_NANOS / 4)) / 2);
     }
 
+    void onLedgerDistance(long nanos) {
+        ledgerNanos = nanos;
+    }
+
+    /** No round trip to the ledger takes longer than a commit. */
+    void onCommitted(long tookNanos) {
+        onLedgerDistance(Math.min(ledgerNanos, tookNanos));
+    }
+
+    /** Slow rounds earn senders more only once results are stale anyway. */
     long ofSendersNanos() {
-        return SENDERS_NANOS + 2 * roundTripNanos;
+        return SENDERS_NANOS + 2 * (staleNanos > 0 ? Math.max(ledgerNanos, roundTripNanos) : distanceNanos);
     }
 
     long ofBatchesNanos(boolean live) {
-        return live ? LIVE_NANOS + 2 * roundTripNanos : LOAD_NANOS + 2 * distanceNanos;
+        return (live ? LIVE_NANOS : LOAD_NANOS) + 2 * Math.max(ledgerNanos, live ? roundTripNanos : distanceNanos);
+    }
+
+    /** How far the region hosts may be behind the cuts. */
+    long ofHostsNanos(boolean live) {
+        return LIVE_NANOS + ofBatchesNanos(live);
     }
 
     /** A live write has been at this gateway for so long. */

@@ -10,6 +10,7 @@ import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Beat;
+import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
 import java.util.ArrayDeque;
@@ -87,9 +88,9 @@ final class GatewayLog {
         (piece.request.isLive() ? live : loads).waiting.addLast(piece);
     }
 
-    /** The ledger and the region hosts have got to this snapshot. */
-    void onAbsorbed(long snapshot) {
-        lanes.forEach(lane -> lane.onAbsorbed(snapshot, env.nanos()));
+    /** Takes how far the ledger and the region hosts have got. */
+    void onNotice(CutNotice notice) {
+        lanes.forEach(lane -> lane.onNotice(notice, env.nanos()));
     }
 
     /** Takes the cutter's newest word on this gateway's log. */
@@ -111,7 +112,7 @@ final class GatewayLog {
         while (!uncommitted.isEmpty() && uncommitted.getFirst().number <= record.getLength()) {
             OpenBatch batch = uncommitted.removeFirst();
             batch.committed = true;
-            batch.lane.onCommitted(batch.ticket, times.newest());
+            batch.lane.onCommitted(batch.ticket, times.newest(), env.nanos());
             probedNanos = env.nanos();
             committedNanos = probedNanos;
         }
@@ -210,6 +211,7 @@ final class GatewayLog {
         beat.setWriter(log == null ? 0 : log.getId())
                 .setEnded(ended)
                 .setSent(sent)
+                .setLarge(!uncommitted.isEmpty() && uncommitted.getFirst().isOfLargeLiveRequest())
                 .setNotLive(live.waiting.isEmpty() ? sent - lastLive : 0)
                 .setPacked(times.madeBefore(packedNanos));
         forEachUnanswered(piece -> beat.setDoubtNanos(Math.max(beat.getDoubtNanos(), piece.request.heldNanos())));

@@ -1,9 +1,13 @@
 package io.starling.cluster.writes;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.api.flow.Overload;
+import io.starling.api.flow.Pacer;
 import io.starling.api.flow.Window;
+import io.starling.cluster.wire.CutNotice;
+import io.starling.cluster.wire.HostLag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +15,7 @@ import java.util.Optional;
 
 /**
  * A gateway's live writes, or its loads: those that wait for a batch, and the window of those that have gone. A batch keeps
- * its place in the window until the ledger and the region hosts have got past it, so one limit guards them all.
+ * its place in the window until the ledger has got past it. Late region hosts set the pace besides.
  */
 final class Lane {
     /** In the units of {@link Piece#weight}. */
@@ -19,6 +23,9 @@ final class Lane {
 
     /** A piece more may bring a batch to 256 KiB. */
     static final int ENOUGH_WEIGHT = (256 << 10) - Piece.BOUNDS.bytes();
+
+    /** All writes of a batch wait for its last byte, which on a narrow link takes long. */
+    private static final int BATCHES_PER_WINDOW = 8;
 
     private static final int ENOUGH_ROWS = 8192 - Piece.BOUNDS.rows();
 
@@ -33,8 +40,11 @@ final class Lane {
 
     private final Credit credit;
     private final Window window = new Window(LEAST_WINDOW);
+    private final Pacer hosts = new Pacer(LEAST_WINDOW);
     private final Overload overload;
     private final ArrayDeque<Committed> unabsorbed = new ArrayDeque<>();
+
+    private long snapshot;
 
     private record Committed(Window.Ticket ticket, long snapshot) {}
 
@@ -45,7 +55,7 @@ final class Lane {
     }
 
     boolean maySend() {
-        return !waiting.isEmpty() && window.hasRoom();
+        return !waiting.isEmpty() && window.hasRoom() && hosts.hasRoom(snapshot);
     }
 
     /**
@@ -66,10 +76,11 @@ final class Lane {
                 piece.refuse("The writes waited while this node was out of touch. Send them again.");
             } else {
                 pieces.add(piece);
+                piece.request.begun = true;
                 weight += piece.weight;
                 rows += piece.rows.count();
             }
-            if (weight >= window.room()) {
+            if (weight >= Math.min(window.room(), window.size() / BATCHES_PER_WINDOW)) {
                 break;
             }
         }
@@ -77,33 +88,43 @@ final class Lane {
     }
 
     Window.Ticket onSent(List<Piece> pieces, long nowNanos) {
-        return window.take(pieces.stream().mapToLong(piece -> piece.weight).sum(), nowNanos);
+        long weight = pieces.stream().mapToLong(piece -> piece.weight).sum();
+        hosts.onSent(weight, snapshot + 1);
+        return window.take(weight, nowNanos);
     }
 
     /** It applies at this snapshot or an earlier one. */
-    void onCommitted(Window.Ticket ticket, long snapshot) {
-        unabsorbed.addLast(new Committed(ticket, snapshot));
+    void onCommitted(Window.Ticket ticket, long by, long nowNanos) {
+        credit.onCommitted(nowNanos - ticket.nanos());
+        unabsorbed.addLast(new Committed(ticket, by));
     }
 
     void onVoid(Window.Ticket ticket, long nowNanos) {
         window.onFailed(ticket, credit.ofBatchesNanos(live), nowNanos);
     }
 
-    void onAbsorbed(long snapshot, long nowNanos) {
-        while (!unabsorbed.isEmpty() && unabsorbed.getFirst().snapshot <= snapshot) {
+    void onNotice(CutNotice notice, long nowNanos) {
+        snapshot = notice.getSnapshot();
+        HostLag lag = notice.getHostLag();
+        long reached = lag.getSnapshot() == 0 ? snapshot : lag.getSnapshot();
+        hosts.onReport(
+                reached,
+                Math.min(snapshot, reached + lag.getMicros()),
+                NANOSECONDS.toMicros(credit.ofHostsNanos(live)));
+        while (!unabsorbed.isEmpty() && unabsorbed.getFirst().snapshot <= notice.getAbsorbed()) {
             window.onAnswered(unabsorbed.removeFirst().ticket, credit.ofBatchesNanos(live), nowNanos);
         }
     }
 
     /** Whether only a further cut can let those go that wait. */
     boolean awaitsCut() {
-        return !waiting.isEmpty() && !window.hasRoom() && !unabsorbed.isEmpty();
+        return !waiting.isEmpty() && (!hosts.hasRoom(snapshot) || (!window.hasRoom() && !unabsorbed.isEmpty()));
     }
 
-    /** Refuses what has waited for too long. Call it several times a second. */
+    /** Refuses what has waited for too long, but not the rest of a request. Call it several times a second. */
     void shed(long nowNanos) {
         overload.onWait(waitNanos(nowNanos), nowNanos);
-        while (overload.givesUp(waitNanos(nowNanos), nowNanos)) {
+        while (overload.givesUp(waitNanos(nowNanos), nowNanos) && !waiting.getFirst().request.begun) {
             waiting.removeFirst().refuse(Entrance.OVERLOADED);
         }
     }

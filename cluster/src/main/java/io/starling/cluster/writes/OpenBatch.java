@@ -67,6 +67,12 @@ final class OpenBatch {
         return pieces.isEmpty() ? madeNanos() : pieces.get(0).request.admittedNanos;
     }
 
+    boolean isOfLargeLiveRequest() {
+        return lane.live
+                && !pieces.isEmpty()
+                && pieces.get(pieces.size() - 1).request.isLarge();
+    }
+
     /** What the node that keeps these shards gets. */
     WriteBatch part(long shards) {
         var part = WriteBatch.newBuilder()

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 
 /** An admitted request. It has one reply, once each of its {@linkplain Piece pieces} has its outcomes. */
 final class Request {
+    /** Two megabytes, which is more than any of the clients sends at once. */
+    private static final int MOST_USUAL_PIECES = 32;
+
     final Account account;
     final Arrival arrival;
     final Turn turn;
@@ -25,6 +28,11 @@ final class Request {
 
     private final Consumer<ByteString> reply;
     private int unanswered;
+    private boolean large;
+
+    /** Whether any of it has gone into a batch. */
+    boolean begun;
+
     private boolean failed;
 
     Request(
@@ -51,6 +59,10 @@ final class Request {
         return readyNanos == sentNanos ? 0 : admittedNanos - readyNanos;
     }
 
+    boolean isLarge() {
+        return large;
+    }
+
     boolean isLive() {
         return arrival.kind() == Arrival.Kind.LIVE;
     }
@@ -63,6 +75,7 @@ final class Request {
     /** Comes before any piece leaves the caller's thread. */
     void expect(int pieces) {
         unanswered = pieces;
+        large = pieces > MOST_USUAL_PIECES;
         replyIfAnswered();
     }
 

@@ -233,9 +233,9 @@ public final class WriteRouter implements Actor, WritePort {
         log.onLimit(notice.getGrowthLimit());
         log.onRecord(notice.getWriter());
         if (notice.hasAskedNanos()) {
-            credit.onRoundTrip(env.nanos() - notice.getAskedNanos(), env.nanos());
+            credit.onRoundTrip(env.nanos() - notice.getAskedNanos(), notice.getRefusing(), env.nanos());
         }
-        log.onAbsorbed(notice.getAbsorbed());
+        log.onNotice(notice);
         log.probeIfStuck();
         packers.onNotice(notice);
         entrance.onNotice(message.getCluster(), notice);
@@ -262,6 +262,7 @@ public final class WriteRouter implements Actor, WritePort {
             message.getOutcomes().getOutcomesList().forEach(log::onOutcome);
         } else if (message.hasReceipt()) {
             log.onReceipt(from.node(), message.getReceipt());
+            credit.onLedgerDistance(links.distanceNanos());
             sendHeld();
         } else if (message.hasSpaces()) {
             spaces.onMessage(from, message.getSpaces());

@@ -31,6 +31,6 @@ class LateHostsTest {
         });
         cluster.world.runFor(World.millis(3_000));
 
-        assertThat(notice.getSnapshot() - notice.getAbsorbed() > 500_000).isEqualTo(holdsUp);
+        assertThat(notice.getHostLag().getMicros() > 650_000).isEqualTo(holdsUp);
     }
 }

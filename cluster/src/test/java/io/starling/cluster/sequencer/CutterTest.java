@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.params.IntRangeSource;
@@ -170,8 +170,8 @@ class CutterTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"LIVE", "BULK"})
-    void aLargeRequestGetsTimeToReachTheLedgerAndOnlyALiveOneIsWaitedFor(Arrival.Kind kind) {
+    @CsvSource({"LIVE, true", "BULK, true", "LIVE, false", "BULK, false"})
+    void aLargeRequestGetsTimeToReachTheLedgerAndOnlyALiveOneIsWaitedFor(Arrival.Kind kind, boolean far) {
         found(1);
         keepWriting("h", Long.MAX_VALUE);
         world.runFor(millis(1000));
@@ -184,7 +184,11 @@ class CutterTest {
                     .setLat(52));
         }
         List<Outcome> outcomes = new ArrayList<>();
-        LEDGERS.forEach(ledger -> world.network().narrow("g", ledger, 4));
+        if (far) {
+            LEDGERS.forEach(ledger -> world.network().lengthen("g", ledger, millis(500)));
+        } else {
+            LEDGERS.forEach(ledger -> world.network().narrow("g", ledger, 4));
+        }
         longestUnprovedNanos = 0;
 
         var writes = nodes.get("g").ports().orElseThrow().writes();
