@@ -39,6 +39,27 @@ class PilesTest {
         assertThat(region.index.queryNanosPerSecond()).isZero();
     }
 
+    @Test
+    void aMemberThatMovesDeepIntoAPileLeavesTheResults() {
+        region.put(Report.still(9999, LON + 1000, LAT, ++seq), true);
+        for (int key = 1000; key < 1100; key++) {
+            region.put(Report.still(key, LON + 11_000, LAT, ++seq), true);
+        }
+        for (int i = 0; i < 50; i++) {
+            region.watch(nearest(3, 0, i).build(), Double.POSITIVE_INFINITY, false);
+        }
+        region.settle(0);
+        for (int key = 2000; key < 2100; key++) {
+            region.put(Report.still(key, LON + 10_000, LAT, ++seq), true);
+        }
+        region.settle(1);
+
+        region.put(Report.still(9999, LON + 10_000, LAT, ++seq), true);
+        region.settle(2);
+
+        assertThat(region.subscribers.get(0L).members.ranked()).noneMatch(member -> member.getKey() == 9999);
+    }
+
     /** The two piles are equally far from most queries. */
     @ParameterizedTest(name = "seed {0}")
     @ValueSource(longs = {1, 2, 3, 4})
