@@ -60,8 +60,8 @@ public final class Cells {
         allocate(NO_PARENT); // No link may be 0.
     }
 
-    public Grid addGrid(GridFrame frame, int speedClass, double seconds, int selection) {
-        Grid grid = new Grid(allocate(NO_PARENT), frame, speedClass, seconds, selection);
+    public Grid addGrid(GridFrame origin, GridFrame frame, int speedClass, double seconds, int selection) {
+        Grid grid = new Grid(allocate(NO_PARENT), origin, frame, speedClass, seconds, selection);
         grids[grid.root / 4] = grid;
         tiles[grid.root / 4] = Tiles.NONE;
         return grid;

@@ -46,7 +46,11 @@ public final class Grid {
     /** The snapshot at which it was last known to be of use. */
     public long wantedAt;
 
-    Grid(int root, GridFrame frame, int speedClass, double seconds, int selection) {
+    /** Where its objects have been reported. */
+    private final GridFrame origin;
+
+    Grid(int root, GridFrame origin, GridFrame frame, int speedClass, double seconds, int selection) {
+        this.origin = origin;
         this.root = root;
         this.frame = frame;
         this.speedClass = speedClass;
@@ -72,7 +76,14 @@ public final class Grid {
         return topSpeed * Math.abs(aheadSeconds - seconds) + strayMeters(centre, meters, seconds);
     }
 
-    /** The same beyond the rim of a cover, as its shape measures distances. */
+    /** Whether its class is too slow to come within a chord of the centre. Most are, for a query that is centred far away. */
+    boolean isTooSlowFor(Centre centre, double chord, double aheadSeconds) {
+        double reach = Centre.loosened(chord + topSpeed * aheadSeconds) + 1;
+        return looksAhead()
+                && centre.leastSquaredChord(origin.west(), origin.south(), origin.bits(), origin) > reach * reach;
+    }
+
+    /** The same as {@link #marginMeters} beyond the rim of a cover, as its shape measures distances. */
     double marginE7(long shape) {
         if (topSpeed == 0) {
             return 0;

@@ -64,6 +64,9 @@ public final class NearestLeaves {
         frame = grids[0].frame;
         for (int i = 0; i < grids.length; i++) {
             int root = grids[i].root;
+            if (grids[i].isTooSlowFor(centre, bound, aheadSeconds)) {
+                continue;
+            }
             if (cells.link(root) < 0) {
                 add(root, frame.west(), frame.south(), frame.bits(), i, 0);
             } else if (cells.link(root) > 0) {

@@ -74,6 +74,9 @@ public final class ZoneWalk {
 
     /** Adds the leaves of a grid for the zone as it is now. */
     public void walk(Grid grid) {
+        if (grid.isTooSlowFor(zone.centre, zone.meters, zone.aheadSeconds)) {
+            return;
+        }
         aim(grid);
         if (cells.link(grid.root) <= 0) {
             add(grid.root, zone.centre.place(), discShape, 0);

@@ -139,8 +139,8 @@ public final class Grids {
     }
 
     Grid add(Selection selection, int speedClass, double seconds, long snapshot) {
-        Grid grid =
-                cells.addGrid(speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
+        Grid grid = cells.addGrid(
+                present, speedClass == Grid.ALL_SPEEDS ? present : ahead, speedClass, seconds, selection.number);
         grid.wantedAt = snapshot;
         selection.grids.add(grid);
         if (selection.hasRanges()) {
