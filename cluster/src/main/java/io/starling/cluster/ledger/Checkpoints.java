@@ -28,6 +28,9 @@ final class Checkpoints {
 
     private static final int LEAST_SLICE_BYTES = 16 << 10;
 
+    /** A slice is encoded in several turns, since a round may be waiting for the thread. */
+    private static final int BYTES_PER_TURN = 32 << 10;
+
     private final Env env;
     private final Env.Lane lane;
     private final ShardCopies copies;
@@ -158,7 +161,11 @@ final class Checkpoints {
         void writeSlice() {
             boolean overdue = log.loggedBytes() - dueBytes >= copies.tableBytes();
             boolean hasRoom = true;
-            while (hasRoom && nextPart < image.partCount()) {
+            for (int from = ownWriter.bytes(); hasRoom && nextPart < image.partCount(); ) {
+                if (!overdue && ownWriter.bytes() - from >= BYTES_PER_TURN) {
+                    env.execute(this::goOn);
+                    return;
+                }
                 ImagePart part = image.part(nextPart++);
                 dueBytes += (long) LOG_BYTES_PER_SAVED_BYTE * part.getSerializedSize();
                 hasRoom = ownWriter.add(part) && (overdue || ownWriter.bytes() < sliceBytes);
@@ -186,8 +193,20 @@ final class Checkpoints {
         }
 
         /** It must not replace a later checkpoint, nor bring a deleted one back. */
+        private boolean isWanted() {
+            return copies.get(copy.shard) == copy && !copy.stranded && copy.saved < step;
+        }
+
+        private void goOn() {
+            if (isWanted()) {
+                writeSlice();
+            } else {
+                submit(ownWriter::writeSlice, this::onSliceWritten); // That empties the writer.
+            }
+        }
+
         private void onSliceWritten() {
-            if (copies.get(copy.shard) == copy && !copy.stranded && copy.saved < step) {
+            if (isWanted()) {
                 writeSlice();
             } else {
                 image.close();

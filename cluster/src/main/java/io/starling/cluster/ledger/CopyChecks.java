@@ -42,8 +42,11 @@ final class CopyChecks {
 
     private static final long TURN_MICROS = 250_000;
 
-    /** About a millisecond's work. */
+    /** A few milliseconds' work. */
     private static final int SLOTS_PER_TICK = 32_768;
+
+    /** While rounds come, they share a tick's work, so that none waits long behind it. */
+    private static final int SLOTS_PER_ROUND = SLOTS_PER_TICK / 8;
 
     /** A larger table sits out turns, so that the cost does not grow with the fleet. */
     private static final int SLOTS_PER_TURN = 16_384;
@@ -60,6 +63,10 @@ final class CopyChecks {
     private final DoubleConsumer discardedCounter;
     private final List<Check> checks =
             Stream.generate(Check::new).limit(Shards.COUNT).toList();
+
+    // Since the last tick, the slots that rounds have had time for, and those that they found to digest.
+    private int offeredSlots;
+    private int digestedSlots;
 
     private int lastAsked;
     private long discarded;
@@ -160,7 +167,7 @@ final class CopyChecks {
     }
 
     void tick(long newestSnapshot) {
-        int slots = SLOTS_PER_TICK;
+        int slots = SLOTS_PER_TICK - offeredSlots;
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Check check = checks.get(shard);
             ShardCopy copy = check.copy;
@@ -173,7 +180,22 @@ final class CopyChecks {
                 judge(check, copy);
             }
         }
-        askForClones(newestSnapshot, slots);
+        askForClones(newestSnapshot, slots + offeredSlots - digestedSlots);
+        offeredSlots = 0;
+        digestedSlots = 0;
+    }
+
+    void onRoundDone() {
+        int slots = Math.min(SLOTS_PER_ROUND, SLOTS_PER_TICK - offeredSlots);
+        offeredSlots += slots;
+        for (int shard = 0; shard < Shards.COUNT && slots > 0; shard++) {
+            Check check = checks.get(shard);
+            if (check.making != null && check.copy != null && check.copy == copies.get(shard)) {
+                int taken = advance(check, check.copy, check.making, slots);
+                slots -= taken;
+                digestedSlots += taken;
+            }
+        }
     }
 
     /** Asks for about as much as this tick had time to spare for, so that digests do not pile up. */

@@ -21,6 +21,9 @@ final class Stepper {
     /** A few milliseconds of one core, and enough to be worth waking one for. */
     private static final int SLICE_BYTES = 512 << 10;
 
+    /** Where nobody waits for the copies, the next round's batches should not wait long behind them. */
+    private static final int BRIEF_SLICE_BYTES = SLICE_BYTES / 8;
+
     /** A mark's expiry, or a chore of the fences, takes about as long as so many bytes of rows. */
     private static final int BYTES_PER_EXPIRY = 64;
 
@@ -112,7 +115,9 @@ final class Stepper {
             fences.flush();
         }
         boolean done = !mayAdvance && feeding.isEmpty() && others.isEmpty();
-        if (!done) {
+        if (done) {
+            checks.onRoundDone();
+        } else {
             env.execute(() -> {});
         }
         return done;
@@ -126,6 +131,10 @@ final class Stepper {
             if (copies.get(copy.shard) == copy && !copy.stranded) {
                 bytes += plan(copy, jobs);
                 awaited |= watcher.isFeeding(copy.shard);
+            }
+            boolean restIsForOneCore = bytes * queue.size() < 2L * SLICE_BYTES * jobs.size();
+            if (!awaited && bytes >= BRIEF_SLICE_BYTES && bytes < SLICE_BYTES && restIsForOneCore) {
+                break;
             }
         }
         int threads = (int) Math.max(1, Math.min(env.cores(), bytes / SLICE_BYTES));
