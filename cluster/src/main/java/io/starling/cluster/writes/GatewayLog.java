@@ -46,6 +46,7 @@ final class GatewayLog {
 
     private int limit = GrowthLimit.ANY;
 
+    private boolean linksWereFull;
     private long probedNanos;
     private long committedNanos;
     private long ended;
@@ -154,7 +155,7 @@ final class GatewayLog {
     void send() {
         for (Lane lane : lanes) {
             while (log != null && lane.maySend() && uncommitted.size() < MOST_UNCOMMITTED && links.haveRoom()) {
-                List<Piece> pieces = lane.take(floorNanos);
+                List<Piece> pieces = lane.take(floorNanos, linksWereFull);
                 if (!pieces.isEmpty()) {
                     post(new OpenBatch(log, ++sent, limit, env.level().current(), lane, pieces, encoder, env.nanos()));
                 }
@@ -166,6 +167,7 @@ final class GatewayLog {
             batch.common = Optional.of(common.takeBatch());
             post(batch);
         }
+        linksWereFull = !links.haveRoom();
     }
 
     private void post(OpenBatch batch) {

@@ -24,7 +24,7 @@ final class Lane {
     /** A piece more may bring a batch to 256 KiB. */
     static final int ENOUGH_WEIGHT = (256 << 10) - Piece.BOUNDS.bytes();
 
-    /** All writes of a batch wait for its last byte, which on a narrow link takes long. */
+    /** All writes of a batch wait for its last byte, which on a full link takes long. */
     private static final int BATCHES_PER_WINDOW = 8;
 
     private static final int ENOUGH_ROWS = 8192 - Piece.BOUNDS.rows();
@@ -63,7 +63,7 @@ final class Lane {
      *
      * @param floorNanos results have been called fresh without waiting for what reached this machine before this time
      */
-    List<Piece> take(long floorNanos) {
+    List<Piece> take(long floorNanos, boolean onFullLinks) {
         List<Piece> pieces = new ArrayList<>();
         for (int weight = 0, rows = 0; !waiting.isEmpty() && weight < ENOUGH_WEIGHT && rows < ENOUGH_ROWS; ) {
             Piece piece = waiting.removeFirst();
@@ -80,7 +80,7 @@ final class Lane {
                 weight += piece.weight;
                 rows += piece.rows.count();
             }
-            if (weight >= Math.min(window.room(), window.size() / BATCHES_PER_WINDOW)) {
+            if (weight >= Math.min(window.room(), window.size() / (live && onFullLinks ? BATCHES_PER_WINDOW : 1))) {
                 break;
             }
         }
