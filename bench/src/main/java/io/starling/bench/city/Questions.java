@@ -111,6 +111,8 @@ public final class Questions {
         long roll = Dice.roll(character, -1);
         switch (wish.own()) {
             case NOTHING -> {}
+            case RANGES -> Gauges.addRanges(roll, filter);
+            case RARE_RANGE -> Gauges.addRareRange(roll, filter);
             case FLEET -> filter.addAll(Labels.fleetTag(fleet.labels().fleetOf(traveller)));
             case OBJECT -> filter.addAll(Labels.ownTag(anyObject(roll)));
             case OTHER_FLEETS -> {

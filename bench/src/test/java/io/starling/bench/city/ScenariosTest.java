@@ -64,6 +64,24 @@ class ScenariosTest {
     }
 
     @Test
+    void batteriesChangeWithEachReportAndHalfTheQueriesHaveRangesOfWhichATenthAreRare() {
+        City city = Plans.city(1, Scenario.BATTERIES, 0.005);
+        List<Fix> fixes = fixes(city.fleet(), 30);
+        List<Long> passing = queries(city.seats()).stream()
+                .filter(query -> query.getFilter().getWhereCount() > 0)
+                .map(query -> city.fleet()
+                        .labels()
+                        .sieve(query.getFilter().toBuilder().clearAll().build()))
+                .map(sieve ->
+                        fixes.stream().filter(fix -> sieve.passes(fix, false)).count())
+                .toList();
+
+        assertThat(fixes).allMatch(fix -> fix.values[0] != fix(city.fleet(), fix.object, 32).values[0]);
+        assertThat(passing).hasSize(750).doesNotContain(0L);
+        assertThat(passing).filteredOn(count -> count < fixes.size() / 100).hasSize(75);
+    }
+
+    @Test
     void atTheGatesFewAreFreeAndManyRidersShareAPoint() {
         City city = Plans.city(1, Scenario.GATES, 0.005);
         Fleet fleet = city.fleet();
