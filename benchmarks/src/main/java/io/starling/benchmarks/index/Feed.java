@@ -27,6 +27,7 @@ final class Feed {
     private final Timetable timetable;
     private final Fix[] fixes;
     private final int[] nextRounds;
+    private final FieldSet names = new FieldSet();
 
     // By object: its region's index plus 1, or 0, and the tags that the region knows.
     private final short[] homes;
@@ -35,6 +36,9 @@ final class Feed {
     Feed(Fleet fleet, int regionObjects) {
         this.fleet = fleet;
         timetable = fleet.timetable();
+        if (fleet.hasFields()) {
+            Gauges.NAMES.forEach(name -> names.put(name, 0));
+        }
         fixes = Stream.generate(Fix::new).limit(timetable.sizeOf(0)).toArray(Fix[]::new);
         nextRounds = new int[timetable.slices()];
         Arrays.setAll(nextRounds, timetable::firstRound);
@@ -85,9 +89,7 @@ final class Feed {
         row.seq = nextRounds[slice];
         row.reported = snapshot;
         row.expires = snapshot + 1_000_000L * timetable.ttlSeconds(slice);
-        if (row.fields.count() != fix.values.length) {
-            Gauges.NAMES.forEach(name -> row.fields.put(name, 0));
-        }
+        row.fields.setNames(names.names(), names.namesAt(), names.namesLength(), fix.values.length);
         for (int field = 0; field < fix.values.length; field++) {
             row.fields.setCell(field, FieldSet.cellOf(fix.values[field]));
         }

@@ -34,6 +34,9 @@ public final class Cover {
     private static final int EXPONENT_BITS = 6;
     private static final int DIGIT_BITS = 10;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+    /** An area's core gives up its last digit, to say that the area has ranges. */
+    private static final long RANGES = 1L << (CORE_OR_SECONDS + EXPONENT_BITS);
+
     private static final int SECONDS_SCALE = 1 << 9;
     private static final int TRACK_SHIFT = 16;
 
@@ -66,6 +69,21 @@ public final class Cover {
                 | coreOrSeconds << CORE_OR_SECONDS
                 | shortened(rim + (rim >> (DIGIT_BITS - 1)) + 1) << RIM
                 | Math.round(lonLength / LON_UNITS * (1 << LENGTH_BITS));
+    }
+
+    /** Returns the shape of an area about the present, with a core that may be a little smaller. */
+    static long ofArea(long shape, boolean hasRanges) {
+        return hasRanges && core(shape) > 0 ? (shape - RANGES) | RANGES : shape & ~RANGES;
+    }
+
+    /** For {@link #coreUnless}. Each argument is 0 or 1, as a change log gives them. */
+    public static long concerned(int relabeled, int onlyFields) {
+        return -relabeled & (RANGES | (onlyFields - 1L) >>> 1);
+    }
+
+    /** An area's core, or none if the object's new labels concern that area. */
+    public static long coreUnless(long concerned, long shape) {
+        return core(shape) & ((shape & concerned) - 1) >> 63;
     }
 
     public static int ticket(long shape) {

@@ -35,6 +35,9 @@ public final class Zone {
     /** Whether an object that moves about inside, and keeps its labels, changes nothing. */
     public boolean ignoresMoves;
 
+    /** For an area: whether its filter tests fields. */
+    public boolean hasRanges;
+
     /** Returns the shape of the disc's cover, once it is widened by this much. */
     public long shape(double marginMeters) {
         double outerMeters =
@@ -50,7 +53,8 @@ public final class Zone {
             rimE7 /= 1 - radians * radians / (20 * cosLat * cosLat);
             coreE7 = area && !ignoresMoves ? 0 : lonLength * 0.9999 * coreMeters / METERS_PER_E7 / (cosLat + radians);
         }
-        return Cover.shape(lonLength, rimE7, coreE7, aheadSeconds, ticket);
+        long shape = Cover.shape(lonLength, rimE7, coreE7, aheadSeconds, ticket);
+        return area && aheadSeconds == 0 ? Cover.ofArea(shape, hasRanges) : shape;
     }
 
     /** Returns a {@link Strip} for polygons about the present. */
@@ -63,6 +67,7 @@ public final class Zone {
     /** Returns the shape of a cover for a cell that is inside, with as much again on every side. */
     long innerShape(long side) {
         double radiusE7 = 1.5 * (double) side - 1;
-        return Cover.shape(Cover.rounded(1), radiusE7, ignoresMoves ? Cover.rounded(1) * radiusE7 : 0, 0, ticket);
+        double coreE7 = ignoresMoves ? Cover.rounded(1) * radiusE7 : 0;
+        return Cover.ofArea(Cover.shape(Cover.rounded(1), radiusE7, coreE7, 0, ticket), hasRanges);
     }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 
 /** A filter in terms of one region's tags, shared by the queries that have it. */
 public final class LabelFilter {
-    /** The {@link Condition}s that must all hold. */
+    /** The {@link Condition}s that must all hold. Ranges come last. */
     public final int[] required;
 
     /** Unless there are none, one of these must hold too. Each is the having of a tag. */
@@ -13,6 +13,7 @@ public final class LabelFilter {
     /** Its first required condition is the hidden tag of its space. Otherwise it takes only objects without such a tag. */
     public final boolean hasSpaceTag;
 
+    public final boolean hasRanges;
     public final int hash;
     public final int number;
 
@@ -25,6 +26,7 @@ public final class LabelFilter {
         this.hasSpaceTag = hasSpaceTag;
         hash = source.hashCode();
         this.required = required;
+        hasRanges = required.length > 0 && Condition.isRange(required[required.length - 1]);
         this.alternatives = alternatives;
     }
 

@@ -217,7 +217,7 @@ final class CoverScan {
         long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM);
         long hasTo = -(subject & TO);
-        long sameLabels = log.relabeled(change) - 1L;
+        long concerned = Cover.concerned(log.relabeled(change), log.onlyFields(change));
         long[] words = covers.words();
         int end = covers.areasEnd(leaf);
         long[] found = areaHits.reserve(end - covers.start(leaf));
@@ -235,7 +235,7 @@ final class CoverScan {
             long before = Cover.reach(words[at], shape, from);
             long after = Cover.reach(words[at], shape, to);
             long rim = Cover.rim(shape);
-            long core = Cover.core(shape) & sameLabels;
+            long core = Cover.coreUnless(concerned, shape);
             size += (int) (((hasFrom & (before - rim) & ~(after - core)) | (hasTo & (after - rim) & ~(before - core)))
                     >>> 63);
         }

@@ -20,8 +20,10 @@ import java.util.function.IntConsumer;
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
 public final class Matcher {
     private static final int BATCH = 256;
+    private static final int OTHER_GRIDS = -1;
 
     private final ObjectTable table;
+    private final LabelTable sets;
     private final Cells cells;
     private final GridFrame frame;
     private final GridRoutes routes;
@@ -45,6 +47,7 @@ public final class Matcher {
         this.routes = routes;
         this.log = log;
         table = fleet.table;
+        sets = fleet.labels;
         frame = GridFrame.of(fleet.box);
         tracks = new Tracks(log);
         scan = new CoverScan(cells, log, tracks, nearestHits, areaHits, sieve, piles);
@@ -86,7 +89,8 @@ public final class Matcher {
         int subject = change << FLAG_BITS | table.release(log.slot(change)) * HELD;
         int labels = log.labels(change);
         boolean relabeled = labels != log.oldLabels(change);
-        if (relabeled && !keepsGrids(change)) {
+        int kept = relabeled ? keptRoutes(change) : OTHER_GRIDS;
+        if (relabeled && kept == OTHER_GRIDS) {
             routeRelabeled(change, subject);
             return;
         }
@@ -99,7 +103,7 @@ public final class Matcher {
         subject |= FROM | TO | reclassed * RECLASSED;
         boolean stays = path == oldPath && (subject & (HELD | RECLASSED)) == 0 && !relabeled;
         int classes = -1;
-        for (int at = routes.of(labels, log.slot(change)); routes.at(at) != GridRoutes.END; at++) {
+        for (int at = relabeled ? kept : routes.of(labels, log.slot(change)); routes.at(at) != GridRoutes.END; at++) {
             int route = routes.at(at);
             if (GridRoutes.speedClass(route) == Grid.ALL_SPEEDS) {
                 if (!stays) {
@@ -123,14 +127,21 @@ public final class Matcher {
                 : 1 << Motion.projectedClass(before) | 1 << Motion.projectedClass(after);
     }
 
-    /** Whether its new labels lead to the same grids, as when a mark comes or goes that no grid is for. */
-    private boolean keepsGrids(int change) {
+    /** Its routes, if its new labels lead to the same grids, as when a value changes a little. Else {@link #OTHER_GRIDS}. */
+    private int keptRoutes(int change) {
         int before = log.oldLabels(change);
         int after = log.labels(change);
         routes.confirm(after);
-        return before != LabelTable.ABSENT
-                && after != LabelTable.ABSENT
-                && routes.of(before, log.slot(change)) == routes.of(after, log.slot(change));
+        if (before == LabelTable.ABSENT || after == LabelTable.ABSENT) {
+            return OTHER_GRIDS;
+        }
+        int kept = routes.of(after, log.slot(change));
+        if (kept != routes.of(before, log.slot(change))) {
+            return OTHER_GRIDS;
+        } else if (sets.setOf(before) == sets.setOf(after)) {
+            log.noteOnlyFields(change);
+        }
+        return kept;
     }
 
     /** It leaves all the grids of its old labels, and arrives in those of the new. */

@@ -19,6 +19,9 @@ public final class ChangeLog {
     private static final int PLACE = 4;
     private static final int MOTION = 5;
     private static final int WORDS = 6;
+    /** A flag above the labels. */
+    private static final long ONLY_FIELDS = 1L << Integer.SIZE;
+
     private static final int KEPT_RESTATED = 256;
 
     private final ObjectTable table;
@@ -91,7 +94,16 @@ public final class ChangeLog {
         return (difference | -difference) >>> 31;
     }
 
-    /** Whether the object's epoch or labels may have changed. */
+    /** Returns 1 if it has kept its tags, its marks and its grids, so that its new labels matter only to ranges. Else 0. */
+    public int onlyFields(int change) {
+        return (int) (words[change * WORDS + LABELS] >>> Integer.SIZE);
+    }
+
+    public void noteOnlyFields(int change) {
+        words[change * WORDS + LABELS] |= ONLY_FIELDS;
+    }
+
+    /** Whether the object's epoch, tags or marks may have changed. */
     public boolean isRestated(int slot) {
         return restated.contains(slot);
     }
@@ -154,7 +166,7 @@ public final class ChangeLog {
         long[] into = words;
         for (int at = current * WORDS; at < size * WORDS; at += WORDS) {
             int slot = Packed.high(into[at + SLOT_AND_OLD_LABELS]);
-            into[at + LABELS] = table.labels(slot);
+            into[at + LABELS] = Integer.toUnsignedLong(table.labels(slot));
             into[at + PLACE] = table.place(slot);
             into[at + MOTION] = table.motion(slot);
             if (Packed.low(into[at + SLOT_AND_OLD_LABELS]) == LabelTable.ABSENT) {

@@ -53,7 +53,7 @@ final class AreaUpkeep {
                 continue;
             }
             int member = hits.note(hit);
-            if ((plainness | log.relabeled(change)) == 0) {
+            if ((plainness | rows.relabeled(row, log, change)) == 0) {
                 writer.crossed(log.slot(change), member >> 1);
                 gain += 2 * member - (WAS | IS);
             } else {
@@ -96,7 +96,7 @@ final class AreaUpkeep {
 
     /** For a change that has hit the query. */
     private int matches(int row, int change) {
-        if (rows.is(row, QueryRows.EXACT) && log.relabeled(change) == 0) {
+        if (rows.is(row, QueryRows.EXACT) && rows.relabeled(row, log, change) == 0) {
             return WAS | IS;
         }
         int matches = matches(table.filter(row), log, change);

@@ -184,7 +184,7 @@ final class NearestUpkeep {
         int rank = ranking.find(row, slot);
         boolean unmoved = staysPut(row, change);
         if (rank == Ranking.NONE) {
-            return !unmoved || log.relabeled(change) != 0;
+            return !unmoved || rows.relabeled(row, log, change) != 0;
         }
         boolean stays = unmoved && matches(row, change);
         if (stays) {
@@ -222,8 +222,10 @@ final class NearestUpkeep {
     /** Returns false if the object fails the filter, and did so before. */
     private boolean mayMatter(int row, int change) {
         if (rows.is(row, QueryRows.EXACT)
-                || log.relabeled(change) != 0
-                || table.filter(row).accepts(log.labels(change), fleet.labels)) {
+                || log.relabeled(change) > log.onlyFields(change)
+                || table.filter(row).accepts(log.labels(change), fleet.labels)
+                || (rows.relabeled(row, log, change) != 0
+                        && table.filter(row).accepts(log.oldLabels(change), fleet.labels))) {
             return true;
         }
         plans.onMismatch(row, log.labels(change));
@@ -236,7 +238,7 @@ final class NearestUpkeep {
     }
 
     private boolean matches(int row, int change) {
-        return log.relabeled(change) == 0 || table.filter(row).accepts(log.labels(change), fleet.labels);
+        return rows.relabeled(row, log, change) == 0 || table.filter(row).accepts(log.labels(change), fleet.labels);
     }
 
     private boolean staysPut(int row, int change) {

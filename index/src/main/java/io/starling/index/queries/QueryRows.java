@@ -1,6 +1,7 @@
 package io.starling.index.queries;
 
 import io.starling.index.QueryCost;
+import io.starling.index.objects.ChangeLog;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slab;
@@ -38,8 +39,8 @@ final class QueryRows extends Slab {
     /** It is a nearest query that keeps its candidates current, in silence, until it starts again at another place. */
     static final int LEAVING = 128;
 
-    /** Its members have some of the {@link Includes}. */
-    static final int INCLUDING = 256;
+    /** Its filter has ranges, or its members have some of the {@link Includes}. */
+    static final int VALUES = 256;
 
     static final int HEAD_WORDS = 3;
 
@@ -92,6 +93,11 @@ final class QueryRows extends Slab {
 
     boolean is(int row, int flag) {
         return flags(row, flag) != 0;
+    }
+
+    /** Returns 1 if the object has new labels that the query may judge otherwise, or else 0. */
+    int relabeled(int row, ChangeLog log, int change) {
+        return log.relabeled(change) & ~(log.onlyFields(change) & (flags(row, VALUES) - 1) >>> 31);
     }
 
     void set(int row, int flag, boolean on) {

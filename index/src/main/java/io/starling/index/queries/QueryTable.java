@@ -4,9 +4,11 @@ import io.starling.index.labels.Filters;
 import io.starling.index.labels.LabelFilter;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Numbers;
+import io.starling.model.Includes;
 import io.starling.model.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ public final class QueryTable {
     final AreaRows areas = new AreaRows(rows);
     final Ranking ranking;
     final Filters filters;
+
+    /** The numbers of the queries that include any values. */
+    final BitSet including = new BitSet(0);
 
     private final Numbers numbers = new Numbers();
     private @Nullable RegionQuery[] byNumber = {};
@@ -83,6 +88,11 @@ public final class QueryTable {
 
     LabelFilter filter(int row) {
         return filters.get(rows.filter(row));
+    }
+
+    /** It spares most queries a look at their objects. */
+    int includes(int row) {
+        return including.get(rows.number(row)) ? at(row).includes : Includes.NONE;
     }
 
     int newNumber() {

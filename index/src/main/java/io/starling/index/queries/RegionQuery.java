@@ -104,7 +104,8 @@ public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
 
     final void include(int values) {
         includes = values;
-        table.rows.set(row, QueryRows.INCLUDING, values != Includes.NONE);
+        table.including.set(number, values != Includes.NONE);
+        table.rows.set(row, QueryRows.VALUES, values != Includes.NONE || filter.hasRanges);
     }
 
     final void setCentre(int toLonE7, int toLatE7) {

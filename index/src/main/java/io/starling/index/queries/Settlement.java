@@ -89,8 +89,8 @@ final class Settlement {
         long bytes = (long) writer.bytes() * subscribers(row);
         workedNanos += (long) MEMBER_NANOS * writer.events() + bytes / BYTES_PER_NANO;
         sentBytes += bytes;
-        if (table.rows.is(row, QueryRows.INCLUDING)) {
-            writer.include(table.at(row).includes);
+        if (table.rows.is(row, QueryRows.VALUES)) {
+            writer.include(table.includes(row));
         }
         writer.end(table.rows.tag(row), count, lastMeters);
         for (int subscriber = 1; subscriber < subscribers(row); subscriber++) {

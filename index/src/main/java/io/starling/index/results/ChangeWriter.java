@@ -92,7 +92,7 @@ public final class ChangeWriter {
 
     /** The present change's members have these {@link Includes}. Any report may change those, so no move is lean. */
     public void include(int includes) {
-        flags |= includes << INCLUDES_SHIFT | WHOLE_MOVES;
+        flags |= includes == Includes.NONE ? 0 : includes << INCLUDES_SHIFT | WHOLE_MOVES;
     }
 
     /** The present change applies to an empty result. */
