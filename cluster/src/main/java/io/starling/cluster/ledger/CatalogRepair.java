@@ -75,7 +75,7 @@ final class CatalogRepair {
         }
     }
 
-    /** Fetches that node's catalog for no image, unless a fetch is under way. */
+    /** For a recovery: fetches that node's catalog, and takes it even if it no longer covers this node's copies. */
     void catchUpWith(String source) {
         if (fetch == null) {
             fetch = new Fetch(List.of(), source, env.random().nextLong());
@@ -126,6 +126,9 @@ final class CatalogRepair {
             patienceNanos = LEAST_PATIENCE_NANOS;
             lane.submit(() -> own.catalog = new Catalog(chunk.getPart().getHead(), own.editions), () -> {
                 merge(own.catalog);
+                if (own.served.isEmpty() && store.catalog.step() < own.catalog.step()) {
+                    store.replace(own.catalog);
+                }
                 end(own);
             });
         } else {

@@ -28,6 +28,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoverTest {
     @Test
@@ -150,8 +151,10 @@ class RecoverTest {
         });
     }
 
-    @Test
-    void aSurvivorThatMissedChangesOfFencesMeetsThem() {
+    /** After many rounds, the others have checkpoints past those changes, and have dropped the old editions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 250})
+    void aSurvivorThatMissedChangesOfFencesMeetsThem(int rounds) {
         var cluster = new Disaster(2, 5);
         cluster.putFence("a", "kept", 10);
         cluster.putFence("a", "deleted", 10);
@@ -163,6 +166,10 @@ class RecoverTest {
                 "a",
                 FenceOp.newBuilder()
                         .setDelete(FenceDelete.newBuilder().setName("deleted").setVersion(2)));
+        for (int round = 0; round < rounds; round++) {
+            cluster.report("a", 10);
+            cluster.world.runFor(millis(20));
+        }
         cluster.leaveOnly("d");
         cluster.start("e");
 
@@ -294,6 +301,22 @@ class RecoverTest {
                 .setTtlSeconds(30)
                 .setMark(Mark.newBuilder().addAdd("claimed").setHolder(ride).setKey(ride))
                 .build();
+    }
+
+    @Test
+    void aRecoveredClusterCanBeRecoveredAgainAndStopsTheNodesOfBoth() {
+        var cluster = new Disaster(7, 5);
+        cluster.leaveOnly("a", "b");
+        cluster.recover("a");
+        cluster.move("a", 10);
+        cluster.leaveOnly("b");
+
+        cluster.recover("b");
+
+        List.of("a", "c").forEach(cluster::start);
+        cluster.world.runFor(millis(3_000));
+        assertThat(cluster.world.stops()).extracting(World.Stop::node).containsExactlyInAnyOrder("a", "c");
+        assertThat(cluster.seqs("b")).hasSize(CARS);
     }
 
     static LongStream seeds() {

@@ -1,0 +1,61 @@
+package io.starling.cluster.ledger.events;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Iterables;
+import io.starling.cluster.env.Retention;
+import io.starling.cluster.sim.SimDisk;
+import io.starling.cluster.wire.EventRecord;
+import io.starling.cluster.wire.EventRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EventLogTest {
+    /** The events at 10, 20 and 30 share one record. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 10, 20, 30, 40})
+    void theEventsOfLostStepsMakeWayForNewOnes(long last) {
+        var disk = new SimDisk();
+        EventLog log = open(disk);
+        LongStream.of(10, 20, 30).forEach(snapshot -> log.add(step(snapshot - 10, snapshot)));
+        log.sync();
+        log.add(step(30, 40));
+        log.sync();
+
+        EventLog recovered = open(disk);
+        recovered.endAt(last);
+        recovered.add(step(last, 99));
+        recovered.sync();
+
+        assertThat(snapshotsIn(open(disk)))
+                .isEqualTo(LongStream.of(10, 20, 30, 40, 99)
+                        .filter(snapshot -> snapshot <= last || snapshot == 99)
+                        .boxed()
+                        .toList());
+    }
+
+    private static EventLog open(SimDisk disk) {
+        return new EventStore(disk, Retention.DEFAULT).log(0);
+    }
+
+    private static EventRecord step(long after, long snapshot) {
+        return EventRecord.newBuilder()
+                .setAfter(after)
+                .setThrough(snapshot)
+                .addRuns(EventRun.newBuilder().setSnapshot(snapshot))
+                .build();
+    }
+
+    private static List<Long> snapshotsIn(EventLog log) {
+        List<Long> snapshots = new ArrayList<>();
+        while (log.read(
+                Iterables.getLast(snapshots, 0L),
+                record -> snapshots.addAll(
+                        record.getRunsList().stream().map(EventRun::getSnapshot).toList()),
+                () -> {})) {}
+        return snapshots;
+    }
+}
