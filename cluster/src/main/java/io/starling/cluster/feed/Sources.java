@@ -35,6 +35,9 @@ final class Sources {
     /** A shard counts as settled once it has been on time for so long, and only then goes back to its first copy. */
     private static final long SETTLED_NANOS = SECONDS.toNanos(4);
 
+    /** A copy that is a little late itself most likely shares the full link, and would only send the same changes again. */
+    private static final int LEAD_PER_LAG = 16;
+
     private static final int MOST_DOUBLINGS = 5;
 
     private final long[] through;
@@ -244,7 +247,7 @@ final class Sources {
         Choice choice = choices[shard];
         long lagMicros = newest - reached;
         if (isOverdue(shard, offer.getProbeNanos())) {
-            boolean farAhead = !offer.getBusy() && reached - through[shard] > 2 * lagMicros;
+            boolean farAhead = !offer.getBusy() && reached - through[shard] > LEAD_PER_LAG * lagMicros;
             return reached >= choice.awaited && (farAhead || isSilent(choice, offer.getProbeNanos()));
         }
         if (choice.asked && offer.getProbeNanos() - choice.askedNanos >= reviewNanos()) {

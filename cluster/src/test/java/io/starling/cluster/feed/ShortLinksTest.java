@@ -8,7 +8,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feeds take 80% of the links. To catch up on a whole fleet with the rest takes a host 3.2 s at best. */
 class ShortLinksTest {
@@ -71,9 +70,6 @@ class ShortLinksTest {
 
     /** Rows that are alike need only 5 Mbit/s. One seed alone may pass by luck. */
     @Test
-    @ExpectedToFail(
-            value = "under 10 Mbit/s the links' least windows hold hundreds of milliseconds",
-            withExceptions = AssertionError.class)
     void allThatHoldsOnVeryNarrowLinksToo() {
         for (Runnable scenario : List.<Runnable>of(
                 this::aSqueezeOfAllLinksEndsSoonAfterItsCause,
