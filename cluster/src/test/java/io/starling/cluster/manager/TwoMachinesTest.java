@@ -274,6 +274,26 @@ class TwoMachinesTest {
                     .orElseThrow();
         }
 
+        @Test
+        void resultsAreStaleForUnderASecondUntilItStandsIn() {
+            long[] staleNanos = {0, 0};
+            cluster.world.network().tap((from, to, message) -> {
+                if (message.getCut().getShedding() && to.node().equals(name(0))) {
+                    staleNanos[0] = staleNanos[0] == 0 ? cluster.world.nanos() : staleNanos[0];
+                    staleNanos[1] = cluster.world.nanos();
+                }
+                return message;
+            });
+            cluster.world.network().isolate(List.of(name(victim)));
+
+            for (int ms = 0; ms < 3_000; ms += 10) {
+                cluster.send(name(0), 1, 10);
+                cluster.world.runFor(millis(10));
+            }
+
+            assertThat(staleNanos[1] - staleNanos[0]).isBetween(1L, millis(900));
+        }
+
         @ParameterizedTest
         @EnumSource
         void itTakesTheCopyAndTheWritesOutliveTheOtherMachine(Fault fault) {
