@@ -5,6 +5,7 @@ info:
   description: >
     The HTTP interface. api.md gives the meanings and the limits. For application/x-ndjson, a schema describes one line.
     Lengths count UTF-8 bytes. Under /v1, a URL parameter that is not listed here gets status 400.
+    Every path that needs a role also takes the URL parameter space or the header Starling-Space, as spaces.md describes.
 servers:
   - url: http://localhost:7000
 security:
@@ -258,6 +259,47 @@ paths:
             application/json:
               schema: {type: object, properties: {forwarders: {type: array, items: {$ref: "#/components/schemas/Forwarder"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/spaces:
+    get:
+      operationId: listSpaces
+      summary: Gives all spaces with their use. Needs the role admin, and a token without a space.
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema: {type: object, properties: {spaces: {type: array, items: {$ref: "#/components/schemas/Space"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/spaces/{name}:
+    description: Needs the role admin, and a token without a space.
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}}
+    put:
+      operationId: putSpace
+      summary: Makes a space, or replaces all its limits.
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SpaceLimits"}
+      responses:
+        "200": {$ref: "#/components/responses/Space"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSpace
+      summary: Gives one space with its use.
+      responses:
+        "200": {$ref: "#/components/responses/Space"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSpace
+      summary: Removes a space with all its data.
+      responses:
+        "200":
+          description: No gateway serves it any longer.
+          content:
+            application/json:
+              schema: {type: object, properties: {deleted: {const: true}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: status
@@ -391,6 +433,11 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
+    Space:
+      description: The space.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Space"}
     Status:
       description: ClusterStatus of admin.proto, with names in lowerCamelCase.
       content:
@@ -420,6 +467,28 @@ components:
               shards: {type: array, items: {type: object}}
               regions: {type: array, items: {type: object}}
   schemas:
+    SpaceLimits:
+      type: object
+      properties:
+        maxIds: {type: integer, format: int64, minimum: 0}
+        writesPerSecond: {type: integer, format: int64, minimum: 0}
+        standingQueries: {type: integer, format: int64, minimum: 0}
+    Space:
+      allOf:
+        - $ref: "#/components/schemas/SpaceLimits"
+        - type: object
+          required: [name, use, made]
+          properties:
+            name: {type: string}
+            made: {$ref: "#/components/schemas/Snapshot"}
+            use:
+              type: object
+              properties:
+                ids: {type: integer}
+                writesPerSecond: {type: integer}
+                standingQueries: {type: integer}
+                fences: {type: integer}
+                refusalsPerSecond: {type: integer}
     Error: {type: object, required: [error], properties: {error: {type: string}}}
     Id: {type: string, minLength: 1, maxLength: 64}
     Name: {type: string, minLength: 1, maxLength: 256}

@@ -80,6 +80,19 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         self.assertIn("fields.py", bad["error"])
         await first(watch, lambda result: result.count == 0)
 
+    async def test_a_space_has_its_own_ids_and_limits(self):
+        await self.starling.put_space("py", {"maxIds": 1})
+        async with Starling(SERVER, token=os.environ["STARLING_TOKEN"], space="py", retry_for=120) as own:
+            await own.write([update("py-own", 1, 15, 15)], live=False)
+            self.assertEqual(ids(await first(own.watch({"nearest": {"lon": 0, "lat": 0, "k": 9}}), bool)), ["py-own"])
+            self.assertIsNone(await self.starling.get("py-own"))
+            [space] = [each for each in await self.starling.spaces() if each["name"] == "py"]
+            self.assertEqual((space["maxIds"], space["use"]["ids"]), (1, 1))
+
+            await self.starling.delete_space("py")
+            with self.assertRaisesRegex(StarlingError, "no space"):
+                await own.get("py-own")
+
     async def test_a_rider_moves_and_a_driver_is_followed(self):
         odd = "py/ü +?#"
         await self.starling.write([update(odd, 1, 11, 11, fixTime=1_790_000_000_000), update("py-b", 1, 11.01, 11)],

@@ -8,6 +8,7 @@ import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write
 import { Nodes, hasLasted, type Attempt } from './nodes.js';
 import { withReleaseKey } from './order.js';
 import { Route } from './route.js';
+import type { Space, SpaceLimits } from './spaces.js';
 import { Stream } from './stream.js';
 import { Turns } from './turns.js';
 import type { Watch } from './watch.js';
@@ -18,6 +19,8 @@ export interface Options {
   /** The only cluster that it may use. Default: the one that it finds at its start. */
   clusterId?: string;
   token?: string;
+  /** Where it works. A token that names its space needs none, and only an admin's allows another. */
+  space?: string;
   /** The silence after which a request or the stream goes to the next server. Default: 1000. */
   patienceMs?: number;
   /** For how long a call starts new attempts. Default: 10000. */
@@ -31,8 +34,9 @@ export class Starling {
   readonly #turns = new Turns((path, writes) => this.#settle(path, writes));
 
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
-  constructor(servers: readonly string[], { clusterId, token, patienceMs = 1000, retryForMs = 10_000 }: Options = {}) {
-    this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs), patienceMs, retryForMs);
+  constructor(servers: readonly string[], options: Options = {}) {
+    const { clusterId, token, space, patienceMs = 1000, retryForMs = 10_000 } = options;
+    this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs, space), patienceMs, retryForMs);
     this.#stream = new Stream(this.#nodes);
   }
 
@@ -113,22 +117,37 @@ export class Starling {
     return new Events(this.#nodes, channel, after);
   }
 
+  /** All spaces by name, with their use. This and the next two need an admin token without a space. */
+  async spaces(): Promise<Space[]> {
+    return (await this.#read<{ spaces: Space[] }>('/v1/spaces'))!.spaces;
+  }
+
+  /** Makes a space, or replaces all its limits. */
+  async putSpace(name: string, limits: SpaceLimits = {}): Promise<Space> {
+    return (await this.#read<Space>(`/v1/spaces/${encodeURIComponent(name)}`, limits, 'PUT'))!;
+  }
+
+  /** Removes a space with all its data, if there is one. */
+  async deleteSpace(name: string): Promise<void> {
+    await this.#fetch(`/v1/spaces/${encodeURIComponent(name)}`, undefined, 'DELETE');
+  }
+
   async #mark(mark: Mark): Promise<WriteResult> {
     const result = (await this.write([mark]))[0]!;
     if (result.outcome === 'invalid') throw new StarlingError(result.error);
     return result;
   }
 
-  async #read<Answer>(path: string, body?: Query): Promise<Answer | undefined> {
-    const reply = await this.#fetch(path, body && JSON.stringify(body));
+  async #read<Answer>(path: string, body?: object, method?: string): Promise<Answer | undefined> {
+    const reply = await this.#fetch(path, body && JSON.stringify(body), method);
     return reply === undefined ? undefined : parseBytes(reply);
   }
 
-  async #fetch(path: string, body?: string): Promise<Buffer | undefined> {
+  async #fetch(path: string, body?: string, method?: string): Promise<Buffer | undefined> {
     let cause: Unanswered | undefined;
     for await (const attempt of this.#nodes.attempts()) {
       try {
-        return await this.#nodes.request(path, body, attempt);
+        return await this.#nodes.request(path, body, attempt, method);
       } catch (failure) {
         if (!(failure instanceof Unanswered)) throw failure;
         if (!cause || !(failure instanceof Unsent)) cause = failure;

@@ -15,8 +15,9 @@ const LONGEST_VALID_MS = 64_000;
 const MOST_OPEN_REQUESTS = 100;
 const MOST_QUOTED_BYTES = 1000;
 // A proxy may drop the header that names the cluster, so an answer is also known by how it begins.
-const ANSWER = /^\{"(id|snapshot|fence|op)"/;
+const ANSWER = /^\{"(id|snapshot|fence|op|name|spaces|deleted)"/;
 const ABSENT = '{"error":"there is no ';
+const NO_SPACE = `${ABSENT}space `;
 
 export interface Attempt {
   /** The silence after which it is given up. */
@@ -91,17 +92,22 @@ export class Nodes {
   }
 
   /**
-   * Returns the reply's body, or undefined if a GET finds nothing.
+   * Returns the reply's body, or undefined if a GET or DELETE finds nothing.
    * It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
    */
-  async request(path: string, body: string | undefined, attempt: Attempt): Promise<Buffer | undefined> {
+  async request(
+    path: string,
+    body: string | undefined,
+    attempt: Attempt,
+    method?: string,
+  ): Promise<Buffer | undefined> {
     const queuedAt = performance.now();
     if (this.#open++ >= MOST_OPEN_REQUESTS) await new Promise<void>((start) => this.#queued.add(start));
     try {
       if (performance.now() - Math.max(queuedAt, this.#answeredAt) > this.retryForMs + attempt.silenceMs) {
         throw new Unsent(`${this.route.addresses.urls.join(', ')}: no answer to the requests before this one`);
       }
-      const bytes = await this.#send(path, body, attempt);
+      const bytes = await this.#send(path, body, attempt, method);
       this.#answeredAt = performance.now();
       this.onServed();
       return bytes;
@@ -112,15 +118,16 @@ export class Nodes {
     }
   }
 
-  async #send(path: string, body: string | undefined, attempt: Attempt): Promise<Buffer | undefined> {
+  async #send(path: string, body: string | undefined, attempt: Attempt, method?: string): Promise<Buffer | undefined> {
     const visit = (attempt.visit = await this.route.visit());
-    const reply = await this.#exchange(visit, path, body, attempt);
+    const reply = await this.#exchange(visit, path, body, attempt, method);
     this.route.onReply(visit.address, reply);
     const { status, headers, bytes } = reply;
     const [isOwn, start] = [this.route.identity.isOwn(headers), bytes.toString('utf8', 0, MOST_QUOTED_BYTES)];
     if (isOwn || !(CLUSTER_HEADER in headers)) {
       if (status === 200 && (isOwn || ANSWER.test(start))) return bytes;
-      if (status === 404 && body === undefined && start.startsWith(ABSENT)) return undefined;
+      const isAbsent = start.startsWith(ABSENT) && (method === 'DELETE' || !start.startsWith(NO_SPACE));
+      if (status === 404 && body === undefined && isAbsent) return undefined;
     }
     const message = `${visit.address}: ${status} ${start.trim()}`;
     const isFinal = this.isFinal(visit.address, status, headers);
@@ -128,13 +135,19 @@ export class Nodes {
     throw isFinal ? new StarlingError(message) : new Unanswered(message);
   }
 
-  async #exchange(visit: Visit, path: string, body: string | undefined, attempt: Attempt): Promise<Reply> {
+  async #exchange(
+    visit: Visit,
+    path: string,
+    body: string | undefined,
+    attempt: Attempt,
+    method?: string,
+  ): Promise<Reply> {
     const stamp = path.startsWith('/v1/write') ? this.route.clock.stamp(attempt.validMs) : {};
     const headers = { ...this.route.headers, 'starling-dialed': visit.address.dialed, ...stamp };
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), attempt.silenceMs);
     try {
-      return await visit.exchange(path, headers, body, abort.signal, () => timer.refresh());
+      return await visit.exchange(path, headers, body, abort.signal, () => timer.refresh(), method);
     } catch (failure) {
       this.leave(visit);
       throw failure;

@@ -31,12 +31,14 @@ export class Route {
     clusterId: string | undefined,
     token: string | undefined,
     patienceMs: number,
+    space?: string,
   ) {
     this.addresses = new Addresses(servers);
     this.identity = new Identity(clusterId);
     this.#credentials = Object.fromEntries(
       new Headers(token?.trim() ? { Authorization: `Bearer ${token.trim()}` } : {}),
     );
+    if (space !== undefined) this.#credentials['starling-space'] = space;
     this.#patienceMs = patienceMs;
   }
 

@@ -37,15 +37,16 @@ export class Visit {
     this.#agent = new this.#protocol.Agent({ ...options, keepAlive: true, ...this.aim });
   }
 
-  /** A POST if it has a body. An abort closes its connection. */
+  /** An abort closes its connection. */
   async exchange(
     path: string,
     headers: Record<string, string>,
     body: string | undefined,
     signal: AbortSignal,
     onPart = (): unknown => undefined,
+    method: string = body === undefined ? 'GET' : 'POST',
   ): Promise<Reply> {
-    const [method, askedAt] = [body === undefined ? 'GET' : 'POST', performance.now()];
+    const askedAt = performance.now();
     const request = this.#protocol.request(this.address.url + path, { method, signal, headers, agent: this.#agent });
     request.on('error', () => {}); // One that matters also ends the wait for the reply, or its reading.
     this.#open++;

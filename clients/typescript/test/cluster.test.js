@@ -60,6 +60,20 @@ test('a range follows the fields of reports and marks', limit, async () => {
   await first(watch, ({ count }) => count === 0);
 });
 
+test('a space has its own ids and limits', limit, async (t) => {
+  await starling.putSpace('ts', { maxIds: 1 });
+  const own = new Starling(servers, { token: process.env.STARLING_TOKEN, space: 'ts', retryForMs: 120_000 });
+  t.after(() => own.close());
+  await own.write([update('ts-own', 1, 25, 25)], { live: false });
+  assert.deepEqual(ids(await first(own.watch({ nearest: { lon: 0, lat: 0, k: 9 } }))), ['ts-own']);
+  assert.equal(await starling.get('ts-own'), undefined);
+  const space = (await starling.spaces()).find(({ name }) => name === 'ts');
+  assert.deepEqual([space.maxIds, space.use.ids], [1, 1]);
+
+  await starling.deleteSpace('ts');
+  await assert.rejects(own.get('ts-own'), /no space/);
+});
+
 test('a rider moves and a driver is followed', limit, async () => {
   const odd = 'ts/ü +?#';
   await starling.write([update(odd, 1, 21, 21, { fixTime: 1.79e12 }), update('ts-b', 1, 21.01, 21)], { live: false });

@@ -2,9 +2,10 @@
 from .client import Starling
 from .fences import Event, Events, FenceOp, FenceResult
 from .messages import Filter, Mark, Member, Query, Remove, Result, StarlingError, Update, Write, WriteResult
+from .spaces import Space, SpaceLimits
 from .watch import Watch
 
 __all__ = [
     "Filter", "Mark", "Member", "Query", "Remove", "Result", "Starling", "StarlingError", "Update", "Watch", "Write",
-    "WriteResult", "Event", "Events", "FenceOp", "FenceResult",
+    "WriteResult", "Event", "Events", "FenceOp", "FenceResult", "Space", "SpaceLimits",
 ]

@@ -4,7 +4,7 @@ import json
 import ssl
 import time
 import uuid
-from typing import Any, Iterable, Self
+from typing import Any, Iterable, Self, cast
 from urllib.parse import quote
 
 from .fences import Events, FenceOp, FenceResult, change
@@ -14,6 +14,7 @@ from .messages import (
 from .nodes import Attempt, Nodes
 from .order import with_release_key
 from .route import Route
+from .spaces import Space, SpaceLimits
 from .stream import Stream
 from .turns import Turns
 from .watch import Watch
@@ -26,13 +27,15 @@ class Starling:
 
     :param servers: nodes or balancers, each as HOST:PORT or a URL
     :param cluster_id: the only cluster that it may use. Without it, that is the one that it finds at its start
+    :param space: where it works. A token that names its space needs none, and only an admin's allows another
     :param patience: seconds of silence after which a request or the stream goes to the next server
     :param retry_for: seconds for which a call starts new attempts
     """
 
     def __init__(self, *servers: str, cluster_id: str | None = None, token: str | None = None,
-                 tls: ssl.SSLContext | None = None, patience: float = 1, retry_for: float = 10) -> None:
-        self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience), patience, retry_for)
+                 tls: ssl.SSLContext | None = None, patience: float = 1, retry_for: float = 10,
+                 space: str | None = None) -> None:
+        self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience, space), patience, retry_for)
         self._stream = Stream(self._nodes)
         self._turns = Turns(self._settle)
 
@@ -105,21 +108,34 @@ class Starling:
         """For `async for`. It begins after a cursor, at "now", or else with the oldest event that is kept."""
         return Events(self._nodes, channel, after)
 
+    async def spaces(self) -> list[Space]:
+        """All spaces by name, with their use. This and the next two need an admin token without a space."""
+        return cast(list[Space], (await self._read("/v1/spaces", None))["spaces"])
+
+    async def put_space(self, name: str, limits: SpaceLimits | None = None) -> Space:
+        """Makes a space, or replaces all its limits."""
+        body = json.dumps(limits or {}).encode()
+        return cast(Space, await self._read(f"/v1/spaces/{quote(name, safe='')}", body, "PUT"))
+
+    async def delete_space(self, name: str) -> None:
+        """Removes a space with all its data, if there is one."""
+        await self._fetch(f"/v1/spaces/{quote(name, safe='')}", None, "DELETE")
+
     async def _mark(self, mark: Mark) -> WriteResult:
         [result] = await self.write([mark])
         if result["outcome"] == "invalid":
             raise StarlingError(result["error"])
         return result
 
-    async def _read(self, path: str, body: bytes | None) -> Any:
-        reply = await self._fetch(path, body)
+    async def _read(self, path: str, body: bytes | None, method: str = "") -> Any:
+        reply = await self._fetch(path, body, method)
         return None if reply is None else json.loads(reply)
 
-    async def _fetch(self, path: str, body: bytes | None) -> bytes | None:
+    async def _fetch(self, path: str, body: bytes | None, method: str = "") -> bytes | None:
         cause = None
         async for attempt in self._nodes.attempts():
             try:
-                return await self._nodes.request(path, body, attempt)
+                return await self._nodes.request(path, body, attempt, method)
             except Unanswered as failure:
                 cause = cause if cause and isinstance(failure, Unsent) else failure
         raise StarlingError(f"No node answered. The last was {cause}") from cause

@@ -23,8 +23,9 @@ LONGEST_VALID_SECONDS = 64.0
 MOST_OPEN_REQUESTS = 100
 MOST_QUOTED_BYTES = 1000
 # A proxy may drop the header that names the cluster, so an answer is also known by how it begins.
-ANSWERS = (b'{"id"', b'{"snapshot"', b'{"fence"', b'{"op"')
+ANSWERS = (b'{"id"', b'{"snapshot"', b'{"fence"', b'{"op"', b'{"name"', b'{"spaces"', b'{"deleted"')
 ABSENT = b'{"error":"there is no '
+NO_SPACE = ABSENT + b"space "
 
 
 @dataclass
@@ -96,8 +97,8 @@ class Nodes:
             await asyncio.sleep(random.uniform(0, pause))
             pause, valid = min(2 * pause, LONGEST_PAUSE_SECONDS), min(2 * valid, LONGEST_VALID_SECONDS)
 
-    async def request(self, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
-        """Returns the reply's body, or None if a GET finds nothing. The path must be percent-encoded.
+    async def request(self, path: str, body: bytes | None, attempt: Attempt, method: str = "") -> bytes | None:
+        """Returns the reply's body, or None if a GET or DELETE finds nothing. The path must be percent-encoded.
 
         It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
         """
@@ -105,12 +106,12 @@ class Nodes:
         async with self._turns:
             if time.monotonic() - max(queued_at, self._answered_at) > self.retry_for + attempt.silence:
                 raise Unsent(f"{', '.join(self.route.addresses.urls)}: no answer to the requests before this one")
-            content = await self._exchange(path, body, attempt)
+            content = await self._exchange(method or ("GET" if body is None else "POST"), path, body, attempt)
             self._answered_at = time.monotonic()
             self.on_served()
             return content
 
-    async def _exchange(self, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
+    async def _exchange(self, method: str, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
         visit = attempt.visit = await self.route.visit()
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         headers = identity.headers | {"Starling-Dialed": address.dialed}
@@ -119,8 +120,7 @@ class Nodes:
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(
-                        "GET" if body is None else "POST", URL(address.url + path, encoded=True), data=body,
-                        headers=headers) as reply:
+                        method, URL(address.url + path, encoded=True), data=body, headers=headers) as reply:
                     self.route.on_reply(address, reply.headers, asked_at)
                     parts = []
                     async for part in reply.content.iter_any():
@@ -134,7 +134,8 @@ class Nodes:
         if is_own or HEADER not in reply.headers:
             if reply.status == 200 and (is_own or content.startswith(ANSWERS)):
                 return content
-            if reply.status == 404 and body is None and content.startswith(ABSENT):
+            is_absent = content.startswith(ABSENT) and (method == "DELETE" or not content.startswith(NO_SPACE))
+            if reply.status == 404 and body is None and is_absent:
                 return None
         message = f"{address}: {reply.status} {content[:MOST_QUOTED_BYTES].decode(errors='replace').strip()}"
         is_final = self.is_final(address, reply.status, reply.headers)

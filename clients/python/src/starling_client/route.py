@@ -27,7 +27,7 @@ class Route:
     """Asks all addresses for their cluster at the start. Then it keeps to one until that fails."""
 
     def __init__(self, servers: Sequence[str], cluster_id: str | None, token: str | None, tls: ssl.SSLContext | None,
-                 patience: float) -> None:
+                 patience: float, space: str | None = None) -> None:
         if not servers:
             raise ValueError("Give at least one server, as HOST:PORT or a URL.")
         scheme = "https" if tls else "http"
@@ -38,6 +38,8 @@ class Route:
         if not re.fullmatch("[ -~]*", token := (token or "").strip()):
             raise ValueError("A token is one line of printable ASCII.")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        if space is not None:
+            self._headers["Starling-Space"] = space
         self._tls = tls
         self._patience = patience
         self._visit: Visit | None = None

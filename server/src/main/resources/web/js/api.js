@@ -4,6 +4,15 @@ import { byId } from './page.js';
 const TIMEOUT_MS = 10_000;
 let asking = null;
 
+/** The space that the page's address names, or null for the token's own. */
+export const space = new URLSearchParams(location.search).get('space');
+
+function inSpace(path) {
+  const address = new URL(path, location.href);
+  if (space && path.startsWith('v1/')) address.searchParams.set('space', space);
+  return address.href;
+}
+
 /** Resolves when the user has given a token. Calls that are refused together share one dialog. */
 function askForToken(reason) {
   asking ??= new Promise((resolve) => {
@@ -29,7 +38,7 @@ function askForToken(reason) {
 export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   for (;;) {
     const token = sessionStorage.getItem('token');
-    const response = await fetch(path, {
+    const response = await fetch(inSpace(path), {
       method: body === undefined ? 'GET' : 'POST',
       headers: token ? { authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.timeout(timeoutMs),
@@ -50,7 +59,7 @@ export async function query(question) {
 export function watchSocket() {
   const token = sessionStorage.getItem('token');
   const base64url = (text) => btoa(text).replaceAll('+', '-').replaceAll('/', '_').replaceAll('=', '');
-  const address = new URL('v1/watch', location.href).href.replace(/^http/, 'ws');
+  const address = inSpace('v1/watch').replace(/^http/, 'ws');
   return new WebSocket(address, token ? ['starling', `bearer.${base64url(token)}`] : []);
 }
 

@@ -12,6 +12,7 @@ import { showNodes } from './nodes.js';
 import { byId, count, element, labelsOf, plural, repeat, say, swatch } from './page.js';
 import { Regions } from './regions.js';
 import { Rider } from './rider.js';
+import { showSpace } from './spaces.js';
 import { Stream } from './stream.js';
 
 const MARK_MS = 50;
@@ -93,8 +94,10 @@ async function pollStatus() {
   try {
     const status = await (await call('v1/status')).json();
     regions.show(status.regions);
-    fences.expect(status.fences?.fences ?? 0);
     showNodes(status, regions.serving);
+    const space = showSpace(status);
+    regions.countOnly(space?.use.ids ?? Infinity, status.oneSpace);
+    fences.expect(space?.use.fences ?? status.fences?.fences ?? 0);
     markStatus(false);
     // Whoever has moved the map since no longer waits for that.
     if (unansweredView?.equals(map.getBounds())) showAll();

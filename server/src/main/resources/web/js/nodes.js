@@ -42,7 +42,7 @@ function update(entry, node, status, regions) {
   entry.trouble = troubleOf(node);
   entry.row.classList.toggle('trouble', entry.trouble !== '');
   entry.title.textContent = entry.name + (node && entry.name === status.leader ? ' · leader' : '');
-  entry.detail.textContent = entry.trouble || workOf(node, regions);
+  entry.detail.textContent = entry.trouble || (status.oneSpace ? '' : workOf(node, regions));
 }
 
 const byName = (a, b) => a.localeCompare(b, 'en', { numeric: true });
@@ -71,5 +71,5 @@ export function showNodes(status, regions) {
   byId('problems').replaceChildren(...status.problems.slice(0, MOST_PROBLEMS).map((text) => element('li', '', text)));
   byId('total-objects').textContent = count(sum(regions, (region) => region.objects));
   byId('total-queries').textContent = count(sum(status.nodes, (node) => node.gateway?.queries ?? 0));
-  byId('total-regions').textContent = count(regions.length);
+  byId('total-regions').textContent = status.oneSpace ? '–' : count(regions.length);
 }

@@ -29,6 +29,8 @@ export class Regions {
   #shapes = new Map();
   #counted = [];
   #answering = [];
+  #ids = Infinity;
+  #areHidden = false;
 
   constructor(map) {
     this.#map = map;
@@ -49,9 +51,16 @@ export class Regions {
     this.#counted = regions.filter((region) => region.phase !== 'retiring');
   }
 
+  /** The page's space has so many ids. A token of one space is told nothing of the regions. */
+  countOnly(ids, areHidden) {
+    this.#ids = ids;
+    this.#areHidden = areHidden;
+  }
+
   /** At least as many as are in the box. */
   objectsTouching(box) {
-    return this.#counted.reduce((sum, region) => sum + (boxOf(region).intersects(box) ? region.objects : 0), 0);
+    const all = this.#counted.reduce((sum, region) => sum + (boxOf(region).intersects(box) ? region.objects : 0), 0);
+    return this.#areHidden ? this.#ids : Math.min(all, this.#ids);
   }
 
   /** The regions that answer queries there. The twins of a busy box share them. */

@@ -8,5 +8,9 @@ public final class CallHeaders {
     public static final Metadata.Key<String> CLUSTER =
             Metadata.Key.of("starling-cluster", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** The space that the call is about, for a caller who may choose. */
+    public static final Metadata.Key<String> SPACE =
+            Metadata.Key.of("starling-space", Metadata.ASCII_STRING_MARSHALLER);
+
     private CallHeaders() {}
 }

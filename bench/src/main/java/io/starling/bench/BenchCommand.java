@@ -66,6 +66,13 @@ public final class BenchCommand implements Callable<Integer> {
     private @Nullable String token;
 
     @Option(
+            names = "--space",
+            paramLabel = "NAME",
+            defaultValue = "${env:STARLING_SPACE:-}",
+            description = "Default: STARLING_SPACE.")
+    private String space = "";
+
+    @Option(
             names = "--ca",
             paramLabel = "FILE",
             defaultValue = "${env:STARLING_CA}",
@@ -154,6 +161,9 @@ public final class BenchCommand implements Callable<Integer> {
                 ClientOptions.servers(servers).clusterId(clusterId).retryFor(Duration.ofSeconds(retrySeconds));
         if (token != null) {
             options.token(token);
+        }
+        if (!space.isEmpty()) {
+            options.space(space);
         }
         if (authority != null) {
             options.trustedCertificates(authority);

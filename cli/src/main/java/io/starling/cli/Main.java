@@ -16,6 +16,7 @@ import io.starling.cli.remote.RecoverCommand;
 import io.starling.cli.remote.ReplayCommand;
 import io.starling.cli.remote.RestoreCommand;
 import io.starling.cli.remote.SourcesCommand;
+import io.starling.cli.remote.SpacesCommand;
 import io.starling.cli.remote.StatusCommand;
 import io.starling.cli.remote.UpgradeCommand;
 import io.starling.cli.remote.VerifyCommand;
@@ -92,6 +93,7 @@ public final class Main {
                 DrainCommand.class,
                 UpgradeCommand.class,
                 RecoverCommand.class,
+                SpacesCommand.class,
                 SourcesCommand.class,
                 BackupCommand.class,
                 RestoreCommand.class,

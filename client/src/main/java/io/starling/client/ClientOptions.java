@@ -100,6 +100,13 @@ public final class ClientOptions {
         return this;
     }
 
+    /** Works in this space. A token that names its space needs no such choice, and only an admin's allows another. */
+    public ClientOptions space(String name) {
+        require(name.matches("[!-~]+"), "A space's name is printable ASCII without blanks, not '" + name + "'");
+        settings.space = name;
+        return this;
+    }
+
     /** How long a query, a lookup or an administrative call may take, failovers included. 5 s by default. */
     public ClientOptions timeout(Duration timeout) {
         require(timeout.toNanos() > 0, "The timeout must be above zero, not " + timeout);

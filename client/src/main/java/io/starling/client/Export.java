@@ -38,6 +38,7 @@ public final class Export implements AutoCloseable {
         }
     }
 
+    private final ExportRequest request;
     private final Loop loop;
     private final Calls calls;
     private final long retryUntilNanos;
@@ -54,7 +55,8 @@ public final class Export implements AutoCloseable {
     private int failures;
     private @Nullable End end;
 
-    Export(Loop loop, Calls calls, Duration timeout) {
+    Export(ExportRequest request, Loop loop, Calls calls, Duration timeout) {
+        this.request = request;
         this.loop = loop;
         this.calls = calls;
         this.retryUntilNanos = loop.now() + timeout.toNanos();
@@ -121,7 +123,7 @@ public final class Export implements AutoCloseable {
                 StarlingGrpc.getExportMethod(),
                 CallOptions.DEFAULT,
                 loop.headers(),
-                ExportRequest.getDefaultInstance(),
+                request,
                 listenerFor(gateway.address));
         request(PARTS_AHEAD);
     }

@@ -4,6 +4,7 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Query;
@@ -190,14 +191,24 @@ public final class StarlingClient implements AutoCloseable {
         return new Fences(callLoop, calls, settings);
     }
 
+    /** Makes, lists and deletes spaces. That needs an admin token without a space. */
+    public Spaces spaces() {
+        return new Spaces(calls);
+    }
+
     /** For a program that takes its writes from a queue. */
     public Sources sources() {
         return sources;
     }
 
-    /** Starts to read all that the cluster holds. Writes with the {@code RESTORE} operation put it back. */
+    /** Starts to read all that the space holds. Writes with the {@code RESTORE} operation put it back. */
     public Export export() {
-        return new Export(callLoop, calls, settings.timeout);
+        return new Export(ExportRequest.getDefaultInstance(), callLoop, calls, settings.timeout);
+    }
+
+    /** The same for every space that this client reaches. If those are all, each part names its own. */
+    public Export exportAll() {
+        return new Export(ExportRequest.newBuilder().setAllSpaces(true).build(), callLoop, calls, settings.timeout);
     }
 
     /** Drops the standing queries, waits for the outcomes of the writes under way, and disconnects. */

@@ -21,8 +21,8 @@ public final class SpaceRules {
         QueryRules.checkWhole("maxIds", space.getMaxIds());
         QueryRules.checkWhole("writesPerSecond", space.getWritesPerSecond());
         QueryRules.checkWhole("standingQueries", space.getStandingQueries());
-        if (space.hasUse()) {
-            throw new BadInput("use is only for replies; leave it out");
+        if (space.hasUse() || space.getMade() != 0) {
+            throw new BadInput("use and made are only for replies; leave them out");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.starling.cli.backup;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
@@ -25,7 +26,7 @@ import java.util.zip.CheckedOutputStream;
 /**
  * The backup format, in big-endian numbers: the magic line, a version, and then records. A record is a length, an
  * {@link ExportPart}, and the CRC32C of the whole file so far, so that a lost or swapped record shows too. The last
- * record, and only it, has no objects, keys or fences.
+ * record, and only it, has no spaces, objects, keys or fences.
  */
 public final class BackupFile {
     private static final byte[] MAGIC = "starling backup\n".getBytes(StandardCharsets.US_ASCII);
@@ -62,7 +63,7 @@ public final class BackupFile {
         snapshot = part.getSnapshot();
         clockGapMicros = part.getClockGapMicros();
         objects += part.getObjectsCount();
-        if (!isEmpty(part)) {
+        if (!Exports.isLast(part)) {
             write(part);
         }
         return objects;
@@ -111,7 +112,7 @@ public final class BackupFile {
                     throw broken(file, "damaged", objects);
                 }
                 ExportPart part = ExportPart.parseFrom(encoded);
-                if (isEmpty(part)) {
+                if (Exports.isLast(part)) {
                     if (in.read() >= 0) {
                         throw broken(file, "longer than its end mark says", objects);
                     }
@@ -126,11 +127,6 @@ public final class BackupFile {
         } catch (InvalidProtocolBufferException e) {
             throw broken(file, "damaged", objects);
         }
-    }
-
-    private static boolean isEmpty(ExportPart part) {
-        return part.getObjectsCount() + part.getKeysCount() == 0
-                && part.getFences().isEmpty();
     }
 
     private void write(ExportPart part) throws IOException {

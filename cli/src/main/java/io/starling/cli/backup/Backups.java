@@ -52,7 +52,7 @@ public final class Backups {
         Path partial = Files.createTempFile(folder, "starling-backup-", ".partial");
         partial.toFile().deleteOnExit();
         try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE);
-                var export = client.export()) {
+                var export = client.exportAll()) {
             var backup = new BackupFile(Channels.newOutputStream(channel));
             for (ExportPart part = export.next(); part != null; part = export.next()) {
                 progress.accept("Saved " + backup.add(part) + " objects");

@@ -30,15 +30,17 @@ final class EvenParts {
     private final int[] objectTurns = new int[Shards.COUNT];
     private final int[] keyTurns = new int[Shards.COUNT];
 
-    private EvenParts() {}
+    private final Path file;
+
+    EvenParts(Path file) {
+        this.file = file;
+    }
 
     /** All objects come before the keys. */
-    static void read(Path file, Consumer<ExportPart> parts) throws IOException {
-        var found = new EvenParts();
-        BackupFile.readRecords(file, (offset, encoded, part) -> found.cut(offset, encoded));
-        found.slices.sort(Comparator.comparing(Slice::keys).thenComparingInt(Slice::turn));
+    void read(Consumer<ExportPart> parts) throws IOException {
+        slices.sort(Comparator.comparing(Slice::keys).thenComparingInt(Slice::turn));
         try (var in = new RandomAccessFile(file.toFile(), "r")) {
-            for (Slice slice : found.slices) {
+            for (Slice slice : slices) {
                 byte[] bytes = new byte[slice.length];
                 in.seek(slice.offset);
                 if (in.read(bytes) != bytes.length || checksum(bytes, 0, bytes.length) != slice.checksum) {
@@ -49,7 +51,8 @@ final class EvenParts {
         }
     }
 
-    private void cut(long offset, byte[] record) throws IOException {
+    /** Takes a record of the file that is to be read. */
+    void cut(long offset, byte[] record) throws IOException {
         int from = 0;
         int count = 0;
         for (var field = new Fields(record, 0, record.length); field.next(); ) {
@@ -66,8 +69,12 @@ final class EvenParts {
         boolean keys = part.getObjectsCount() == 0;
         List<StoredObject> held = keys ? part.getKeysList() : part.getObjectsList();
         if (!held.isEmpty()) {
-            int shard = IdBytes.shard(held.get(0).getIdBytes().toByteArray());
-            int turn = (keys ? keyTurns : objectTurns)[shard]++;
+            int shard = shardOf(held.get(0));
+            // In a space other than default the id alone does not tell the shard, so those slices come in a random
+            // order.
+            int turn = shard == shardOf(held.get(held.size() - 1))
+                    ? (keys ? keyTurns : objectTurns)[shard]++
+                    : (int) checksum(record, from, length) >>> 1;
             slices.add(new Slice(offset + from, length, checksum(record, from, length), keys, turn));
         }
     }
@@ -76,5 +83,9 @@ final class EvenParts {
         var checksum = new CRC32C();
         checksum.update(bytes, from, length);
         return checksum.getValue();
+    }
+
+    private static int shardOf(StoredObject stored) {
+        return IdBytes.shard(stored.getIdBytes().toByteArray());
     }
 }

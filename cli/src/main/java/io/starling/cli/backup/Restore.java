@@ -1,5 +1,6 @@
 package io.starling.cli.backup;
 
+import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
@@ -12,7 +13,6 @@ import io.starling.client.WriteResult;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -20,7 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 
-/** Writes a backup into a cluster, and tells what the cluster would not take. */
+/** Writes one space of a backup into a client's space, and tells what the cluster would not take. */
 public final class Restore {
     /** Why an object, or its marks, were left out. */
     public enum Cause {
@@ -70,27 +70,28 @@ public final class Restore {
      */
     public static Report run(
             StarlingClient client,
-            Path file,
+            SavedSpace saved,
             BackupFile.Summary checked,
             Set<Cause> overruled,
             Consumer<String> progress)
             throws IOException {
-        return new Restore(client, overruled).writeAll(file, checked, progress);
+        return new Restore(client, overruled).writeAll(saved, checked, progress);
     }
 
-    private Report writeAll(Path file, BackupFile.Summary checked, Consumer<String> progress) throws IOException {
+    private Report writeAll(SavedSpace saved, BackupFile.Summary checked, Consumer<String> progress)
+            throws IOException {
         // Fences come first, so that the objects' visits find them.
         var fences = new FenceLoad(client.fences());
-        BackupFile.readRecords(
-                file,
-                (offset, encoded, part) -> fences.send(
-                        BackupFile.fences(part).stream()
-                                .map(fence -> FenceOp.newBuilder().setPut(fence).build())
-                                .toList(),
-                        progress));
+        for (ExportPart part : saved.fences) {
+            fences.send(
+                    BackupFile.fences(part).stream()
+                            .map(fence -> FenceOp.newBuilder().setPut(fence).build())
+                            .toList(),
+                    progress);
+        }
         var objects = new Tally(client);
         var others = new Tally(client);
-        EvenParts.read(file, part -> {
+        saved.parts.read(part -> {
             write(
                     objects,
                     part.getObjectsList().stream()
@@ -105,7 +106,7 @@ public final class Restore {
                                 .toList(),
                         i -> name(part.getKeys(i)));
             }
-            progress.accept("Restored " + objects.settled() + " of " + checked.objects() + " objects");
+            progress.accept("Restored " + objects.settled() + " of " + saved.objects + " objects");
         });
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));

@@ -9,7 +9,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", description = "Saves every object at one snapshot, while the cluster goes on working.")
+@Command(
+        name = "backup",
+        description = {
+            "Saves every object at one snapshot, while the cluster goes on working.",
+            "It saves all spaces, unless --space or the token names one."
+        })
 public final class BackupCommand implements Callable<Integer> {
     @Mixin
     ServerOptions server = new ServerOptions();

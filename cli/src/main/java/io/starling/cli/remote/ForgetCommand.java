@@ -26,7 +26,7 @@ import picocli.CommandLine.Option;
         })
 public final class ForgetCommand implements Callable<Integer> {
     /** A status may be from before the last writes. */
-    private static final long STATUS_AGE_MILLIS = 500;
+    private static final long STATUS_AGE_MILLIS = 1000;
 
     @Mixin
     ServerOptions server = new ServerOptions();
@@ -81,6 +81,10 @@ public final class ForgetCommand implements Callable<Integer> {
     }
 
     private static long ids(ClusterStatus cluster) {
-        return cluster.getShardsList().stream().mapToLong(ShardStatus::getIds).sum();
+        return cluster.getSpacesCount() == 1
+                ? cluster.getSpaces(0).getUse().getIds()
+                : cluster.getShardsList().stream()
+                        .mapToLong(ShardStatus::getIds)
+                        .sum();
     }
 }

@@ -1,14 +1,19 @@
 package io.starling.cli.remote;
 
+import io.starling.api.v1.Space;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Restore;
+import io.starling.cli.backup.SavedSpace;
 import io.starling.model.BadInput;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,6 +23,7 @@ import picocli.CommandLine.Parameters;
         name = "restore",
         description = {
             "Checks a backup, and then writes it into a cluster of any size.",
+            "A backup of several spaces makes them all again. With --space, only that one is restored.",
             "It undoes no newer report, release or removal, so it is safe to run again.",
             "If it cannot tell whether an object or mark has ended, it leaves that out, names it and exits with 1."
         })
@@ -48,9 +54,46 @@ public final class RestoreCommand implements Callable<Integer> {
         if (checkOnly) {
             return 0;
         }
-        try (var client = server.connect(false)) {
-            Restore.Report report = Restore.run(client, file, summary, overruled(), Output.progress());
-            System.out.println("Restored: " + report.outcomes());
+
+        Map<String, SavedSpace> saved = SavedSpace.allIn(file);
+        SavedSpace first = saved.values().iterator().next();
+        if (server.space.isEmpty() && (saved.size() > 1 || SavedSpace.hasLimits(first.space))) {
+            return restoreAll(saved.values(), summary);
+        }
+        SavedSpace chosen = saved.size() == 1 ? first : saved.get(server.space);
+        if (chosen == null) {
+            throw BadInput.of("%s has no space %s, but only %s", file, server.space, String.join(", ", saved.keySet()));
+        }
+        return restore(server, "Restored: ", chosen, summary);
+    }
+
+    /** The limits come last, so that they hold nothing up. A space that has limits keeps them. */
+    private int restoreAll(Collection<SavedSpace> saved, BackupFile.Summary summary) throws IOException {
+        int exitCode = 0;
+        try (var admin = server.connect()) {
+            Map<String, Space> present = ServerOptions.await(admin.spaces().list()).stream()
+                    .collect(Collectors.toMap(Space::getName, space -> space));
+            for (SavedSpace each : saved) {
+                String name = each.space.getName();
+                Space known = present.get(name);
+                if (known == null) {
+                    known = ServerOptions.await(
+                            admin.spaces().put(Space.newBuilder().setName(name).build()));
+                }
+                exitCode |= restore(server.in(name), "Restored " + name + ": ", each, summary);
+                if (!SavedSpace.hasLimits(known) && SavedSpace.hasLimits(each.space)) {
+                    ServerOptions.await(admin.spaces().put(each.space));
+                }
+            }
+        }
+        return exitCode;
+    }
+
+    private int restore(ServerOptions target, String heading, SavedSpace saved, BackupFile.Summary summary)
+            throws IOException {
+        try (var client = target.connect(false)) {
+            Restore.Report report = Restore.run(client, saved, summary, overruled(), Output.progress());
+            System.out.println(heading + report.outcomes());
             printLeftOut(report);
             return report.leftOut().isEmpty() ? 0 : 1;
         }

@@ -38,6 +38,13 @@ final class ServerOptions {
     String token;
 
     @Option(
+            names = "--space",
+            paramLabel = "NAME",
+            defaultValue = "${env:STARLING_SPACE:-}",
+            description = "For an admin, or without tokens. Default: STARLING_SPACE, or the token's space.")
+    String space = "";
+
+    @Option(
             names = "--ca",
             paramLabel = "FILE",
             defaultValue = "${env:STARLING_CA}",
@@ -50,6 +57,19 @@ final class ServerOptions {
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "For each call. Default: ${DEFAULT-VALUE}.")
     double timeoutSeconds = 5;
+
+    /** The same cluster's other space, or with an empty name the token's own. */
+    ServerOptions in(String otherSpace) {
+        var other = new ServerOptions();
+        other.servers = servers;
+        other.clusterId = clusterId;
+        other.token = token;
+        other.space = otherSpace;
+        other.authority = authority;
+        other.tls = tls;
+        other.timeoutSeconds = timeoutSeconds;
+        return other;
+    }
 
     /** A client for one call, which has no use for the other gateways. */
     StarlingClient connectBriefly() {
@@ -102,6 +122,9 @@ final class ServerOptions {
         }
         if (authority != null) {
             options.trustedCertificates(authority);
+        }
+        if (!space.isEmpty()) {
+            options.space(space);
         }
         return tls ? options.tls() : options;
     }

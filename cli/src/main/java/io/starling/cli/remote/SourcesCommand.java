@@ -1,8 +1,10 @@
 package io.starling.cli.remote;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.SourceStatus;
 import io.starling.client.StarlingClient;
 import io.starling.model.BadInput;
+import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +29,17 @@ public final class SourcesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         try (var client = server.connectBriefly()) {
-            List<SourceStatus> sources = ServerOptions.await(client.status()).getSourcesList();
+            ClusterStatus status = ServerOptions.await(client.status());
+            List<SourceStatus> sources = status.getSourcesList();
             if (retired != null) {
-                retire(client, retired, sources);
+                // An admin who has chosen no space sees the sources of all, but is in default.
+                boolean seesAll = status.getSpacesCount() > 1;
+                retire(
+                        client,
+                        retired,
+                        sources.stream()
+                                .filter(each -> !seesAll || each.getSpace().equals(SpaceRules.DEFAULT))
+                                .toList());
             } else {
                 System.out.print(sources.isEmpty() ? "The cluster has no sources.\n" : toTable(sources));
             }
@@ -40,7 +50,9 @@ public final class SourcesCommand implements Callable<Integer> {
     /** The list tells a misspelt name, since the reply to a repeated call would not. */
     private static void retire(StarlingClient client, String name, List<SourceStatus> sources) {
         if (sources.stream().noneMatch(source -> source.getName().equals(name))) {
-            throw BadInput.of("the cluster has no source %s; `starling sources` lists the names", BadInput.quote(name));
+            throw BadInput.of(
+                    "the cluster has no source %s; `starling sources` lists the names, and --space chooses the space",
+                    BadInput.quote(name));
         }
         ServerOptions.await(client.sources().retire(name));
         System.out.println("Retired " + name + ". A reader that runs, now or later, registers it again.");
@@ -50,7 +62,7 @@ public final class SourcesCommand implements Callable<Integer> {
         List<List<String>> rows = new ArrayList<>(List.of(List.of("SOURCE", "WATERMARK", "PARTS", "BEHIND")));
         for (SourceStatus source : sources) {
             rows.add(List.of(
-                    source.getName(),
+                    SpacesCommand.named(source.getSpace(), source.getName()),
                     source.getBehindMs() + " ms ago",
                     String.valueOf(source.getParts()),
                     String.valueOf(source.getPartsBehind())));

@@ -38,6 +38,12 @@ final class StatusReport {
     }
 
     String text() {
+        if (cluster.getOneSpace()) {
+            findings("Space:       ", troubles(), "nothing is late");
+            spaces();
+            forwarders();
+            return text.toString();
+        }
         verdict();
         summary();
         upgrade();
@@ -51,18 +57,13 @@ final class StatusReport {
                 "GATEWAY|STREAMS|SLOW|QUERIES|ON BORDERS|LATE|AGE",
                 cluster.getNodesList().stream().filter(StatusReport::isGatewayInUse),
                 StatusReport::gatewayRow);
+        spaces();
         FenceStatus fences = cluster.getFences();
         if (fences.getFences() + fences.getEventBytes() > 0) {
             text.append("%n%,d fences. Their events take up to %,d MB on a node.%n"
                     .formatted(fences.getFences(), (fences.getEventBytes() + 999_999) / 1_000_000));
         }
-        if (fences.getForwardersCount() > 0) {
-            table(
-                    "forwarders",
-                    "FORWARDER|CHANNEL|BEHIND",
-                    fences.getForwardersList().stream(),
-                    each -> List.of(each.getName(), each.getChannel(), each.getBehindMs() / 1000 + " s"));
-        }
+        forwarders();
         List<Dear> dearest = cluster.getNodesList().stream()
                 .flatMap(node ->
                         node.getGateway().getDearestList().stream().map(query -> new Dear(node.getApi(), query)))
@@ -81,6 +82,26 @@ final class StatusReport {
         return text.toString();
     }
 
+    private void spaces() {
+        if (cluster.getSpacesCount() > 0) {
+            table("spaces", SpacesCommand.HEADINGS, cluster.getSpacesList().stream(), SpacesCommand::row);
+        }
+    }
+
+    private void forwarders() {
+        FenceStatus fences = cluster.getFences();
+        if (fences.getForwardersCount() > 0) {
+            table(
+                    "forwarders",
+                    "FORWARDER|CHANNEL|BEHIND",
+                    fences.getForwardersList().stream(),
+                    each -> List.of(
+                            SpacesCommand.named(each.getSpace(), each.getName()),
+                            each.getChannel(),
+                            each.getBehindMs() / 1000 + " s"));
+        }
+    }
+
     private record Dear(String gateway, DearQuery query) {
         List<String> row() {
             String state = query.getResting().isEmpty() ? "served" : "set aside: " + query.getResting();
@@ -89,7 +110,11 @@ final class StatusReport {
             String busy = query.getBusy() == 0
                     ? "-"
                     : query.getBusy() < 0.1 ? "%.2g%%".formatted(100 * query.getBusy()) : percent(query.getBusy());
-            return List.of(BadInput.quote(query.getName()) + others, gateway, busy, state);
+            return List.of(
+                    SpacesCommand.named(query.getSpace(), BadInput.quote(query.getName())) + others,
+                    gateway,
+                    busy,
+                    state);
         }
     }
 
@@ -142,6 +167,14 @@ final class StatusReport {
         }
         findings("Cluster:     ", troubles(), "healthy, and nothing is late");
         findings("Subscribers: ", theirs, "all keep up");
+        List<String> limited = cluster.getSpacesList().stream()
+                .filter(space -> space.getUse().getRefusalsPerSecond() > 0)
+                .map(space -> "The limits of the space " + space.getName() + " turn away "
+                        + count(space.getUse().getRefusalsPerSecond()) + " writes and watches a second.")
+                .toList();
+        if (!limited.isEmpty()) {
+            findings("Spaces:      ", limited, "");
+        }
         List<String> shortages = cluster.getNodesList().stream()
                 .flatMap(node -> node.getShortOfList().stream()
                         .map(resource -> "The " + resource.replace("cpu", "CPU") + " of " + node.getName()
@@ -316,7 +349,7 @@ final class StatusReport {
                 .orElse(0);
     }
 
-    private static String count(long number) {
+    static String count(long number) {
         return String.format(Locale.ROOT, "%,d", number);
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import io.starling.api.CallHeaders;
 import io.starling.api.v1.NodeStatus;
 import io.starling.client.StarlingClient;
 import io.starling.verify.check.Fault;
@@ -11,8 +12,16 @@ import io.starling.verify.history.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,12 +78,44 @@ public final class VerifyCommand implements Callable<Integer> {
                     "Put so many bad lines before a write every 2 s, which then waits unread. That makes everybody's results stale.")
     int fillerLines;
 
+    @Option(
+            names = "--spaces",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Run in all of these at once, with the same ids. Each has its own record, FILE.NAME.")
+    List<String> spaces = List.of();
+
     @Option(names = "--seed", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
     long seed = 1;
 
     @Override
-    public Integer call() throws IOException {
-        Path file = check != null ? check : record();
+    public Integer call() throws IOException, InterruptedException {
+        String fleet = "verify-" + UUID.randomUUID().toString().substring(0, 8);
+        if (check != null || spaces.isEmpty()) {
+            return judge(check != null ? check : record(server, fleet, seed, record));
+        }
+        Map<String, FutureTask<Path>> runs = new LinkedHashMap<>();
+        for (String space : new LinkedHashSet<>(spaces)) {
+            long own = seed + runs.size();
+            var run = new FutureTask<>(
+                    () -> record(server.in(space), fleet, own, record == null ? null : Path.of(record + "." + space)));
+            runs.put(space, run);
+            new Thread(run, "verify-" + space).start();
+        }
+        int exitCode = 0;
+        for (var run : runs.entrySet()) {
+            try {
+                Path file = run.getValue().get();
+                System.out.println("In the space " + run.getKey() + ":");
+                exitCode |= judge(file);
+            } catch (ExecutionException failure) {
+                throw new CompletionException(failure.getCause());
+            }
+        }
+        return exitCode;
+    }
+
+    private int judge(Path file) throws IOException {
         if (faults != null && !Files.isReadable(faults)) {
             throw new IOException("Cannot read " + faults + ". Check the record again with --check " + file + ".");
         }
@@ -91,7 +132,7 @@ public final class VerifyCommand implements Callable<Integer> {
         return passed ? 0 : 1;
     }
 
-    private Path record() throws IOException {
+    private Path record(ServerOptions where, String fleet, long ownSeed, @Nullable Path kept) throws IOException {
         if (box.size() != 4) {
             throw new IllegalArgumentException("--box takes four numbers, WEST,SOUTH,EAST,NORTH, not " + box + ".");
         }
@@ -99,19 +140,16 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--filler takes 0 to 10000000 lines, not " + fillerLines + ".");
         }
         var city = new Box(box.get(0), box.get(1), box.get(2), box.get(3));
-        try (StarlingClient client = server.connect()) {
+        try (StarlingClient client = where.connect()) {
             var target = new Target(
-                    gateways(client),
-                    server.token == null ? "" : server.token,
-                    server.tls || server.authority != null,
-                    server.authority);
-            Path file = record != null ? record : Files.createTempFile("starling-", ".history");
+                    gateways(client), headers(where), server.tls || server.authority != null, server.authority);
+            Path file = kept != null ? kept : Files.createTempFile("starling-", ".history");
             long startNanos = System.nanoTime();
             BooleanSupplier over =
                     () -> System.nanoTime() - startNanos > seconds * 1e9 || (until != null && Files.exists(until));
             try (var history = new HistoryFile(file)) {
                 System.err.println("Recording through " + String.join(", ", target.gateways()));
-                Recorder.run(target, client, city, seed, fillerLines, over, history);
+                Recorder.run(target, client, fleet, city, ownSeed, fillerLines, over, history);
             }
             return file;
         }
@@ -125,5 +163,16 @@ public final class VerifyCommand implements Callable<Integer> {
                 .map(NodeStatus::getApi)
                 .filter(api -> !api.isEmpty())
                 .toList();
+    }
+
+    private static Map<String, String> headers(ServerOptions where) {
+        Map<String, String> headers = new TreeMap<>();
+        if (where.token != null && !where.token.isEmpty()) {
+            headers.put("authorization", "Bearer " + where.token);
+        }
+        if (!where.space.isEmpty()) {
+            headers.put(CallHeaders.SPACE.name(), where.space);
+        }
+        return headers;
     }
 }

@@ -18,6 +18,7 @@ import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.shards.Shards;
+import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,7 +57,7 @@ class BackupsTest {
         int[] counts = new int[Shards.COUNT];
         Set<String> ids = new HashSet<>();
 
-        EvenParts.read(file, part -> {
+        SavedSpace.allIn(file).get(SpaceRules.DEFAULT).parts.read(part -> {
             for (StoredObject object : part.getObjectsList()) {
                 assertThat(ids.add(object.getId())).isTrue();
                 assertThat(++counts[shardOf(object)]).isLessThan(ids.size() / Shards.COUNT + 150);

@@ -12,9 +12,11 @@ import io.starling.cli.backup.Backups;
 import io.starling.cli.backup.Restore;
 import io.starling.cli.backup.Restore.Cause;
 import io.starling.cli.backup.Restore.LeftOut;
+import io.starling.cli.backup.SavedSpace;
 import io.starling.client.Queries;
 import io.starling.client.Writes;
 import io.starling.model.Limits;
+import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,7 +179,12 @@ class FormatsTest {
     }
 
     private static List<LeftOut> restore(FixtureNode node, Path file, Cause... overruled) throws IOException {
-        return Restore.run(node.client, file, BackupFile.read(file, part -> {}), Set.of(overruled), progress -> {})
+        return Restore.run(
+                        node.client,
+                        SavedSpace.allIn(file).get(SpaceRules.DEFAULT),
+                        BackupFile.read(file, part -> {}),
+                        Set.of(overruled),
+                        progress -> {})
                 .leftOut();
     }
 

@@ -5,12 +5,14 @@ import io.starling.cluster.ledger.table.Lacks;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
+import io.starling.model.SpacePrefix;
+import java.util.function.IntPredicate;
 
 /** Tells the leader which of the writes that failed at some node this node's copies still lack. */
 final class DebtChecks {
     private DebtChecks() {}
 
-    static Envelope answer(DebtMessage question, ShardCopies copies) {
+    static Envelope answer(DebtMessage question, ShardCopies copies, IntPredicate isFullSpace) {
         var findings = DebtMessage.newBuilder();
         var row = new Row();
         row.limit = question.getGrowthLimit();
@@ -21,6 +23,7 @@ final class DebtChecks {
             }
             byte[] bytes = debt.getRow().toByteArray();
             row.readDebt(bytes);
+            row.mostIds = isFullSpace.test(SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength)) ? 0 : Long.MAX_VALUE;
             if (!Lacks.isMissing(copy.table, row, bytes)) {
                 findings.addPaid(debt.getToken());
             } else {

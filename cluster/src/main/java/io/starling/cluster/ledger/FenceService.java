@@ -22,6 +22,7 @@ import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What a running ledger does for fences besides taking steps: it answers their readers, and drives their repair. */
@@ -127,7 +128,11 @@ final class FenceService {
                     .describe(report.getFencesBuilder())
                     .setFences(store.catalog.fenceCount())
                     .setKeptAfter(repair.goneThrough())
-                    .addAllForwarders(store.catalog.forwarders());
+                    .addAllForwarders(store.catalog.forwarders())
+                    .putAllSpaces(store.catalog.spaces.names(store.catalog.forwarders().stream()
+                            .map(each -> SpacePrefix.spaceOf(each.getName()))
+                            .filter(space -> space != SpacePrefix.DEFAULT)
+                            .collect(Collectors.toSet())));
             copies.forEach(copy -> fences.setVisits(fences.getVisits() + copy.table.fences.visitCount()));
         }
     }

@@ -137,7 +137,7 @@ final class OpenLedger {
     }
 
     void onDebts(Address from, DebtMessage question) {
-        env.send(from, DebtChecks.answer(question, copies));
+        env.send(from, DebtChecks.answer(question, copies, fences.spaces::isFull));
     }
 
     void onRescue(RescueMessage ask) {

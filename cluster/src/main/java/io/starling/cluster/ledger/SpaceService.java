@@ -12,6 +12,7 @@ import io.starling.cluster.wire.SpacesAsk;
 import io.starling.cluster.wire.View;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Tells the gateways which spaces there are, and how many ids each has in this node's copies. */
 final class SpaceService {
@@ -20,6 +21,7 @@ final class SpaceService {
     private final ShardCopies copies;
     private List<Peer> gateways = List.of();
     private long toldVersion;
+    private Set<Integer> full = Set.of();
 
     SpaceService(Env env, FenceStore store, ShardCopies copies) {
         this.env = env;
@@ -31,7 +33,13 @@ final class SpaceService {
         gateways = view.getGatewaysList();
     }
 
+    /** As the gateway that asked last has it. No row's outcome may rest on that. */
+    boolean isFull(int space) {
+        return full.contains(space);
+    }
+
     void onAsk(Address from, SpacesAsk ask) {
+        full = Set.copyOf(ask.getFullList());
         Spaces spaces = store.catalog.spaces;
         var news = SpaceNews.newBuilder().setVersion(spaces.version());
         for (ShardCopy copy : copies) {

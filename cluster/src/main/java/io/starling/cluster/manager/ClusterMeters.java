@@ -9,6 +9,7 @@ import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CutNews;
+import io.starling.model.SpacePrefix;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +46,10 @@ final class ClusterMeters {
             String help = "1 for each node whose " + resource + " is too slow for its load, on the leader.";
             shortNodes.put(resource, meters.gauges("short_of_" + resource, help, "node"));
         }
-        sourceSeconds =
-                meters.gauges("source_behind_seconds", "The age of each source's watermark, on the leader.", "source");
+        sourceSeconds = meters.gauges(
+                "source_behind_seconds",
+                "The age of each source's watermark in the space default, on the leader.",
+                "source");
     }
 
     void update(Configuration configuration, Planner planner, CutNews news, Shortages shortages) {
@@ -61,13 +64,14 @@ final class ClusterMeters {
                 .count());
         paceSeconds.accept(news.getPaceNanos() / 1e9);
         sourceSeconds.accept(news.getSourcesList().stream()
+                .filter(source -> !SpacePrefix.hasPrefix(source.getName()))
                 .collect(Collectors.toMap(SourceStatus::getName, source -> source.getBehindMs() / 1e3)));
     }
 
     void update(FenceStatus status) {
         fences.accept((double) status.getFences());
         forwarderSeconds.accept(status.getForwardersList().stream()
-                .collect(Collectors.toMap(ForwarderStatus::getName, each -> each.getBehindMs() / 1e3)));
+                .collect(Collectors.toMap(ClusterMeters::label, each -> each.getBehindMs() / 1e3, Math::max)));
     }
 
     void clear() {
@@ -75,5 +79,10 @@ final class ClusterMeters {
         List.of(leading, members, regions, thinShards, fullness, paceSeconds).forEach(gauge -> gauge.accept(0));
         sourceSeconds.accept(Map.of());
         shortNodes.values().forEach(gauges -> gauges.accept(Map.of()));
+    }
+
+    private static String label(ForwarderStatus forwarder) {
+        return (forwarder.getSpace().isEmpty() ? "" : forwarder.getSpace() + "/")
+                + SpacePrefix.plain(forwarder.getName());
     }
 }

@@ -37,6 +37,7 @@ final class FenceSummary {
                 .forEach(forwarder -> status.addForwarders(ForwarderStatus.newBuilder()
                         .setName(forwarder.getName())
                         .setChannel(forwarder.getChannel())
+                        .setSpace(newest().getSpacesOrDefault(SpacePrefix.spaceOf(forwarder.getName()), ""))
                         .setBehindMs(behindMicros(forwarder) / 1000)));
         return status.build();
     }

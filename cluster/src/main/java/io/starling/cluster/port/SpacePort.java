@@ -1,6 +1,7 @@
 package io.starling.cluster.port;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
 import java.util.Optional;
@@ -25,7 +26,7 @@ public interface SpacePort {
     void put(Space space, Reply<Space> reply, Consumer<String> onInvalid);
 
     /** Takes a valid name other than {@code default}, and replies likewise, with whether there was such a space. */
-    void delete(String name, Reply<Boolean> reply);
+    void delete(DeleteSpaceRequest request, Reply<Boolean> reply);
 
     /** As {@link WritePort#export}, with all spaces at one snapshot. */
     WritePort.Export exportAll();

@@ -52,7 +52,7 @@ final class ShownStatus {
             }
         }
         for (Account account : accounts.all()) {
-            if (accounts.version() != 0 && isInSight(account.name())) {
+            if ((accounts.version() != 0 || !sight.cluster()) && isInSight(account.name())) {
                 shown.addSpaces(account.describe());
             }
         }
@@ -98,6 +98,7 @@ final class ShownStatus {
     /** What a client needs to find its gateways. It copies field by field, so that a new figure is hidden until it is added here. */
     private static ClusterStatus.Builder outline(ClusterStatus whole) {
         var outline = ClusterStatus.newBuilder()
+                .setOneSpace(true)
                 .setClusterId(whole.getClusterId())
                 .setLeader(whole.getLeader())
                 .setSnapshot(whole.getSnapshot())

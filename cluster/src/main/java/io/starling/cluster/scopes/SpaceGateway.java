@@ -1,6 +1,7 @@
 package io.starling.cluster.scopes;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
@@ -91,8 +92,8 @@ public final class SpaceGateway implements SpacePort {
     }
 
     @Override
-    public void delete(String name, Reply<Boolean> reply) {
-        change(CommonRow.newBuilder().setDeleteSpace(name), result -> {
+    public void delete(DeleteSpaceRequest request, Reply<Boolean> reply) {
+        change(CommonRow.newBuilder().setDeleteSpace(request), result -> {
             switch (result.getOutcome()) {
                 case APPLIED -> spread(result, reply, () -> true);
                 case DUPLICATE -> spread(result, reply, () -> false);
@@ -109,7 +110,10 @@ public final class SpaceGateway implements SpacePort {
                     accounts.all()
                             .forEach(account -> byNumber.put(
                                     account.number,
-                                    account.describe().toBuilder().clearUse().build()));
+                                    account.describe().toBuilder()
+                                            .clearUse()
+                                            .clearMade()
+                                            .build()));
                     return byNumber;
                 })));
     }

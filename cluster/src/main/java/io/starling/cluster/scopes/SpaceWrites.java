@@ -43,8 +43,7 @@ final class SpaceWrites implements WritePort {
 
     @Override
     public void get(String id, Reply<GetReply> reply) {
-        spaces.objection(first)
-                .ifPresentOrElse(reply::unavailable, () -> router.reads().get(first.number, id, reply));
+        router.reads().get(first.number, id, reply);
     }
 
     @Override

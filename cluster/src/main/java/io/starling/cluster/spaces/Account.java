@@ -93,6 +93,15 @@ public final class Account {
         return last != null && nowNanos - last.nanos < THROTTLED_NANOS;
     }
 
+    /** Whether the rate has no room for the retries of writes that fail now. */
+    public boolean isAtItsRate(long nowNanos) {
+        return isThrottled(nowNanos) && isFarAhead();
+    }
+
+    private synchronized boolean isFarAhead() {
+        return space.hasWritesPerSecond() && 2 * aheadWrites >= (double) space.getWritesPerSecond();
+    }
+
     /** Why it is throttled. */
     public String lastRefusal() {
         return Objects.requireNonNull(lastRefusal).why;
@@ -111,7 +120,7 @@ public final class Account {
     }
 
     public boolean isFull() {
-        return ids.total() >= maxIds();
+        return hasMaxIds() && ids.total() >= maxIds();
     }
 
     /** What the actor of writes says of a row that its table has refused on this space's account. */

@@ -113,6 +113,7 @@ final class Census {
     }
 
     private void send(String node, SpacesAsk.Builder ask) {
+        accounts.all().stream().filter(Account::isFull).forEach(account -> ask.addFull(account.number));
         Mail.toLedger(
                 env,
                 node,

@@ -3,6 +3,7 @@ package io.starling.cluster.spaces;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.Mail;
+import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.GatewayUse;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Peer;
@@ -67,11 +68,12 @@ final class SharedUse {
         nodes.forEach(node -> others.putIfAbsent(node, new Other()));
     }
 
-    void onCut() {
+    void onCut(Cut cut) {
         long now = env.nanos();
         if (now - wholeNanos >= PERIOD_NANOS) {
             tell(account -> true, true);
             takeStock(now);
+            meters.record(accounts.version() == 0 ? List.of() : accounts.all(), cut, now);
         } else if (accounts.version() != 0 && now - toldNanos >= LIMITED_NANOS) {
             toldNanos = now;
             if (accounts.all().stream().anyMatch(Account::hasUrgentNews)) {
@@ -153,9 +155,5 @@ final class SharedUse {
         others.values().stream()
                 .filter(other -> nowNanos - other.heardNanos > 3 * PERIOD_NANOS / 2)
                 .forEach(Other::forgetQueries);
-        meters.record(
-                accounts.version() == 0
-                        ? List.of()
-                        : accounts.all().stream().map(Account::describe).toList());
     }
 }

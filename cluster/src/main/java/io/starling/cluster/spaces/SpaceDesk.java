@@ -66,7 +66,7 @@ public final class SpaceDesk {
         barrier.onCut(cut);
         answer();
         census.onCut(cut, !readers.isEmpty() && readers.stream().anyMatch(reader -> reader.floor > census.reached()));
-        use.onCut();
+        use.onCut(cut);
     }
 
     public void onMessage(Address from, SpaceMessage message) {

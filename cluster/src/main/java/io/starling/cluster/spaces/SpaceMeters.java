@@ -3,7 +3,10 @@ package io.starling.cluster.spaces;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceUse;
 import io.starling.cluster.env.Meters;
+import io.starling.cluster.sources.WatermarkTimes;
+import io.starling.cluster.wire.Cut;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -14,10 +17,12 @@ import java.util.stream.Collectors;
 /** Each space's use and limits as metrics. Every gateway gives those of the whole cluster. */
 final class SpaceMeters {
     private final Meters meters;
+    private final Consumer<Map<String, Double>> behind;
     private final List<Consumer<List<Space>>> gauges = new ArrayList<>();
 
     SpaceMeters(Meters meters) {
         this.meters = meters;
+        behind = meters.gauges("space_behind", "1 while a space is stale for its own sources or limits.", "space");
         use("ids", "A space's ids, with those that are gone but not forgotten.", SpaceUse::getIds);
         use("writes_per_second", "A space's writes.", SpaceUse::getWritesPerSecond);
         use("standing_queries", "A space's standing queries.", SpaceUse::getStandingQueries);
@@ -39,7 +44,15 @@ final class SpaceMeters {
                 Space::getStandingQueries);
     }
 
-    void record(List<Space> spaces) {
+    void record(Collection<Account> accounts, Cut cut, long nowNanos) {
+        List<Space> spaces = accounts.stream().map(Account::describe).toList();
+        behind.accept(accounts.stream()
+                .collect(Collectors.toMap(
+                        Account::name,
+                        account -> nowNanos - cut.getWatermarkNanosOrDefault(account.number, nowNanos)
+                                        > WatermarkTimes.STALE_NANOS
+                                ? 1.0
+                                : 0.0)));
         gauges.forEach(gauge -> gauge.accept(spaces));
     }
 

@@ -121,7 +121,7 @@ final class Entrance implements Piece.Listener {
         }
         request.turn().fail();
         refused.accept(count);
-        if (arrival.isAwaited()) {
+        if (arrival.isAwaited() && !account.isAtItsRate(now)) {
             // Other refusals may follow a pause of this node, after which even a new request seems as old as the pause.
             boolean byArrival = ageNanos == 0 && (refusal.isEmpty() || arrival.kind() == Arrival.Kind.DELAYED);
             missing.onRefused(request, byArrival ? arrival.earliestNanos() : readyNanos, now);

@@ -37,7 +37,7 @@ final class MissingWrites {
 
     /** The piece was let in, and has ended as {@code refused} or {@code unknown}. */
     void onFailed(Piece piece, long nowNanos) {
-        if (piece.request.isLive()) {
+        if (piece.request.isOwed(nowNanos)) {
             owe(piece.rows, piece.request.readyNanos, nowNanos);
         }
     }
@@ -50,7 +50,7 @@ final class MissingWrites {
      */
     void onUnanswered(Piece piece, long nowNanos, long periodNanos, boolean sealed) {
         long dueNanos = piece.request.readyNanos + Debts.GRACE_NANOS;
-        if (!piece.request.isLive() || piece.payDebts != null || dueNanos - nowNanos >= 2 * periodNanos) {
+        if (!piece.request.isOwed(nowNanos) || piece.payDebts != null || dueNanos - nowNanos >= 2 * periodNanos) {
             return;
         }
         if (sealed) {

@@ -63,6 +63,11 @@ final class Request {
         return large;
     }
 
+    /** Whether its failure makes debts. A space at its rate could not pay them, and they would keep all others stale. */
+    boolean isOwed(long nowNanos) {
+        return isLive() && !account.isAtItsRate(nowNanos);
+    }
+
     boolean isLive() {
         return arrival.kind() == Arrival.Kind.LIVE;
     }

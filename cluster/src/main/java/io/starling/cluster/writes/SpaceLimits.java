@@ -42,7 +42,8 @@ final class SpaceLimits {
             request.turn().fail();
         }
         boolean waits = account.isThrottled(now) && request.forgetHolding() >= Debts.GRACE_NANOS;
-        if ((waits || admitted < request.count()) && arrival.isAwaited()) {
+        if ((waits || admitted < request.count() || (admitted > 0 && account.isAtItsRate(now)))
+                && arrival.isAwaited()) {
             sources.sayBehind(account.number, true);
         }
         return admitted == 0 && request.count() > 0 ? Optional.empty() : Optional.of(account);

@@ -58,6 +58,11 @@ final class Cluster {
             this.ports = node.ports().orElseThrow();
         }
 
+        /** A node that does not know the space turns its callers away, as the server does. */
+        Ports in(String space) {
+            return ports.spaces().find(space).orElseGet(() -> UnknownSpace.at(ports));
+        }
+
         boolean alive() {
             return machine.up() && node.equals(running.get(machine.name()));
         }

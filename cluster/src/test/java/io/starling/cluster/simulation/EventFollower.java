@@ -26,13 +26,15 @@ final class EventFollower {
     boolean restless = true;
 
     private final Cluster cluster;
+    private final String space;
     private final SplittableRandom random;
     private String cursor = "";
     private @Nullable Session session;
     private long dueNanos;
     private String failure = "";
 
-    EventFollower(Cluster cluster, String channel) {
+    EventFollower(Cluster cluster, String space, String channel) {
+        this.space = space;
         this.cluster = cluster;
         this.channel = channel;
         random = cluster.world.random().split();
@@ -72,7 +74,7 @@ final class EventFollower {
         }
 
         void open() {
-            stream = Optional.of(gateway.ports
+            stream = Optional.of(gateway.in(space)
                     .fences()
                     .events(EventsRequest.newBuilder()
                             .setChannel(channel)

@@ -30,7 +30,7 @@ final class FenceUsers {
         this.history = history;
         writers = new FenceWriters(cluster, history, fields);
         followers = Stream.of("a", "a", "b")
-                .map(channel -> new EventFollower(cluster, channel))
+                .map(channel -> new EventFollower(cluster, history.space, channel))
                 .toList();
     }
 
@@ -95,7 +95,7 @@ final class FenceUsers {
     private void askMembers(Gateway gateway) {
         String fence = FenceWriters.FENCES.get(cluster.world.random().nextInt(FenceWriters.FENCES.size()));
         long least = history.newestSnapshot();
-        gateway.ports.fences().members(fence, new Reply<>() {
+        gateway.in(history.space).fences().members(fence, new Reply<>() {
             @Override
             public void done(Optional<FencePort.Visitors> visitors) {
                 visitors.map(found -> found.parts().next()).ifPresent(part -> {

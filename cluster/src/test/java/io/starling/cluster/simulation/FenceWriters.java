@@ -120,7 +120,7 @@ final class FenceWriters {
     private Request change(String name) {
         FenceOp op = inputs.change(name, name.substring(0, 1));
         return new Request(
-                (gateway, then) -> gateway.ports
+                (gateway, then) -> gateway.in(history.space)
                         .fences()
                         .change(
                                 List.of(op),
@@ -139,11 +139,11 @@ final class FenceWriters {
         WriteRequest request = WriteRequest.newBuilder().addAllWrites(own).build();
         int last = own.size() - 1;
         return new Request(
-                (gateway, then) -> gateway.ports
+                (gateway, then) -> gateway.in(history.space)
                         .writes()
                         .write(
                                 request,
-                                new Arrival(gateway.ports.writes().nanos(), Arrival.Kind.BULK),
+                                new Arrival(gateway.in(history.space).writes().nanos(), Arrival.Kind.BULK),
                                 reply -> then.accept(holds(reply.getOutcomes(last)) ? reply.getSnapshots(last) : 0)),
                 snapshot -> {
                     writes.computeIfAbsent(snapshot, unused -> new ArrayList<>())

@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.model.SpaceRules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +24,9 @@ final class History {
 
     final StepTimes steps = new StepTimes();
 
+    /** Where its clients are. */
+    final String space;
+
     private final World world;
     private final Map<String, List<Timeline.Event>> events = new LinkedHashMap<>();
     private final Map<String, List<Timeline.Doubt>> doubts = new HashMap<>();
@@ -32,6 +36,11 @@ final class History {
     private long newestSnapshot;
 
     History(World world, List<String> ids) {
+        this(world, ids, SpaceRules.DEFAULT);
+    }
+
+    History(World world, List<String> ids, String space) {
+        this.space = space;
         this.world = world;
         ids.forEach(id -> events.put(id, new ArrayList<>()));
     }

@@ -35,7 +35,7 @@ final class Readers {
             long least = history.newestSnapshot();
             long askedNanos = world.nanos();
             String what = "a query at " + gateway.machine.name();
-            gateway.ports.queries().query(query, await(gateway, parts -> {
+            gateway.in(history.space).queries().query(query, await(gateway, parts -> {
                 check(what, query, parts.decoded(), least, askedNanos);
                 onAnswer.run();
             }));
@@ -47,7 +47,7 @@ final class Readers {
             long least = history.newestSnapshot();
             long askedNanos = world.nanos();
             String what = "a batch at " + gateway.machine.name();
-            gateway.ports.queries().queryAll(queries, await(gateway, all -> {
+            gateway.in(history.space).queries().queryAll(queries, await(gateway, all -> {
                 List<Answer> answers = all.stream().map(Answers::decoded).toList();
                 for (int i = 0; i < queries.size(); i++) {
                     if (answers.get(i).getSnapshot() != answers.get(0).getSnapshot()) {
@@ -72,7 +72,7 @@ final class Readers {
     void get(Gateway gateway, String id) {
         gateway.call(() -> {
             long least = history.newestSnapshot();
-            gateway.ports.writes().get(id, await(gateway, reply -> {
+            gateway.in(history.space).writes().get(id, await(gateway, reply -> {
                 history.requireAtLeast("a get", reply.getSnapshot(), least);
                 StoredObject object = reply.hasObject() ? reply.getObject() : null;
                 history.answered(oracle -> oracle.checkObject("a get", id, reply.getSnapshot(), object));
@@ -83,7 +83,7 @@ final class Readers {
     void export(Gateway gateway, Runnable onWhole) {
         gateway.call(() -> {
             long least = history.newestSnapshot();
-            nextPart(gateway, gateway.ports.writes().export(), new HashMap<>(), least, onWhole);
+            nextPart(gateway, gateway.in(history.space).writes().export(), new HashMap<>(), least, onWhole);
         });
     }
 

@@ -39,6 +39,8 @@ final class Simulation {
     /** A write that is given up makes results stale for 10 s, in which no claim of freshness can be judged. */
     private static final int SEEDS_PER_GIVING_UP = 8;
 
+    private static final int SEEDS_PER_SPACES = 5;
+
     /** Of CPU time. */
     private static final Duration LONGEST_TURN = Duration.ofSeconds(20);
 
@@ -58,6 +60,7 @@ final class Simulation {
     private final Readers readers;
     private final Faults faults;
     private final List<Rider> riders = new ArrayList<>();
+    private final List<Tenant> tenants = new ArrayList<>();
     private final List<String> log = new ArrayList<>();
     private final Moments moments;
     private final Digests digests = new Digests();
@@ -119,6 +122,9 @@ final class Simulation {
         for (int count = random.nextInt(1, 4); count > 0; count--) {
             riders.add(new Rider(cluster, inputs, history));
         }
+        if (seed % SEEDS_PER_SPACES == 1) {
+            tenants.addAll(List.of(new Tenant(cluster, "rides"), new Tenant(cluster, "couriers")));
+        }
     }
 
     /** Throws an {@link AssertionError} whose cause is the first thing that went wrong. */
@@ -129,7 +135,9 @@ final class Simulation {
                     world.fingerprint(),
                     world.nanos() / 1_000_000,
                     writes,
-                    history.judge() + (fences == null ? 0 : fences.judge()),
+                    history.judge()
+                            + tenants.stream().mapToInt(Tenant::judge).sum()
+                            + (fences == null ? 0 : fences.judge()),
                     moments.count(Moment.Kind.REGIONS),
                     log.size() - 1);
         } catch (RuntimeException | AssertionError failure) {
@@ -139,6 +147,7 @@ final class Simulation {
 
     private void observe(Envelope message) {
         history.steps.observe(message);
+        tenants.forEach(tenant -> tenant.history.steps.observe(message));
         digests.observe(message);
     }
 
@@ -180,6 +189,15 @@ final class Simulation {
         });
         every(150, () -> cluster.anyGateway().filter(gateway -> loaded).ifPresent(this::read));
         every(1_500, inputs::moveCrowd);
+        tenants.forEach(tenant -> every(100, () -> tenant.act(loaded)));
+        if (!tenants.isEmpty()) {
+            var passing = new PassingSpace(cluster);
+            every(100, () -> {
+                if (loaded) {
+                    passing.act();
+                }
+            });
+        }
         if (fences != null) {
             every(50, () -> fences.act(loaded));
         }
@@ -381,6 +399,7 @@ final class Simulation {
             long written = history.newestSnapshot();
             await(() -> {}, () -> fences.haveRead(written), fences::toString);
         }
+        tenants.forEach(tenant -> await(tenant::finish, tenant::isFinished, tenant::toString));
         long quietNanos = world.nanos();
         await(
                 () -> riders.forEach(Rider::keepUp),

@@ -92,7 +92,7 @@ final class WatchSession implements QueryPort.Subscriber {
         this.world = world;
         this.history = history;
         eager = world.random().nextBoolean();
-        gateway.call(() -> stream = gateway.ports.queries().open(this));
+        gateway.call(() -> stream = gateway.in(history.space).queries().open(this));
     }
 
     void watch(Watch watch) {

@@ -353,7 +353,7 @@ final class Writers {
                 newestBefore = history.newestSnapshot();
                 onArrival();
                 var request = WriteRequest.newBuilder().addAllWrites(writes()).build();
-                gateway.ports.writes().write(request, reply -> onReply(gateway, reply));
+                gateway.in(history.space).writes().write(request, reply -> onReply(gateway, reply));
             });
             world.after(TIMEOUT_NANOS, () -> {
                 if (!replied) {

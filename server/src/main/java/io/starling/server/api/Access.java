@@ -7,8 +7,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.starling.cluster.port.AdminPort;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Grants;
-import io.starling.server.api.guard.Role;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.standby.LinkEnd;
 import java.io.IOException;
@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class Access implements Authority {
     private static final String SCHEME = "Bearer ";
 
-    /** The digests of the good tokens that a connection has shown, with every role that they had at such a time. */
-    private static final AttributeKey<Map<String, Set<Role>>> SHOWN = AttributeKey.valueOf("shownTokens");
+    /** The digests of the good tokens that a connection has shown, with all that they allowed at such a time. */
+    private static final AttributeKey<Map<String, Set<Caller>>> SHOWN = AttributeKey.valueOf("shownTokens");
 
     private final @Nullable TokenFile tokens;
     private final Set<String> origins;
@@ -69,17 +69,22 @@ public final class Access implements Authority {
     }
 
     @Override
-    public Set<Role> rolesOf(@Nullable String authorization, Channel connection) {
+    public boolean hasSpaces() {
+        return tokens != null && tokens.hasSpaces();
+    }
+
+    @Override
+    public Caller callerOf(@Nullable String authorization, Channel connection) {
         if (tokens == null && LinkEnd.grantsOf(connection) == null) {
-            return grants().rolesOf("");
+            return Caller.ANYBODY;
         }
         String digest = authorization != null && authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
                 ? Grants.digest(authorization.substring(SCHEME.length()).strip())
                 : "";
-        Set<Role> roles = rolesOfDigest(digest, connection);
+        Caller caller = ofDigest(digest, connection);
         // Where both nodes are open, any text passes for a token, and none can be revoked.
-        if (roles.isEmpty() || !rolesOfDigest("", connection).isEmpty()) {
-            return roles;
+        if (caller.roles().isEmpty() || !ofDigest("", connection).roles().isEmpty()) {
+            return caller;
         }
         if (connection.attr(SHOWN).get() == null) {
             connection.attr(SHOWN).setIfAbsent(new ConcurrentHashMap<>());
@@ -87,14 +92,17 @@ public final class Access implements Authority {
         connection
                 .attr(SHOWN)
                 .get()
-                .merge(digest, roles, (old, now) -> Sets.union(old, now).immutableCopy());
+                .merge(
+                        digest,
+                        Set.of(caller),
+                        (old, now) -> Sets.union(old, now).immutableCopy());
         // The look for revoked tokens may have passed this connection by since the first line.
-        return Sets.intersection(roles, rolesOfDigest(digest, connection)).immutableCopy();
+        return caller.and(ofDigest(digest, connection));
     }
 
     @Override
     public String holderOf(Channel connection) {
-        Map<String, Set<Role>> shown = connection.attr(SHOWN).get();
+        Map<String, Set<Caller>> shown = connection.attr(SHOWN).get();
         return shown == null ? "" : shown.keySet().stream().findAny().orElse("");
     }
 
@@ -120,16 +128,15 @@ public final class Access implements Authority {
 
     /** Whether it has shown a token that has since lost a role, so that an open call may have no right to go on. */
     boolean isRevoked(Channel connection) {
-        Map<String, Set<Role>> shown = connection.attr(SHOWN).get();
+        Map<String, Set<Caller>> shown = connection.attr(SHOWN).get();
         return shown != null
                 && shown.entrySet().stream()
-                        .anyMatch(
-                                old -> !rolesOfDigest(old.getKey(), connection).containsAll(old.getValue()));
+                        .anyMatch(old -> !old.getValue().stream().allMatch(ofDigest(old.getKey(), connection)::covers));
     }
 
-    private Set<Role> rolesOfDigest(String digest, Channel connection) {
+    private Caller ofDigest(String digest, Channel connection) {
         Grants passer = LinkEnd.grantsOf(connection);
-        Set<Role> roles = grants().rolesOf(digest);
-        return passer == null ? roles : Sets.intersection(roles, passer.rolesOf(digest));
+        Caller here = grants().callerOf(digest);
+        return passer == null ? here : here.and(passer.callerOf(digest));
     }
 }

@@ -17,7 +17,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.net.Sockets;
 import java.io.IOException;
@@ -78,20 +80,19 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
             return;
         }
         answered = true;
+        Caller caller = authority.callerOf(request.headers().get(HttpHeaderNames.AUTHORIZATION), context.channel());
         Optional<String> foreign = SiteGuard.refusal(context.channel(), request.headers(), authority);
         if (foreign.isPresent()) {
             reply(context, HttpResponseStatus.FORBIDDEN, foreign.get() + "\n");
         } else if (!request.uri().equals("/metrics")) {
             reply(context, HttpResponseStatus.NOT_FOUND, "This port serves only /metrics.\n");
-        } else if (!authority
-                .rolesOf(request.headers().get(HttpHeaderNames.AUTHORIZATION), context.channel())
-                .contains(Role.READ)) {
+        } else if (!caller.has(Role.READ) && !caller.has(Role.MONITOR)) {
             reply(
                     context,
                     HttpResponseStatus.UNAUTHORIZED,
                     "Send a token that may read, as 'Authorization: Bearer TOKEN'.\n");
         } else {
-            reply(context, HttpResponseStatus.OK, text.get());
+            reply(context, HttpResponseStatus.OK, Scope.shownMetrics(text.get(), caller, authority.hasSpaces()));
         }
     }
 

@@ -204,10 +204,10 @@ class AccessTest {
     void aLaterCallDoesNotHideThatAnOpenOneHasLostItsRole() throws Exception {
         Access access = tokens("read,write writer-0123456789");
         var connection = new EmbeddedChannel();
-        assertThat(access.rolesOf(WRITER, connection)).contains(Role.WRITE);
+        assertThat(access.callerOf(WRITER, connection).roles()).contains(Role.WRITE);
 
         tokens("read writer-0123456789");
-        while (access.rolesOf(WRITER, connection).contains(Role.WRITE)) {
+        while (access.callerOf(WRITER, connection).roles().contains(Role.WRITE)) {
             Thread.sleep(10);
         }
 

@@ -2,12 +2,12 @@ package io.starling.server.api;
 
 import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
-import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.server.disk.DataFolder;
+import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.runtime.TestNode;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
@@ -19,6 +19,7 @@ import java.util.List;
 /** A real cluster of one node in this process, with threads and a disk. */
 final class OneNode implements AutoCloseable {
     final Ports ports;
+    final NodeMetrics metrics = new NodeMetrics();
     private final DataFolder folder;
     private final ThreadPlatform platform;
     private final PatientPlatform patient;
@@ -27,7 +28,7 @@ final class OneNode implements AutoCloseable {
         String name = TestNode.freeName();
         folder = DataFolder.open(data, "test", name);
         platform = new ThreadPlatform(
-                new Transport("test", name, null), 2, folder::diskOf, actor -> new NoMeters(), (actor, failure) -> {
+                new Transport("test", name, null), 2, folder::diskOf, metrics::metersOf, (actor, failure) -> {
                     throw new AssertionError(actor + " failed", failure);
                 });
         var settings = new NodeSettings(

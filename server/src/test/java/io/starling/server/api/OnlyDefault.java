@@ -1,6 +1,7 @@
 package io.starling.server.api;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
 import io.starling.cluster.port.FencePort;
@@ -55,7 +56,7 @@ final class OnlyDefault implements SpacePort {
     }
 
     @Override
-    public void delete(String name, Reply<Boolean> reply) {
+    public void delete(DeleteSpaceRequest request, Reply<Boolean> reply) {
         throw new UnsupportedOperationException();
     }
 

@@ -27,6 +27,7 @@ import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSocket;
 
 /** The public port on loopback, and ways to call it. */
@@ -39,6 +40,7 @@ final class Served implements AutoCloseable {
 
     final int port;
     final NodeMetrics metrics = new NodeMetrics();
+    volatile Supplier<String> metricsText = () -> "up 1\n";
     private final ApiServer server;
     private final List<ManagedChannel> channels = new ArrayList<>();
 
@@ -59,7 +61,7 @@ final class Served implements AutoCloseable {
         port = TestPorts.take();
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
         var setup = new ApiServer.Setup(
-                address, "127.0.0.1:" + port, access, tls, loops, metrics.metersOf("public"), () -> "up 1\n");
+                address, "127.0.0.1:" + port, access, tls, loops, metrics.metersOf("public"), () -> metricsText.get());
         server = ApiServer.start(ports, setup, new NodeRoom(Long.MAX_VALUE), bufferBytes, connections);
     }
 
@@ -73,6 +75,14 @@ final class Served implements AutoCloseable {
                         .POST(HttpRequest.BodyPublishers.ofString(body))
                         .build(),
                 HttpResponse.BodyHandlers.ofString());
+    }
+
+    HttpResponse<InputStream> send(String method, String path, String body, String... headers) throws Exception {
+        return HTTP.send(
+                request(path, headers)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body))
+                        .build(),
+                HttpResponse.BodyHandlers.ofInputStream());
     }
 
     Socket connect() throws IOException {

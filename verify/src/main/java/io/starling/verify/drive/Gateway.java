@@ -53,9 +53,8 @@ final class Gateway {
                 .disableRetry()
                 .build();
         var headers = new Metadata();
-        if (!target.token().isEmpty()) {
-            headers.put(Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER), "Bearer " + target.token());
-        }
+        target.headers()
+                .forEach((name, value) -> headers.put(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER), value));
         stub = StarlingGrpc.newStub(channel).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
         readyz = HttpRequest.newBuilder(origin.resolve("/readyz"))
                 .timeout(Duration.ofSeconds(1))
@@ -103,9 +102,7 @@ final class Gateway {
 
     CompletableFuture<WebSocket> openWebSocket(WebSocket.Listener listener) {
         var builder = http.newWebSocketBuilder().connectTimeout(Duration.ofSeconds(PATIENCE_SECONDS));
-        if (!target.token().isEmpty()) {
-            builder.header("Authorization", "Bearer " + target.token());
-        }
+        target.headers().forEach(builder::header);
         return builder.buildAsync(
                 URI.create((target.tls() ? "wss://" : "ws://") + readyz.uri().getRawAuthority() + "/v1/watch"),
                 listener);
@@ -135,9 +132,10 @@ final class Gateway {
 
     /** The head of a POST in HTTP/1.0, whose reply is not chunked and ends with the connection. */
     String head(String path, int bodyBytes, boolean mayRepeat) {
-        String authorization = target.token().isEmpty() ? "" : "Authorization: Bearer " + target.token() + "\r\n";
-        return "POST " + path + " HTTP/1.0\r\nHost: " + address + "\r\n" + authorization
-                + WriteHeaders.MAY_REPEAT.name() + ": " + mayRepeat + "\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
+        var common = new StringBuilder();
+        target.headers().forEach((name, value) -> common.append(name + ": " + value + "\r\n"));
+        return "POST " + path + " HTTP/1.0\r\nHost: " + address + "\r\n" + common + WriteHeaders.MAY_REPEAT.name()
+                + ": " + mayRepeat + "\r\nContent-Length: " + bodyBytes + "\r\n\r\n";
     }
 
     private void record(Event event, Status status) {

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
@@ -57,18 +56,20 @@ public final class Recorder {
      * Records until {@code over}, reads everything back, and then removes its objects.
      *
      * @param client for the share of the traffic that fails over; the caller closes it
+     * @param fleet the tag of its objects and the start of their ids, which nobody else in its space may use
      * @param fillerLines how many bad lines go before some of the writes over HTTP
      */
     public static void run(
             Target target,
             StarlingClient client,
+            String fleet,
             Box box,
             long seed,
             int fillerLines,
             BooleanSupplier over,
             Consumer<Event> history)
             throws IOException {
-        var inputs = new Inputs(seed, "verify-" + UUID.randomUUID().toString().substring(0, 8), box);
+        var inputs = new Inputs(seed, fleet, box);
         var recorder = new Recorder(new Loop(history), inputs, client, fillerLines);
         try {
             HttpClient http = target.http();

@@ -13,6 +13,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The gateways to talk to, and how.
  *
- * @param token empty for none
+ * @param headers those that every call has, by their names in lower case
  * @param authority a PEM file, or null for the authorities that Java trusts
  */
 public record Target(
         List<String> gateways,
-        String token,
+        Map<String, String> headers,
         boolean tls,
         @Nullable Path authority) {
     ChannelCredentials credentials() throws IOException {

@@ -23,9 +23,12 @@ public record Failure(String address, Status status) {
         return new StarlingException(Status.Code.INVALID_ARGUMENT, cause);
     }
 
-    /** Whether the token was turned away, which no later attempt would change. */
+    /** Whether the token or the space was turned away, which no later attempt would change. */
     public static boolean isDenial(Status status) {
-        return status.getCode() == Status.Code.UNAUTHENTICATED || status.getCode() == Status.Code.PERMISSION_DENIED;
+        return status.getCode() == Status.Code.UNAUTHENTICATED
+                || status.getCode() == Status.Code.PERMISSION_DENIED
+                || (status.getCode() == Status.Code.NOT_FOUND
+                        && String.valueOf(status.getDescription()).startsWith("there is no space "));
     }
 
     /** Whether a gateway has ended a call to free its memory. */

@@ -38,6 +38,7 @@ public abstract class Loop {
     public volatile String clusterId = "";
 
     private final @Nullable String token;
+    private final String space;
     private final boolean live;
     private long tickedNanos;
     private long awakeSinceNanos;
@@ -45,6 +46,7 @@ public abstract class Loop {
 
     protected Loop(Settings settings) {
         this.token = settings.token;
+        this.space = settings.space;
         this.live = settings.live;
     }
 
@@ -122,6 +124,9 @@ public abstract class Loop {
         }
         if (!clusterId.isEmpty()) {
             headers.put(CallHeaders.CLUSTER, clusterId);
+        }
+        if (!space.isEmpty()) {
+            headers.put(CallHeaders.SPACE, space);
         }
         if (!live) {
             headers.put(WriteHeaders.LIVE, "false");

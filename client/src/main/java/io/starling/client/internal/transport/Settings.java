@@ -22,6 +22,7 @@ public final class Settings {
     public @Nullable Path trustedCertificates;
 
     public @Nullable String token;
+    public String space = "";
 
     public @Nullable String clusterId;
 

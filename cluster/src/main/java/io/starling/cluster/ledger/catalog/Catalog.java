@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
@@ -159,8 +160,8 @@ public final class Catalog {
     }
 
     /** Its fences and forwarders go with it. The outcome is DUPLICATE if there is no such space. */
-    private FenceResult.Builder deleteSpace(String name) {
-        OptionalInt deleted = spaces.delete(name, step, snapshot);
+    private FenceResult.Builder deleteSpace(DeleteSpaceRequest request) {
+        OptionalInt deleted = spaces.delete(request, step, snapshot);
         deleted.ifPresent(space -> {
             forwarders.keySet().removeIf(forwarder -> SpacePrefix.spaceOf(forwarder) == space);
             for (Edition fence : List.copyOf(fencesAfter(space, ""))) {

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.cluster.wire.DeletedSpace;
 import io.starling.cluster.wire.NumberedSpace;
@@ -12,7 +13,9 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The catalog's spaces. Several threads may read it at once, while none changes it. */
 public final class Spaces {
@@ -43,6 +46,17 @@ public final class Spaces {
         return deletions.getOrDefault(space, Long.MAX_VALUE) <= step;
     }
 
+    /** The names of these spaces, by number. */
+    public Map<Integer, String> names(Set<Integer> numbers) {
+        return numbers.isEmpty()
+                ? Map.of()
+                : all().stream()
+                        .filter(each -> numbers.contains(each.getNumber()))
+                        .collect(Collectors.toMap(
+                                NumberedSpace::getNumber,
+                                each -> each.getSpace().getName()));
+    }
+
     public boolean hasMaxIds(int space) {
         return withMaxIds.contains(space);
     }
@@ -64,18 +78,26 @@ public final class Spaces {
         if (isNew && (byName.size() >= SpaceRules.SPACES || lastNumber == SpacePrefix.LAST_NUMBER)) {
             return false;
         }
+        long made = isNew ? snapshot : known == null ? 0 : known.getSpace().getMade();
         int number = isNew ? lastNumber + 1 : known == null ? SpacePrefix.DEFAULT : known.getNumber();
-        add(NumberedSpace.newBuilder().setNumber(number).setSpace(space).build());
+        add(NumberedSpace.newBuilder()
+                .setNumber(number)
+                .setSpace(space.toBuilder().setMade(made))
+                .build());
         version = snapshot;
         return true;
     }
 
     /** Returns the number that it had, if there was such a space. */
-    OptionalInt delete(String name, long step, long snapshot) {
-        NumberedSpace known = name.equals(SpaceRules.DEFAULT) ? null : byName.remove(name);
-        if (known == null) {
+    OptionalInt delete(DeleteSpaceRequest request, long step, long snapshot) {
+        NumberedSpace known = byName.get(request.getName());
+        if (known == null
+                || known.getNumber() == SpacePrefix.DEFAULT
+                || (request.getMade() != 0
+                        && request.getMade() != known.getSpace().getMade())) {
             return OptionalInt.empty();
         }
+        byName.remove(request.getName());
         deletions.put(known.getNumber(), step);
         withMaxIds.remove(known.getNumber());
         version = snapshot;

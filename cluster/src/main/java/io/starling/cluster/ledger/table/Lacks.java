@@ -7,10 +7,12 @@ import io.starling.cluster.ledger.rows.Row;
 public final class Lacks {
     private Lacks() {}
 
-    /** Whether the write would still change the table. One that it would refuse for memory, or call invalid, does not. */
+    /** Whether the write would still change the table. One that it would refuse for memory or for its space, or call invalid, does not. */
     public static boolean isMissing(Table table, Row row, byte[] bytes) {
         int found = table.index.find(bytes, row.idOffset, row.idLength);
-        if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, table.labels(found), 0)) {
+        if (table.spaces.refuses(found, row, bytes)) {
+            return false;
+        } else if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, table.labels(found), 0)) {
             return false;
         }
         return switch (row.op) {

@@ -7,14 +7,17 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
+import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Repeats;
+import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -60,6 +63,7 @@ public final class Exchange implements Budget.Holder {
     private volatile long frameAwaitedSince = Budget.NOT_WAITING;
     private long hungrySince = Budget.NOT_WAITING;
     private volatile boolean offLoop;
+    private volatile @Nullable Scope scope;
     private @Nullable Body body;
     private boolean sent;
     private boolean received;
@@ -78,6 +82,20 @@ public final class Exchange implements Budget.Holder {
             sent = true;
             changed.run();
         });
+    }
+
+    /** Only a request that has shown its role has one. */
+    public Scope scope() {
+        return Objects.requireNonNull(scope);
+    }
+
+    public void setScope(Scope checked) {
+        scope = checked;
+    }
+
+    /** Those of its space. */
+    public Ports ports() {
+        return scope().ports;
     }
 
     /** Runs a task on the lane, unless the response has ended. */

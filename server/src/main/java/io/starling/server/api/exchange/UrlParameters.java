@@ -11,12 +11,15 @@ import java.util.Map;
  * another question, so each method throws {@link BadInput} for what it does not understand.
  */
 public final class UrlParameters {
+    /** Every path takes it. */
+    public static final String SPACE = "space";
+
     private UrlParameters() {}
 
     /** Checks that the URL has no parameter but these, and none twice. */
     public static void check(HttpRequest request, List<String> allowed) {
         of(request).forEach((name, values) -> {
-            if (!allowed.contains(name)) {
+            if (!allowed.contains(name) && !name.equals(SPACE)) {
                 throw BadInput.of(
                         "the URL parameter %s is unknown; this path takes %s",
                         BadInput.quote(name), allowed.isEmpty() ? "none" : "only " + String.join(", ", allowed));

@@ -7,10 +7,12 @@ import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.starling.cluster.port.Copies;
+import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Repeats;
+import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import java.util.ArrayDeque;
@@ -29,6 +31,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     static final int OVERHEAD_BYTES = 64;
 
     final Budget.Account memory;
+    final Scope scope;
     final Workers workers;
     private final ServerCall<?, ByteString> call;
     private final Metadata headers;
@@ -46,9 +49,14 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     private boolean halfClosed;
 
     /** What every call is made from. */
-    record Start(ServerCall<?, ByteString> call, Metadata headers, Budget budget, Workers workers) {}
+    record Start(ServerCall<?, ByteString> call, Metadata headers, Scope scope, Budget budget, Workers workers) {
+        Ports ports() {
+            return scope.ports;
+        }
+    }
 
     Call(Start start) {
+        scope = start.scope();
         call = start.call;
         headers = start.headers;
         memory = start.budget.open(this);

@@ -1,5 +1,6 @@
 package io.starling.server.api.grpc;
 
+import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.cluster.port.WritePort;
@@ -8,18 +9,19 @@ import org.jspecify.annotations.Nullable;
 
 /** An export, which asks the ledger for a part only when the client has room for it. The last part is empty. */
 final class ExportCall extends SingleCall<ExportRequest> {
-    private final WritePort writes;
+
     private final AtomicBoolean wantsPart = new AtomicBoolean();
     private volatile WritePort.@Nullable Export export;
 
-    ExportCall(Start start, WritePort writes) {
+    ExportCall(Start start) {
         super(start);
-        this.writes = writes;
     }
 
     @Override
     void answer(ExportRequest request) {
-        export = writes.export();
+        export = request.getAllSpaces() && scope.spansAll()
+                ? scope.ports.spaces().exportAll()
+                : scope.ports.writes().export();
         wantsPart.set(true);
         drained();
     }
@@ -42,8 +44,7 @@ final class ExportCall extends SingleCall<ExportRequest> {
 
     private void sendPart(ExportPart part) {
         send(part);
-        if (part.getObjectsCount() + part.getKeysCount() == 0
-                && part.getFences().isEmpty()) {
+        if (Exports.isLast(part)) {
             finish();
         } else {
             wantsPart.set(true);

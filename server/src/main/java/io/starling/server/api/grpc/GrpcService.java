@@ -24,25 +24,31 @@ import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.starling.api.CallHeaders;
+import io.starling.api.v1.DeleteSpaceReply;
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.RecoverRequest;
 import io.starling.api.v1.RetireRequest;
+import io.starling.api.v1.Space;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.UpgradeRequest;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
+import io.starling.model.SpaceRules;
 import io.starling.model.WriteRules;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.MeantCluster;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.guard.Retirements;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
@@ -51,6 +57,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The methods of {@code starling.v1.Starling}, each with the role that it needs. */
@@ -129,13 +136,31 @@ public final class GrpcService {
                         // Writes stay on the event loop, which answers for their time.
                         new Guarded<>(StarlingGrpc.getWriteMethod(), WriteCall::read, false),
                         Role.WRITE,
-                        start -> new WriteCall(start, ports.writes(), rolesOf(start.call(), start.headers()))),
-                method(StarlingGrpc.getQueryMethod(), Role.READ, start -> QueryCall.ofOne(start, ports.queries())),
-                method(StarlingGrpc.getQueryAllMethod(), Role.READ, start -> QueryCall.ofAll(start, ports.queries())),
-                method(StarlingGrpc.getAskMethod(), Role.READ, start -> new AskCall(start, ports.queries())),
-                method(StarlingGrpc.getWatchMethod(), Role.READ, start -> new WatchCall(start).open(ports.queries())),
-                method(StarlingGrpc.getExportMethod(), Role.ADMIN, start -> new ExportCall(start, ports.writes())),
-                method(StarlingGrpc.getVouchMethod(), Role.WRITE, start -> new VouchCall(start, ports.writes())),
+                        start -> new WriteCall(
+                                start,
+                                start.ports().writes(),
+                                start.scope().caller.roles())),
+                method(
+                        StarlingGrpc.getQueryMethod(),
+                        Role.READ,
+                        start -> QueryCall.ofOne(start, start.ports().queries())),
+                method(
+                        StarlingGrpc.getQueryAllMethod(),
+                        Role.READ,
+                        start -> QueryCall.ofAll(start, start.ports().queries())),
+                method(
+                        StarlingGrpc.getAskMethod(),
+                        Role.READ,
+                        start -> new AskCall(start, start.ports().queries())),
+                method(
+                        StarlingGrpc.getWatchMethod(),
+                        Role.READ,
+                        start -> new WatchCall(start).open(start.ports().queries())),
+                method(StarlingGrpc.getExportMethod(), Role.ADMIN, ExportCall::new),
+                method(
+                        StarlingGrpc.getVouchMethod(),
+                        Role.WRITE,
+                        start -> new VouchCall(start, start.ports().writes())),
                 fenceMethod(StarlingGrpc.getChangeFencesMethod(), Role.WRITE, FenceCall::change),
                 fenceMethod(StarlingGrpc.getListFencesMethod(), Role.READ, FenceCall::list),
                 fenceMethod(StarlingGrpc.getMembersMethod(), Role.READ, FenceCall::members),
@@ -143,21 +168,30 @@ public final class GrpcService {
                 unary(
                         StarlingGrpc.getSaveForwarderMethod(),
                         Role.WRITE,
-                        (request, call) -> ports.fences()
+                        (request, call) -> call.scope
+                                .ports
+                                .fences()
                                 .save(
                                         request,
                                         result -> answer(call, call.copies().allowFor(result)))),
                 unary(
                         StarlingGrpc.getListForwardersMethod(),
                         Role.READ,
-                        (request, call) -> ports.fences().forwarders(call.reply(list -> answer(call, list)))),
+                        (request, call) ->
+                                call.scope.ports.fences().forwarders(call.reply(list -> answer(call, list)))),
                 unary(StarlingGrpc.getRetireSourceMethod(), Role.ADMIN, this::retireSource),
                 unary(StarlingGrpc.getGetMethod(), Role.READ, this::get),
-                unary(StarlingGrpc.getInitMethod(), Role.ADMIN, this::init),
-                unary(StarlingGrpc.getRecoverMethod(), Role.ADMIN, this::recover),
-                unary(StarlingGrpc.getUpgradeMethod(), Role.ADMIN, this::upgrade),
+                unary(StarlingGrpc.getRecoverMethod(), Role.OPERATOR, this::recover),
+                unary(StarlingGrpc.getPutSpaceMethod(), Role.OPERATOR, this::putSpace),
+                unary(
+                        StarlingGrpc.getListSpacesMethod(),
+                        Role.OPERATOR,
+                        (request, call) -> ports.spaces().list(call.reply(list -> answer(call, list)))),
+                unary(StarlingGrpc.getDeleteSpaceMethod(), Role.OPERATOR, this::deleteSpace),
+                unary(StarlingGrpc.getInitMethod(), Role.OPERATOR, this::init),
+                unary(StarlingGrpc.getUpgradeMethod(), Role.OPERATOR, this::upgrade),
                 unary(StarlingGrpc.getStatusMethod(), Role.STATUS, this::status),
-                unary(StarlingGrpc.getDrainMethod(), Role.ADMIN, this::drain));
+                unary(StarlingGrpc.getDrainMethod(), Role.OPERATOR, this::drain));
         // Reflection finds the .proto files through the schema.
         var described = ServiceDescriptor.newBuilder(StarlingGrpc.SERVICE_NAME)
                 .setSchemaDescriptor(StarlingGrpc.getServiceDescriptor().getSchemaDescriptor());
@@ -169,7 +203,9 @@ public final class GrpcService {
 
     private void get(GetRequest request, Call<?> call) {
         WriteRules.checkId(request.getId());
-        ports.writes()
+        call.scope
+                .ports
+                .writes()
                 .get(
                         request.getId(),
                         call.reply(reply -> answer(
@@ -180,7 +216,24 @@ public final class GrpcService {
     }
 
     private void retireSource(RetireRequest request, Call<?> call) {
-        Retirements.retire(ports.writes(), request.getSource(), call.reply(reply -> answer(call, reply)));
+        Retirements.retire(call.scope.ports.writes(), request.getSource(), call.reply(reply -> answer(call, reply)));
+    }
+
+    private void putSpace(Space space, Call<?> call) {
+        SpaceRules.check(space);
+        ports.spaces()
+                .put(space, call.reply(made -> answer(call, made)), error -> call.fail(Status.INVALID_ARGUMENT, error));
+    }
+
+    private void deleteSpace(DeleteSpaceRequest request, Call<?> call) {
+        SpaceRules.checkDeletable(request.getName());
+        ports.spaces().delete(request, call.reply(existed -> {
+            if (existed) {
+                answer(call, DeleteSpaceReply.getDefaultInstance());
+            } else {
+                call.fail(Status.NOT_FOUND, SpaceRules.unknown(request.getName()));
+            }
+        }));
     }
 
     private void init(InitRequest request, Call<?> call) {
@@ -188,14 +241,18 @@ public final class GrpcService {
     }
 
     /** The headers go at once, so that a client learns the node's cluster even while that has no leader. */
-    private void status(StatusRequest unused, Call<?> call) {
+    private void nameCluster(Consumer<Metadata> sender) {
         long cluster = ports.admin().cluster();
         if (cluster != 0) {
             var named = new Metadata();
             named.put(CallHeaders.CLUSTER, MeantCluster.name(cluster));
-            call.sendHeaders(named);
+            sender.accept(named);
         }
-        ports.admin().status(call.reply(status -> answer(call, status)));
+    }
+
+    private void status(StatusRequest unused, Call<?> call) {
+        nameCluster(call::sendHeaders);
+        ports.admin().status(call.reply(status -> answer(call, call.scope.shown(status))));
     }
 
     private void recover(RecoverRequest request, Call<?> call) {
@@ -203,14 +260,14 @@ public final class GrpcService {
     }
 
     private void upgrade(UpgradeRequest request, Call<?> call) {
-        ports.admin().upgrade(request.getLevel(), call.reply(status -> answer(call, status)));
+        ports.admin().upgrade(request.getLevel(), call.reply(status -> answer(call, call.scope.shown(status))));
     }
 
     private void drain(DrainRequest request, Call<?> call) {
         Drains.check(request);
         ports.admin().drain(request, call.reply(status -> {
             Drains.checkKnown(request, status);
-            answer(call, status);
+            answer(call, call.scope.shown(status));
         }));
     }
 
@@ -242,7 +299,8 @@ public final class GrpcService {
                 .setType(MethodDescriptor.MethodType.BIDI_STREAMING)
                 .build();
         return ServerMethodDefinition.create(encoded, (call, headers) -> {
-            Set<Role> roles = rolesOf(call, headers);
+            Caller caller = authority.callerOf(headers.get(AUTHORIZATION), connectionOf(call));
+            Set<Role> roles = caller.roles();
             if (!roles.contains(role)) {
                 Status status = roles.isEmpty() ? Status.UNAUTHENTICATED : Status.PERMISSION_DENIED;
                 return refuse(call, status.withDescription(Authority.denial(roles, role)));
@@ -263,7 +321,13 @@ public final class GrpcService {
             connection.onAdmitted();
             Call<T> started;
             try {
-                started = maker.apply(new Call.Start(call, headers, memory, workers));
+                Scope scope = Scope.of(ports, authority, caller, role, headers.get(CallHeaders.SPACE));
+                started = maker.apply(new Call.Start(call, headers, scope, memory, workers));
+            } catch (Scope.Refused refused) {
+                if (role == Role.STATUS) {
+                    nameCluster(call::sendHeaders);
+                }
+                return refuse(call, refused.grpc.toStatus().withDescription(refused.reason));
             } catch (BadInput bad) {
                 return refuse(call, Status.INVALID_ARGUMENT.withDescription(bad.getMessage()));
             }
@@ -275,16 +339,13 @@ public final class GrpcService {
 
     private <T> ServerMethodDefinition<Guarded.Incoming<T>, ByteString> fenceMethod(
             MethodDescriptor<T, ?> method, Role role, BiConsumer<FenceCall<T>, T> answerer) {
-        return method(method, role, start -> new FenceCall<>(start, ports.fences(), answerer));
+        return method(
+                method, role, start -> new FenceCall<>(start, start.ports().fences(), answerer));
     }
 
     private static <T> T known(T request) {
         QueryRules.checkKnown("the request", (Message) request);
         return request;
-    }
-
-    private Set<Role> rolesOf(ServerCall<?, ?> call, Metadata headers) {
-        return authority.rolesOf(headers.get(AUTHORIZATION), connectionOf(call));
     }
 
     static Connection connectionOf(ServerCall<?, ?> call) {

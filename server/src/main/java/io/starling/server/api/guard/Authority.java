@@ -8,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 /** Says what a caller may do. */
 public interface Authority {
     /**
-     * The roles of a caller with this {@code Authorization} header. None if its token is missing or wrong. The connection
-     * ends if the token loses any of them.
+     * The caller with this {@code Authorization} header. It has no role if its token is missing or wrong. The connection
+     * ends if the token loses any, or moves to another space.
      */
-    Set<Role> rolesOf(@Nullable String authorization, Channel connection);
+    Caller callerOf(@Nullable String authorization, Channel connection);
+
+    /** Whether any token names a space. */
+    boolean hasSpaces();
 
     /** Stands for a good token that the connection has shown. */
     String holderOf(Channel connection);
@@ -26,6 +29,9 @@ public interface Authority {
     static String denial(Set<Role> held, Role needed) {
         return held.isEmpty()
                 ? "the token is missing or wrong; send the header 'Authorization: Bearer TOKEN'"
-                : "this needs a token with the role " + needed.name().toLowerCase(Locale.ROOT);
+                : "this needs a token with the role "
+                        + (needed == Role.OPERATOR
+                                ? "admin, and without a space"
+                                : needed.name().toLowerCase(Locale.ROOT));
     }
 }

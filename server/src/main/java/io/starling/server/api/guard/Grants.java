@@ -3,7 +3,6 @@ package io.starling.server.api.guard;
 import com.google.common.hash.Hashing;
 import io.starling.model.Limits;
 import java.nio.charset.StandardCharsets;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param origins the other sites whose pages may call
  * @param connections its limit of those
  */
-public record Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins, int connections) {
-    private static final Set<Role> ALL_ROLES = Set.copyOf(EnumSet.allOf(Role.class));
+public record Grants(@Nullable Map<String, Caller> roles, Set<String> origins, int connections) {
 
-    public Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins) {
+    public Grants(@Nullable Map<String, Caller> roles, Set<String> origins) {
         this(roles, origins, Limits.CONNECTIONS);
     }
 
@@ -31,7 +29,7 @@ public record Grants(@Nullable Map<String, Set<Role>> roles, Set<String> origins
         return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
     }
 
-    public Set<Role> rolesOf(String digest) {
-        return roles == null ? ALL_ROLES : roles.getOrDefault(digest, Set.of());
+    public Caller callerOf(String digest) {
+        return roles == null ? Caller.ANYBODY : roles.getOrDefault(digest, Caller.NOBODY);
     }
 }

@@ -6,5 +6,9 @@ public enum Role {
     STATUS,
     READ,
     WRITE,
-    ADMIN
+    ADMIN,
+    /** Sees the status and the metrics of the whole cluster, with all its spaces. */
+    MONITOR,
+    /** An administrator whose token names no space. It may choose any, and manages the spaces and the nodes. */
+    OPERATOR
 }

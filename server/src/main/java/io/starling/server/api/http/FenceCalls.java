@@ -29,14 +29,10 @@ final class FenceCalls {
 
     private static final String MEMBERS = "/members";
 
-    private final FencePort fences;
+    private FenceCalls() {}
 
-    FenceCalls(FencePort fences) {
-        this.fences = fences;
-    }
-
-    void list(Exchange exchange, String after) {
-        fences.list(after, "", exchange.reply(page -> {
+    static void list(Exchange exchange, String after) {
+        exchange.ports().fences().list(after, "", exchange.reply(page -> {
             exchange.response.type(Response.JSON_LINES);
             var output = new LineOutput(exchange.response::send);
             for (Fence fence : page.fences().getFencesList()) {
@@ -52,15 +48,17 @@ final class FenceCalls {
     }
 
     /** Takes the path from the fence's name on. */
-    void fence(Exchange exchange, String path) {
+    static void fence(Exchange exchange, String path) {
         boolean members = path.endsWith(MEMBERS);
         String name = ReadCalls.decode(members ? path.substring(0, path.length() - MEMBERS.length()) : path);
         FenceRules.checkName("fence", name);
         var absent = new Refusal(HttpResponseStatus.NOT_FOUND, "there is no fence " + BadInput.quote(name));
         if (members) {
-            fences.members(name, exchange.reply(found -> members(exchange, found.orElseThrow(() -> absent))));
+            exchange.ports()
+                    .fences()
+                    .members(name, exchange.reply(found -> members(exchange, found.orElseThrow(() -> absent))));
         } else {
-            fences.list("", name, exchange.reply(page -> {
+            exchange.ports().fences().list("", name, exchange.reply(page -> {
                 Fence fence = page.fences().getFencesList().stream().findAny().orElseThrow(() -> absent);
                 exchange.answer(output -> FenceJson.fence(fence, output.next()));
             }));
@@ -90,11 +88,13 @@ final class FenceCalls {
         });
     }
 
-    void events(Exchange exchange) {
-        FencePort.Events events = fences.events(EventsRequest.newBuilder()
-                .setChannel(UrlParameters.text(exchange.request, CHANNEL))
-                .setAfter(UrlParameters.text(exchange.request, AFTER))
-                .build());
+    static void events(Exchange exchange) {
+        FencePort.Events events = exchange.ports()
+                .fences()
+                .events(EventsRequest.newBuilder()
+                        .setChannel(UrlParameters.text(exchange.request, CHANNEL))
+                        .setAfter(UrlParameters.text(exchange.request, AFTER))
+                        .build());
         exchange.whenOver(events::close);
         follow(exchange, events);
     }
@@ -123,17 +123,21 @@ final class FenceCalls {
                 })));
     }
 
-    void forwarders(Exchange exchange) {
-        fences.forwarders(exchange.reply(
-                list -> exchange.answer(output -> output.results().status(list))));
+    static void forwarders(Exchange exchange) {
+        exchange.ports()
+                .fences()
+                .forwarders(exchange.reply(
+                        list -> exchange.answer(output -> output.results().status(list))));
     }
 
-    void save(Exchange exchange) {
+    static void save(Exchange exchange) {
         exchange.read(new WholeBody(
                 exchange,
-                json -> fences.save(
-                        FenceReader.forwarder(json),
-                        result -> exchange.run(() -> exchange.answer(output ->
-                                FenceJson.result(null, exchange.copies().allowFor(result), output.next()))))));
+                json -> exchange.ports()
+                        .fences()
+                        .save(
+                                FenceReader.forwarder(json),
+                                result -> exchange.run(() -> exchange.answer(output ->
+                                        FenceJson.result(null, exchange.copies().allowFor(result), output.next()))))));
     }
 }

@@ -35,8 +35,8 @@ final class OperatorCalls {
 
     void status(Exchange exchange) {
         ports.admin()
-                .status(exchange.reply(
-                        status -> exchange.answer(output -> output.results().status(status))));
+                .status(exchange.reply(status -> exchange.answer(
+                        output -> output.results().status(exchange.scope().shown(status)))));
     }
 
     void drain(Exchange exchange) {
@@ -47,7 +47,8 @@ final class OperatorCalls {
             Drains.check(request);
             Runnable send = () -> ports.admin().drain(request, exchange.reply(status -> {
                 Drains.checkKnown(request, status);
-                exchange.answer(output -> output.results().status(status));
+                exchange.answer(
+                        output -> output.results().status(exchange.scope().shown(status)));
             }));
             if (request.getRequestId().isEmpty()) {
                 LateCopies.ifStillAwaited(exchange, send::run);

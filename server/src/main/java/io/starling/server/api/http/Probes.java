@@ -21,7 +21,7 @@ final class Probes {
     void metrics(Exchange exchange) {
         exchange.response
                 .type("text/plain; version=0.0.4; charset=utf-8")
-                .end(metricsText.get().getBytes(StandardCharsets.UTF_8));
+                .end(exchange.scope().shownMetrics(metricsText.get()).getBytes(StandardCharsets.UTF_8));
     }
 
     void ready(Exchange exchange) {

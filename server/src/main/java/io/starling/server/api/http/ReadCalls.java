@@ -43,7 +43,7 @@ final class ReadCalls {
             if (!QueryRules.isSmall(query) && !query.getCount()) {
                 exchange.leaveLoop();
             }
-            ports.queries().query(query, exchange.reply(parts -> {
+            exchange.ports().queries().query(query, exchange.reply(parts -> {
                 if (!exchange.memory.addAnswer(parts.heldBytes())) {
                     throw Refusal.unavailable(exchange.memory.refusal());
                 }
@@ -60,7 +60,7 @@ final class ReadCalls {
                     .lines()
                     .filter(line -> !line.isBlank())
                     .forEach(line -> batch.add(() -> QueryReader.parse(line.getBytes(StandardCharsets.ISO_8859_1))));
-            batch.ask(ports.queries(), exchange.reply(answers -> {
+            batch.ask(exchange.ports().queries(), exchange.reply(answers -> {
                 if (!exchange.memory.addAnswer(QueryBatch.heldBytes(answers))) {
                     throw Refusal.unavailable(exchange.memory.refusal());
                 }
@@ -85,7 +85,8 @@ final class ReadCalls {
 
     void watch(Exchange exchange, BooleanSupplier leaving) {
         Probes.checkReady(ports, exchange);
-        WatchStream stream = new WatchStream(owners.newId(), exchange, ports.queries(), streams, leaving);
+        WatchStream stream =
+                new WatchStream(owners.newId(), exchange, exchange.ports().queries(), streams, leaving);
         exchange.whenOver(stream::close);
         exchange.read(WatchBody.opening(exchange, stream));
         streams.add(stream);
@@ -95,6 +96,8 @@ final class ReadCalls {
         WatchStream stream = streams.find(id);
         if (stream == null) {
             owners.forward(exchange, id);
+        } else if (!exchange.scope().spansAll() && !exchange.scope().space.equals(stream.space())) {
+            throw StreamOwners.noSuchStream();
         } else {
             exchange.read(WatchBody.later(exchange, stream));
         }
@@ -104,7 +107,7 @@ final class ReadCalls {
         String id = decode(encodedId);
         WriteRules.checkId(id);
         boolean absent = UrlParameters.flag(exchange.request, ABSENT, false);
-        ports.writes().get(id, exchange.reply(reply -> {
+        exchange.ports().writes().get(id, exchange.reply(reply -> {
             if (!reply.hasObject() && !(absent && reply.hasExpired())) {
                 throw new Refusal(HttpResponseStatus.NOT_FOUND, "there is no object " + BadInput.quote(id));
             }

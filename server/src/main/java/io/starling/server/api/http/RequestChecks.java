@@ -10,18 +10,24 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.starling.api.CallHeaders;
 import io.starling.cluster.port.Ports;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.MeantCluster;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.api.watch.WebSocket;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** What a request must pass before its body is taken. Each check throws its refusal. */
 final class RequestChecks {
@@ -38,7 +44,11 @@ final class RequestChecks {
         if (!route.method().equals(request.method().equals(HEAD) ? GET : request.method())) {
             exchange.response
                     .headers()
-                    .set(HttpHeaderNames.ALLOW, route.method().equals(GET) ? "GET, HEAD" : "POST");
+                    .set(
+                            HttpHeaderNames.ALLOW,
+                            route.method().equals(GET)
+                                    ? "GET, HEAD"
+                                    : route.method().name());
             throw new Refusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "use " + route.method() + " for this path");
         }
     }
@@ -62,7 +72,8 @@ final class RequestChecks {
         headers.set(
                         HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
                         "authorization, content-type, starling-cluster, starling-may-repeat, starling-request-id,"
-                                + " starling-sent, starling-deadline, starling-held")
+                                + " starling-sent, starling-deadline, starling-held, starling-space")
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, DELETE")
                 .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "600");
         return true;
     }
@@ -108,18 +119,38 @@ final class RequestChecks {
         }
     }
 
-    void checkRole(Exchange exchange, Role needed) {
+    /** Returns the caller. One who may only monitor gets the metrics too. */
+    Caller checkRole(Exchange exchange, Role needed, boolean isScrape) {
         HttpHeaders headers = exchange.request.headers();
-        Set<Role> roles = authority.rolesOf(
+        Caller caller = authority.callerOf(
                 headers.contains(HttpHeaderNames.AUTHORIZATION)
                         ? headers.get(HttpHeaderNames.AUTHORIZATION)
                         : WebSocket.authorization(headers),
                 exchange.channel);
-        if (!roles.contains(needed)) {
+        Set<Role> roles = caller.roles();
+        if (!roles.contains(needed) && !(isScrape && roles.contains(Role.MONITOR))) {
             exchange.response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
             throw new Refusal(
                     roles.isEmpty() ? HttpResponseStatus.UNAUTHORIZED : HttpResponseStatus.FORBIDDEN,
                     Authority.denial(roles, needed));
+        }
+        return caller;
+    }
+
+    /** Gives the request its space. */
+    void checkSpace(Exchange exchange, Caller caller, Role needed) {
+        Set<String> named = new TreeSet<>(exchange.request.headers().getAll(CallHeaders.SPACE.name()));
+        Optional.of(UrlParameters.text(exchange.request, UrlParameters.SPACE))
+                .filter(name -> !name.isEmpty())
+                .ifPresent(named::add);
+        if (named.size() > 1) {
+            throw new BadInput("the request names more than one space");
+        }
+        try {
+            exchange.setScope(Scope.of(
+                    ports, authority, caller, needed, named.stream().findAny().orElse(null)));
+        } catch (Scope.Refused refused) {
+            throw new Refusal(refused.http, refused.reason);
         }
     }
 

@@ -3,6 +3,7 @@ package io.starling.server.api.http;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -29,6 +30,7 @@ final class Routes {
     private static final String OBJECTS = "/v1/objects/";
     private static final String STREAMS = "/v1/watch/";
     private static final String FENCES = "/v1/fences/";
+    private static final String SPACES = "/v1/spaces/";
     private static final String METRICS = "/metrics";
     private static final Set<String> QUICK = Set.of(WriteBody.PATH, "/v1/query", WatchStream.PATH, "/readyz");
 
@@ -36,7 +38,7 @@ final class Routes {
     private final RequestChecks checks;
     private final ReadCalls reads;
     private final OperatorCalls operator;
-    private final FenceCalls fences;
+
     private final Probes probes;
     private final Settling settling;
     private final Budget spool = new Budget(
@@ -47,7 +49,7 @@ final class Routes {
         checks = new RequestChecks(ports, authority);
         reads = new ReadCalls(ports, owners);
         operator = new OperatorCalls(ports);
-        fences = new FenceCalls(ports.fences());
+
         probes = new Probes(ports, metricsText);
         settling = new Settling(ports);
     }
@@ -88,7 +90,7 @@ final class Routes {
         String path = new QueryStringDecoder(request.uri()).rawPath();
         Route route = WebSocket.isAskedFor(request)
                 ? new Route(GET, Role.READ, reads::watchOnWebSocket, WatchStream.REPORTS)
-                : find(path, request.method().equals(POST));
+                : find(path, request.method());
         AdminPort.Duty duty = ports.admin().duty();
         if (!duty.gateways().isEmpty()
                 || (!duty.leaving()
@@ -100,7 +102,7 @@ final class Routes {
         if (route.role() != null) {
             checks.checkSite(exchange);
             checks.checkCluster(exchange); // Before the role, so that another cluster's tokens are no final error.
-            checks.checkRole(exchange, route.role());
+            checks.checkSpace(exchange, checks.checkRole(exchange, route.role(), path.equals(METRICS)), route.role());
             try {
                 checks.checkPlace(exchange, path.equals(METRICS));
             } catch (Refusal full) {
@@ -124,12 +126,16 @@ final class Routes {
             throw full;
         }
         exchange.onAdmitted();
-        return writer -> writer.read(new TurnedAwayWrites(writer, ports.writes(), full));
+        return writer -> writer.read(new TurnedAwayWrites(writer, writer.ports().writes(), full));
     }
 
-    private Route find(String path, boolean posted) throws IOException {
+    private Route find(String path, HttpMethod method) throws IOException {
+        boolean posted = method.equals(POST);
+        if (path.startsWith(SPACES)) {
+            return SpaceCalls.route(method, path.substring(SPACES.length()));
+        }
         if (path.startsWith(FENCES)) {
-            return new Route(GET, Role.READ, exchange -> fences.fence(exchange, path.substring(FENCES.length())));
+            return new Route(GET, Role.READ, exchange -> FenceCalls.fence(exchange, path.substring(FENCES.length())));
         }
         if (path.startsWith(OBJECTS)) {
             return new Route(
@@ -147,19 +153,33 @@ final class Routes {
             case "/v1/queries" -> new Route(POST, Role.READ, reads::queryAll);
             case WatchStream.PATH ->
                 new Route(POST, Role.READ, exchange -> reads.watch(exchange, () -> false), WatchStream.REPORTS);
-            case SourceRoutes.VOUCH -> new Route(POST, Role.WRITE, asked -> SourceRoutes.vouch(asked, ports.writes()));
+            case SourceRoutes.VOUCH ->
+                new Route(
+                        POST,
+                        Role.WRITE,
+                        asked -> SourceRoutes.vouch(asked, asked.ports().writes()));
             case SourceRoutes.RETIRE ->
-                new Route(POST, Role.ADMIN, asked -> SourceRoutes.retire(asked, ports.writes()));
+                new Route(
+                        POST,
+                        Role.ADMIN,
+                        asked -> SourceRoutes.retire(asked, asked.ports().writes()));
             case "/v1/fences" ->
                 posted
-                        ? new Route(POST, Role.WRITE, asked -> asked.read(new FenceBody(asked, ports.fences(), spool)))
-                        : new Route(GET, Role.READ, asked -> fences.list(asked, ""));
-            case "/v1/events" -> new Route(GET, Role.READ, fences::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
+                        ? new Route(
+                                POST,
+                                Role.WRITE,
+                                asked -> asked.read(
+                                        new FenceBody(asked, asked.ports().fences(), spool)))
+                        : new Route(GET, Role.READ, asked -> FenceCalls.list(asked, ""));
+            case "/v1/events" -> new Route(GET, Role.READ, FenceCalls::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
             case "/v1/forwarders" ->
-                posted ? new Route(POST, Role.WRITE, fences::save) : new Route(GET, Role.READ, fences::forwarders);
-            case "/v1/init" -> new Route(POST, Role.ADMIN, operator::init);
+                posted
+                        ? new Route(POST, Role.WRITE, FenceCalls::save)
+                        : new Route(GET, Role.READ, FenceCalls::forwarders);
+            case "/v1/spaces" -> new Route(GET, Role.OPERATOR, SpaceCalls::list);
+            case "/v1/init" -> new Route(POST, Role.OPERATOR, operator::init);
             case "/v1/status" -> new Route(GET, Role.STATUS, operator::status);
-            case "/v1/drain" -> new Route(POST, Role.ADMIN, operator::drain);
+            case "/v1/drain" -> new Route(POST, Role.OPERATOR, operator::drain);
             case METRICS -> new Route(GET, Role.READ, probes::metrics);
             case "/readyz" -> new Route(GET, null, probes::ready);
             case "/settledz" -> new Route(GET, null, settling::answer);
@@ -170,7 +190,7 @@ final class Routes {
                             HttpResponseStatus.NOT_FOUND,
                             "there is nothing at " + BadInput.quote(path)
                                     + "; the paths are /v1/write, /v1/sources, /v1/query, /v1/queries,"
-                                    + " /v1/watch, /v1/objects/ID, /v1/fences, /v1/events, /v1/forwarders,"
+                                    + " /v1/watch, /v1/objects/ID, /v1/fences, /v1/events, /v1/forwarders, /v1/spaces,"
                                     + " /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }
                 yield new Route(GET, null, file);
@@ -179,6 +199,6 @@ final class Routes {
     }
 
     private void write(Exchange exchange) {
-        exchange.read(new WriteBody(exchange, ports.writes(), spool));
+        exchange.read(new WriteBody(exchange, exchange.ports().writes(), spool));
     }
 }

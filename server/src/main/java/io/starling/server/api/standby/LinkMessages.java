@@ -3,6 +3,7 @@ package io.starling.server.api.standby;
 import com.google.common.base.Splitter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Role;
 import java.nio.charset.StandardCharsets;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * What a node that stands by sends on a link, each message after its length. A question is empty or all padding, which
  * comes back after the answer. Stalls are the numbers of the callers who keep replies waiting. Any other has the link's id and lines of words: the origins, then {@code open} or {@code
- * tokens} with the limit of connections, then each digest with its roles.
+ * tokens} with the limit of connections, then each digest with its space and roles.
  */
 final class LinkMessages {
     private static final String OPEN = "open";
@@ -48,15 +49,15 @@ final class LinkMessages {
     }
 
     static ByteBuf grants(long id, Grants grants) {
-        Map<String, Set<Role>> roles = grants.roles();
+        Map<String, Caller> roles = grants.roles();
         var text = new StringBuilder(String.join(" ", grants.origins())).append('\n');
         if (roles == null) {
             text.append(OPEN);
         } else {
             text.append("tokens ").append(grants.connections());
             roles.forEach((digest, held) -> {
-                text.append('\n').append(digest);
-                held.forEach(role -> text.append(' ').append(role.name()));
+                text.append('\n').append(digest).append(" =").append(held.space());
+                held.roles().forEach(role -> text.append(' ').append(role.name()));
             });
         }
         byte[] bytes = text.toString().getBytes(StandardCharsets.UTF_8);
@@ -71,9 +72,13 @@ final class LinkMessages {
                 .splitToStream(text.toString(StandardCharsets.UTF_8))
                 .map(Splitter.on(' ').omitEmptyStrings()::splitToList)
                 .toList();
-        Map<String, Set<Role>> roles = new HashMap<>();
+        Map<String, Caller> roles = new HashMap<>();
         for (List<String> words : lines.subList(2, lines.size())) {
-            roles.put(words.get(0), words.stream().skip(1).map(Role::valueOf).collect(Collectors.toSet()));
+            roles.put(
+                    words.get(0),
+                    new Caller(
+                            words.stream().skip(2).map(Role::valueOf).collect(Collectors.toSet()),
+                            words.get(1).substring(1)));
         }
         Set<String> origins = Set.copyOf(lines.get(0));
         return lines.get(1).contains(OPEN)

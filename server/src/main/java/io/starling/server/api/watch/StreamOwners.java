@@ -3,6 +3,7 @@ package io.starling.server.api.watch;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.api.CallHeaders;
 import io.starling.api.Urls;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.cluster.port.AdminPort;
@@ -110,6 +111,9 @@ public final class StreamOwners {
                 request.header(name, value);
             }
         }
+        if (!exchange.scope().spansAll()) {
+            request.header(CallHeaders.SPACE.name(), exchange.scope().space);
+        }
         HttpClient http = client();
         var unused = CompletableFuture.supplyAsync(() -> URI.create(origin(address) + WatchStream.PATH + "/" + id))
                 .thenCompose(uri -> http.sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray()))
@@ -146,7 +150,7 @@ public final class StreamOwners {
         return client;
     }
 
-    private static Refusal noSuchStream() {
+    public static Refusal noSuchStream() {
         return new Refusal(HttpResponseStatus.NOT_FOUND, "there is no such stream; open a new one at /v1/watch");
     }
 

@@ -203,4 +203,8 @@ public final class WatchStream implements QueryPort.Subscriber {
             output.finish(exchange.response::end);
         }
     }
+
+    public String space() {
+        return exchange.scope().space;
+    }
 }

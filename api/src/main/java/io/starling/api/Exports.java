@@ -1,0 +1,13 @@
+package io.starling.api;
+
+import io.starling.api.v1.ExportPart;
+
+/** What servers, clients and backup files agree on about the parts of an export. */
+public final class Exports {
+    private Exports() {}
+
+    public static boolean isLast(ExportPart part) {
+        return part.getObjectsCount() + part.getKeysCount() + part.getSpacesCount() == 0
+                && part.getFences().isEmpty();
+    }
+}

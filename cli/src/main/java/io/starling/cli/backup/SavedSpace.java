@@ -1,0 +1,53 @@
+package io.starling.cli.backup;
+
+import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Space;
+import io.starling.model.BadInput;
+import io.starling.model.SpaceRules;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** What a backup holds of one space. */
+public final class SavedSpace {
+    /** With its limits. A backup of a single space calls that one {@code default}. */
+    public final Space space;
+
+    final EvenParts parts;
+    final List<ExportPart> fences = new ArrayList<>();
+    long objects;
+
+    private SavedSpace(Path file, Space space) {
+        this.space = space;
+        parts = new EvenParts(file);
+    }
+
+    /** By name. There is always {@code default}. */
+    public static Map<String, SavedSpace> allIn(Path file) throws IOException {
+        Map<String, SavedSpace> all = new TreeMap<>();
+        all.put(
+                SpaceRules.DEFAULT,
+                new SavedSpace(
+                        file, Space.newBuilder().setName(SpaceRules.DEFAULT).build()));
+        BackupFile.readRecords(file, (offset, encoded, part) -> {
+            part.getSpacesList().forEach(space -> all.put(space.getName(), new SavedSpace(file, space)));
+            SavedSpace owner = all.get(part.getSpace().isEmpty() ? SpaceRules.DEFAULT : part.getSpace());
+            if (owner == null) {
+                throw BadInput.of("%s has data of a space that it does not list. Use another backup", file);
+            } else if (part.getFences().isEmpty()) {
+                owner.parts.cut(offset, encoded);
+                owner.objects += part.getObjectsCount();
+            } else {
+                owner.fences.add(part);
+            }
+        });
+        return all;
+    }
+
+    public static boolean hasLimits(Space space) {
+        return space.hasMaxIds() || space.hasWritesPerSecond() || space.hasStandingQueries();
+    }
+}

@@ -1,0 +1,330 @@
+package io.starling.cluster.spaces;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DeleteSpaceRequest;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.ShardStatus;
+import io.starling.api.v1.Space;
+import io.starling.api.v1.SpaceUse;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchRequest;
+import io.starling.api.v1.Watermark;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.node.WholeNodes;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.WritePort;
+import io.starling.cluster.sim.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Limits, staleness and deletion, on three simulated nodes. */
+class SpaceLimitsTest {
+    private static final List<String> NODES = List.of("a", "b", "c");
+    private static final Query NEAR = Query.newBuilder()
+            .setCircle(Circle.newBuilder().setLon(13).setLat(52).setMeters(100))
+            .build();
+
+    private final WholeNodes nodes = new WholeNodes();
+    private final World world = nodes.world;
+    private long seq;
+
+    @BeforeEach
+    void start() {
+        NODES.forEach(node -> nodes.start(node, NODES));
+        awaitReady();
+        put(named("other"));
+    }
+
+    @Test
+    void aSpaceTakesJustItsIdsThroughAnyGatewayAndItsKnownOnesGoOnMoving() {
+        put(named("small").setMaxIds(100));
+
+        assertThat(applied(write("a", "small", 0, 60))).isEqualTo(60);
+        WriteReply over = write("b", "small", 60, 200);
+
+        assertThat(applied(over)).isEqualTo(40);
+        assertThat(over.getReason()).contains("maxIds of 100");
+        assertThat(applied(write("c", "small", 200, 210))).isZero();
+        assertThat(applied(write("c", "small", 0, 60))).isEqualTo(60);
+        assertThat(applied(write("c", "other", 0, 500))).isEqualTo(500);
+        assertThat(use("small").getIds()).isEqualTo(100);
+    }
+
+    @Test
+    void gatewaysThatFillASpaceAtOnceShareWhatIsLeft() {
+        put(named("small").setMaxIds(2000));
+
+        for (int i = 0; i < NODES.size(); i++) {
+            in(NODES.get(i), "small")
+                    .writes()
+                    .write(reports(2000 * i, 2000 * (i + 1)).build(), reply -> {});
+        }
+        world.runFor(millis(500));
+
+        assertThat(use("small").getIds()).isBetween(2000L, 3000L);
+    }
+
+    @Test
+    void reportsBehindOneThatFoundNoPlaceMakeNoOtherSpaceStale() {
+        put(named("full").setMaxIds(0));
+
+        WriteReply reply =
+                write("a", "full", reports(0, 5).mergeFrom(reports(0, 5).build()));
+        world.runFor(millis(1_500));
+
+        assertThat(reply.getOutcomesList()).containsOnly(Outcome.REFUSED);
+        assertThat(reply.getReason()).contains("maxIds");
+        assertThat(query("b", "other").getStale()).isFalse();
+    }
+
+    @Test
+    void theRateHoldsForAllGatewaysTogetherAndMakesOnlyItsOwnSpaceStale() {
+        put(named("slow").setWritesPerSecond(1000));
+        var applied = new AtomicLong();
+
+        for (int round = 0; round < 100; round++) {
+            NODES.forEach(node -> in(node, "slow")
+                    .writes()
+                    .write(reports(0, 100).build(), reply -> applied.addAndGet(applied(reply))));
+            world.runFor(millis(50));
+        }
+
+        assertThat(applied.get()).isBetween(5_500L, 6_500L);
+        assertThat(query("a", "slow").getStale()).isTrue();
+        assertThat(query("a", "other").getStale()).isFalse();
+        assertThat(query("a", "default").getStale()).isFalse();
+        assertThat(write("a", "slow", 0, 2000).getReason()).contains("writesPerSecond of 1000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"maxIds, false", "writesPerSecond, false", "none, true"})
+    void aFailedWriteThatALimitKeepsOutAnywayMakesNoOtherSpaceStale(String limit, boolean stale) {
+        put(
+                switch (limit) {
+                    case "maxIds" -> named("own").setMaxIds(10);
+                    case "writesPerSecond" -> named("own").setWritesPerSecond(10);
+                    default -> named("own");
+                });
+        for (int i = 0; i < 10; i++) {
+            write("a", "own", 0, 20);
+            world.runFor(millis(200));
+        }
+
+        WritePort writes = in("a", "own").writes();
+        writes.write(reports(20, 30).build(), new Arrival(writes.nanos(), Arrival.Kind.OVERDUE), reply -> {});
+        world.runFor(millis(1_500));
+
+        assertThat(query("b", "other").getStale()).isEqualTo(stale);
+    }
+
+    @Test
+    void standingQueriesCountAtAllGatewaysAndALostOneGivesItsBack() {
+        put(named("few").setStandingQueries(3));
+
+        assertThat(watch("a", "few", 2).errors).containsExactly("", "");
+        assertThat(watch("b", "few", 2).errors)
+                .satisfiesExactly(
+                        first -> assertThat(first).isEmpty(),
+                        second -> assertThat(second).contains("standingQueries of 3"));
+        assertThat(watch("b", "other", 4).errors).containsOnly("");
+
+        world.node("a").powerLoss();
+        world.runFor(millis(3_000));
+        assertThat(watch("c", "few", 2).errors).containsExactly("", "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"other, default", "default, other"})
+    void aSourceThatStopsMakesOnlyItsOwnSpaceStaleAlsoUnderTheNextLeader(String behind, String fresh) {
+        register(behind);
+        String leader = nodes.status("a").orElseThrow().getLeader();
+        String survivor = leader.equals("a") ? "b" : "a";
+        world.runFor(millis(1_000));
+        assertThat(List.of(
+                        query(survivor, behind).getStale(),
+                        query(survivor, fresh).getStale()))
+                .containsExactly(true, false);
+
+        world.node(leader).powerLoss();
+        world.runFor(millis(2_000));
+        assertThat(List.of(
+                        query(survivor, behind).getStale(),
+                        query(survivor, fresh).getStale()))
+                .containsExactly(true, false);
+    }
+
+    @Test
+    void aDeletedSpaceLeavesNothingAlsoThroughAPowerCut() {
+        put(named("gone"));
+        write("a", "gone", 0, 300);
+        write("a", "other", 0, 100);
+        register("gone");
+        var fence =
+                Fence.newBuilder().setName("f").setVersion(1).setChannel("c").setCircle(NEAR.getCircle());
+        in("a", "gone")
+                .fences()
+                .change(List.of(FenceOp.newBuilder().setPut(fence).build()), results -> {});
+        Subscriber watching = watch("c", "gone", 1);
+        long made = put(named("gone")).getMade();
+
+        assertThat(delete("gone", made)).isTrue();
+        assertThat(NODES)
+                .allMatch(node -> nodes.ports(node).spaces().find("gone").isEmpty());
+        put(named("gone"));
+        assertThat(delete("gone", made)).isFalse();
+        assertThat(query("b", "gone").getMembersList()).isEmpty();
+        world.runFor(millis(200));
+        assertThat(watching.end).contains("deleted");
+
+        NODES.forEach(node -> world.node(node).powerLoss());
+        NODES.forEach(node -> nodes.start(node, NODES));
+        awaitReady();
+        world.runFor(millis(62_000));
+
+        ClusterStatus status = nodes.status("a").orElseThrow();
+        assertThat(status.getShardsList().stream()
+                        .mapToLong(ShardStatus::getIds)
+                        .sum())
+                .isEqualTo(100);
+        assertThat(status.getFences().getFences()).isZero();
+        assertThat(status.getSourcesList()).isEmpty();
+        assertThat(status.getProblemsList()).isEmpty();
+        assertThat(query("b", "other").getMembersList()).hasSize(100);
+    }
+
+    private void awaitReady() {
+        assertThat(world.runUntil(
+                        () -> NODES.stream()
+                                .map(nodes::ports)
+                                .allMatch(ports -> ports.queries().unready().isEmpty()
+                                        && ports.spaces().isCurrent()),
+                        millis(20_000)))
+                .isTrue();
+        world.runFor(millis(1_000));
+    }
+
+    private static Space.Builder named(String name) {
+        return Space.newBuilder().setName(name);
+    }
+
+    private Space put(Space.Builder space) {
+        return nodes.<Space>ask(reply -> nodes.ports("a").spaces().put(space.build(), reply, Assertions::fail))
+                .orElseThrow();
+    }
+
+    private boolean delete(String name, long made) {
+        var request =
+                DeleteSpaceRequest.newBuilder().setName(name).setMade(made).build();
+        return nodes.<Boolean>ask(reply -> nodes.ports("a").spaces().delete(request, reply))
+                .orElseThrow();
+    }
+
+    private SpaceUse use(String name) {
+        return nodes.ask(nodes.ports("a").spaces()::list).orElseThrow().getSpacesList().stream()
+                .filter(space -> space.getName().equals(name))
+                .findAny()
+                .orElseThrow()
+                .getUse();
+    }
+
+    private Ports in(String node, String space) {
+        return nodes.ports(node).spaces().find(space).orElseThrow();
+    }
+
+    private WriteRequest.Builder reports(int from, int to) {
+        var request = WriteRequest.newBuilder();
+        for (int id = from; id < to; id++) {
+            request.addWritesBuilder()
+                    .setId("%064d".formatted(id))
+                    .setSeq(++seq)
+                    .setLon(13)
+                    .setLat(52);
+        }
+        return request;
+    }
+
+    private WriteReply write(String node, String space, int from, int to) {
+        return write(node, space, reports(from, to));
+    }
+
+    private WriteReply write(String node, String space, WriteRequest.Builder request) {
+        return nodes.<WriteReply>ask(reply -> in(node, space).writes().write(request.build(), reply::done))
+                .orElseThrow();
+    }
+
+    private static long applied(WriteReply reply) {
+        return reply.getOutcomesList().stream().filter(Outcome.APPLIED::equals).count();
+    }
+
+    private Answer query(String node, String space) {
+        return nodes.<Answers>ask(reply -> in(node, space).queries().query(NEAR, reply))
+                .orElseThrow()
+                .decoded();
+    }
+
+    private void register(String space) {
+        var word = Watermark.newBuilder().setSource("fixes");
+        for (int i = 0; i < 2; i++) {
+            var request = VouchRequest.newBuilder().addWatermarks(word).build();
+            word.setSnapshot(
+                    nodes.<VouchReply>ask(reply -> in("a", space).writes().vouch(request, reply))
+                            .orElseThrow()
+                            .getSnapshot());
+        }
+    }
+
+    private Subscriber watch(String node, String space, int count) {
+        var subscriber = new Subscriber();
+        var request = WatchRequest.newBuilder();
+        for (int i = 0; i < count; i++) {
+            request.addOpsBuilder().getWatchBuilder().setName("q" + i).setQuery(NEAR);
+        }
+        in(node, space).queries().open(subscriber).submit(request.build());
+        world.runFor(millis(300));
+        return subscriber;
+    }
+
+    private static final class Subscriber implements QueryPort.Subscriber {
+        final List<String> errors = new ArrayList<>();
+        String end = "";
+
+        @Override
+        public void frame(ByteString frame) {
+            Encodings.parse(WatchFrame.parser(), frame)
+                    .getReceiptsList()
+                    .forEach(receipt -> errors.add(receipt.getError()));
+        }
+
+        @Override
+        public long backlogBytes() {
+            return 0;
+        }
+
+        @Override
+        public void ended(String reason) {
+            end = reason;
+        }
+    }
+}
