@@ -144,9 +144,6 @@ public final class FollowedIds {
     }
 
     private ByteString idOf(int slot) {
-        table.readIdAndLabels(slot, state);
-        state.labels = table.labelSets.shown(table.labelsNumber(slot)); // Without the hidden tag of its space.
-
-        return ByteString.copyFrom(state.idBytes, state.idOffset, state.idLength);
+        return ByteString.copyFrom(table.pages.idBytes(slot), table.pages.idOffset(slot), table.pages.idLength(slot));
     }
 }
