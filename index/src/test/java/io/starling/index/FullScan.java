@@ -9,6 +9,7 @@ import io.starling.api.v1.Query;
 import io.starling.api.v1.Range;
 import io.starling.api.v1.Ring;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Projection;
 import io.starling.model.geo.Sphere;
@@ -46,7 +47,8 @@ final class FullScan {
 
     private static boolean admits(Query query, Report report) {
         Filter filter = query.getFilter();
-        return filter.getAllList().stream().allMatch(report::has)
+        return SpacePrefix.spaceOf(filter) == report.space()
+                && filter.getAllList().stream().allMatch(report::has)
                 && (filter.getAnyCount() == 0 || filter.getAnyList().stream().anyMatch(report::has))
                 && filter.getNoneList().stream().noneMatch(report::has)
                 && filter.getWhereList().stream()

@@ -7,6 +7,7 @@ import io.starling.api.v1.Member;
 import io.starling.api.v1.Query;
 import io.starling.index.selections.Grids;
 import io.starling.index.store.Room;
+import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** {@code -Dseed=N} starts at another seed, and {@code -Dseeds=N} runs more of them. */
 class RandomRegionTest {
+    private static final List<Integer> SPACES = List.of(SpacePrefix.DEFAULT, 1, 257, SpacePrefix.LAST_NUMBER);
+
     static LongStream seeds() {
         long first = Long.getLong("seed", 0);
         return LongStream.range(first, first + Long.getLong("seeds", 48));
@@ -27,24 +30,34 @@ class RandomRegionTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void standingResultsMatchAFullScan(long seed) {
-        play(seed, Room.UNLIMITED, null);
+        play(seed, Room.UNLIMITED, null, 1);
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void theyDoSoWithFields(long seed) {
-        play(seed, seed % 6 == 5 ? new SmallRoom(256 << 10) : Room.UNLIMITED, new RandomFields(seed));
+        play(seed, seed % 6 == 5 ? new SmallRoom(256 << 10) : Room.UNLIMITED, new RandomFields(seed), 1);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void theyDoSoInSeveralSpaces(long seed) {
+        play(
+                seed,
+                seed % 5 == 4 ? new SmallRoom(256 << 10) : Room.UNLIMITED,
+                seed % 2 == 0 ? new RandomFields(seed) : null,
+                SPACES.size());
     }
 
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void theyDoSoInARoomThatIsTooSmall(long seed) {
         var room = new SmallRoom(32L << 10 << seed % 5);
-        play(seed, room, null);
+        play(seed, room, null, 1);
         assertThat(room.usedBytes).isZero();
     }
 
-    private static void play(long seed, Room room, @Nullable RandomFields fields) {
+    private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces) {
         RandomWorld world = new RandomWorld(seed);
         Random random = world.random;
         CheckedRegion region = new CheckedRegion(world.box, room);
@@ -63,7 +76,8 @@ class RandomRegionTest {
                 if (random.nextInt(100) < removePercent) {
                     region.remove(key);
                 } else {
-                    Report report = world.report(key, region.fleet.get(key), seq++, snapshot);
+                    Report report = world.report(key, region.fleet.get(key), seq++, snapshot)
+                            .inSpace(SPACES.get(Math.floorMod(key, spaces)));
                     region.put(
                             fields == null ? report : fields.addTo(report, region.fleet.get(key)),
                             random.nextInt(20) > 0);
@@ -73,6 +87,7 @@ class RandomRegionTest {
             renewQueries(
                     world,
                     fields,
+                    spaces,
                     region,
                     snapshot,
                     step % 10 == 9 ? queries / 8 : step % 10 == 5 && seed % 3 == 0 ? 0 : queries);
@@ -92,12 +107,18 @@ class RandomRegionTest {
     }
 
     private static void renewQueries(
-            RandomWorld world, @Nullable RandomFields fields, CheckedRegion region, long snapshot, int queries) {
+            RandomWorld world,
+            @Nullable RandomFields fields,
+            int spaces,
+            CheckedRegion region,
+            long snapshot,
+            int queries) {
         Random random = world.random;
         List<Report> fleet = new ArrayList<>(region.fleet.values());
         while (region.subscribers.size() < queries + queries / 10) {
             double reachMeters = random.nextInt(4) == 0 ? world.meters() : Double.POSITIVE_INFINITY;
             Query query = fields == null ? world.query(fleet) : fields.addTo(world.query(fleet));
+            query = SpacePrefix.query(SPACES.get(region.subscribers.size() % spaces), query);
             for (int equal = random.nextInt(8) == 0 ? random.nextInt(5) : 0; equal >= 0; equal--) {
                 if (query.hasNearest() && reachMeters < 1e7 && random.nextInt(4) == 0) {
                     // The same result for now, but not once it moves.

@@ -2,6 +2,7 @@ package io.starling.index;
 
 import io.starling.api.v1.Member;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,8 @@ record Report(
         long expires,
         List<String> tags,
         List<String> marks,
-        Map<String, Double> fields) {
+        Map<String, Double> fields,
+        int space) {
 
     Report(
             int key,
@@ -33,11 +35,30 @@ record Report(
             long expires,
             List<String> tags,
             List<String> marks) {
-        this(key, id, lonE7, latE7, speedMicros, headingE7, seq, reported, expires, tags, marks, Map.of());
+        this(
+                key,
+                id,
+                lonE7,
+                latE7,
+                speedMicros,
+                headingE7,
+                seq,
+                reported,
+                expires,
+                tags,
+                marks,
+                Map.of(),
+                SpacePrefix.DEFAULT);
     }
 
     Report withFields(Map<String, Double> values) {
-        return new Report(key, id, lonE7, latE7, speedMicros, headingE7, seq, reported, expires, tags, marks, values);
+        return new Report(
+                key, id, lonE7, latE7, speedMicros, headingE7, seq, reported, expires, tags, marks, values, space);
+    }
+
+    Report inSpace(int number) {
+        return new Report(
+                key, id, lonE7, latE7, speedMicros, headingE7, seq, reported, expires, tags, marks, fields, number);
     }
 
     static Report still(int key, int lonE7, int latE7, long seq, String... tags) {
@@ -76,6 +97,9 @@ record Report(
                     .addAllMarks(marks)
                     .build()
                     .toByteString();
+            if (space != SpacePrefix.DEFAULT) {
+                state.labels = SpacePrefix.labels(SpacePrefix.bytes(space), 0, state.labels);
+            }
         }
         return state;
     }
