@@ -4,7 +4,6 @@ import com.sun.management.ThreadMXBean;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.NoMeters;
-import io.starling.cluster.port.Ports;
 import io.starling.server.api.Access;
 import io.starling.server.api.ApiServer;
 import io.starling.server.api.json.Line;
@@ -42,7 +41,7 @@ public final class JsonCost {
             var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
             var setup = new ApiServer.Setup(address, "localhost:1", Access.open(), null, 2, new NoMeters(), () -> "");
             try (gateway;
-                    var server = ApiServer.start(new Ports(gateway, gateway, gateway, null, null), setup)) {
+                    var server = ApiServer.start(new OneSpace(gateway).ports, setup)) {
                 int port = server.address().getPort();
                 switch (name) {
                     case "batches" -> writes(name, gateway, port, 1000, 3);
