@@ -56,7 +56,7 @@ public final class LedgerReads {
         return export(new ExportParts(space));
     }
 
-    /** @param names gives every space by its number, as they are after the call */
+    /** Takes what gives every space by its number, as they are when it is called. */
     public WritePort.Export exportAll(Consumer<Reply<Map<Integer, Space>>> names) {
         return export(new ExportParts(names));
     }

@@ -88,6 +88,9 @@ final class BatchEncoder {
             long voidThrough = Masks.has(forgetting, shard) ? Long.MAX_VALUE : hints.voidThrough(shard, now);
             gather(pieces, shard, voidThrough, HintTable.periodOf(now) - RENEWED_AFTER_PERIODS, awaited);
         }
+        for (int i = 0, first = 0; i < pieces.size(); first += pieces.get(i++).writes()) {
+            pieces.get(i).holdPlaces(sheet, first);
+        }
         EncodedBatch batch = write(dearRows, awaited);
         handlesCounter.accept(handles);
         bytesCounter.accept(batch.bytes(Masks.ALL));
@@ -134,14 +137,8 @@ final class BatchEncoder {
                     if (table.period(hint) <= renewedThrough) {
                         awaited.add(key, end - starts[shard], HintTable.slot(hint));
                     }
-                    continue;
-                }
-                if (key != SortedRows.NO_KEY) {
+                } else if (key != SortedRows.NO_KEY) {
                     awaited.add(key, end - starts[shard], AwaitedHints.TO_BE_TOLD);
-                }
-                long mostIds = piece.holdPlace(shard, place);
-                if (mostIds != Sheet.ABSENT) {
-                    sheet.set(Columns.MOST_IDS, first + place, mostIds);
                 }
             }
         }

@@ -140,18 +140,19 @@ final class SortedRows {
         limited = account.hasMaxIds() ? account : null;
     }
 
-    /** For the row in this place, which goes with its id. Returns its {@link Columns#MOST_IDS}, or {@link Sheet#ABSENT}. */
-    long holdPlace(int shard, int place) {
-        // One that follows another report of its object never adds the id.
-        if (limited == null
-                || !limited.hasMaxIds()
-                || sheet.has(BatchLegend.AFTER_SEQ, place)
-                || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE) {
-            return Sheet.ABSENT;
+    /** Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Its rows begin there in the batch. */
+    void holdPlaces(Sheet batch, int first) {
+        for (int place = 0; limited != null && limited.hasMaxIds() && place < writes(); place++) {
+            // One that follows another report of its object never adds the id.
+            if (shards[place] != INVALID
+                    && !batch.has(Columns.HANDLE, first + place)
+                    && !sheet.has(BatchLegend.AFTER_SEQ, place)
+                    && sheet.get(Columns.KIND, place) != Write.Op.FORGET_VALUE) {
+                long ceiling = limited.ids.hold(shards[place], limited.maxIds());
+                heldPlaces[shards[place]] += ceiling > 0 ? 1 : 0;
+                batch.set(Columns.MOST_IDS, first + place, ceiling);
+            }
         }
-        long ceiling = limited.ids.hold(shard, limited.maxIds());
-        heldPlaces[shard] += ceiling > 0 ? 1 : 0;
-        return ceiling;
     }
 
     void releasePlaces() {

@@ -123,7 +123,8 @@ final class Simulation {
             riders.add(new Rider(cluster, inputs, history));
         }
         if (seed % SEEDS_PER_SPACES == 1) {
-            tenants.addAll(List.of(new Tenant(cluster, "rides"), new Tenant(cluster, "couriers")));
+            tenants.addAll(List.of(
+                    new Tenant(cluster, "rides", inputs.fields), new Tenant(cluster, "couriers", inputs.fields)));
         }
     }
 

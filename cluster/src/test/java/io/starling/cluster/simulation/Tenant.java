@@ -23,10 +23,11 @@ final class Tenant {
     private long quietNanos;
     private boolean exported;
 
-    Tenant(Cluster cluster, String space) {
+    Tenant(Cluster cluster, String space, FieldInputs fields) {
         this.cluster = cluster;
         random = cluster.world.random().split();
         inputs = new Inputs(random.split());
+        inputs.fields = fields;
         history = new History(
                 cluster.world,
                 Stream.concat(inputs.ids.stream(), FenceWriters.IDS.stream()).toList(),
@@ -34,7 +35,7 @@ final class Tenant {
         writers = new Writers(cluster, inputs, history, null);
         readers = new Readers(cluster.world, inputs, history);
         rider = new Rider(cluster, inputs, history);
-        fences = new FenceUsers(cluster, history);
+        fences = new FenceUsers(cluster, history, fields);
     }
 
     void act(boolean loaded) {

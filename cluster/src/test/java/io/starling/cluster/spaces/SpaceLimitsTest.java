@@ -20,6 +20,7 @@ import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchRequest;
 import io.starling.api.v1.Watermark;
+import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.node.WholeNodes;
@@ -65,6 +66,7 @@ class SpaceLimitsTest {
         WriteReply over = write("b", "small", 60, 200);
 
         assertThat(applied(over)).isEqualTo(40);
+        assertThat(over.getOutcomesList().subList(0, 40)).containsOnly(Outcome.APPLIED);
         assertThat(over.getReason()).contains("maxIds of 100");
         assertThat(applied(write("c", "small", 200, 210))).isZero();
         assertThat(applied(write("c", "small", 0, 60))).isEqualTo(60);
@@ -212,6 +214,33 @@ class SpaceLimitsTest {
         assertThat(status.getSourcesList()).isEmpty();
         assertThat(status.getProblemsList()).isEmpty();
         assertThat(query("b", "other").getMembersList()).hasSize(100);
+    }
+
+    @Test
+    void forgettingFreesThePlacesOfItsOwnSpaceOnly() {
+        put(named("small").setMaxIds(10));
+        List<String> spaces = List.of("small", "other", "default");
+        for (String space : spaces) {
+            var brief = reports(0, 10);
+            brief.getWritesBuilderList().forEach(write -> write.setTtlSeconds(1));
+            write("a", space, brief);
+        }
+        world.runFor(millis(62_000));
+        assertThat(applied(write("a", "small", 10, 20))).isZero();
+
+        var request = WriteRequest.newBuilder();
+        for (int shard = nodes.status("a").orElseThrow().getShardsCount() - 1; shard >= 0; shard--) {
+            request.addWritesBuilder()
+                    .setOp(Write.Op.FORGET)
+                    .getForgetBuilder()
+                    .setShard(shard)
+                    .setGoneSeconds(60);
+        }
+        write("a", "small", request);
+        world.runFor(millis(1_500));
+
+        assertThat(spaces).map(space -> use(space).getIds()).containsExactly(0L, 10L, 10L);
+        assertThat(applied(write("b", "small", 10, 30))).isEqualTo(10);
     }
 
     private void awaitReady() {
