@@ -6,6 +6,7 @@ import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.function.LongPredicate;
 
 /**
@@ -13,7 +14,8 @@ import java.util.function.LongPredicate;
  * what it knows stays true as more objects change. It is valid while the fleet remembers that settle.
  */
 public final class Past {
-    private static final int ENTRIES_PER_TILE = 8;
+    private static final int MOST_PER_TILE = 4;
+ private static final int NONE = -1;
 
     private final ObjectHistory history;
     private final long first;
@@ -24,10 +26,11 @@ public final class Past {
     private final LongArrayList places = new LongArrayList();
     private final IntArrayList entries = new IntArrayList();
 
-    // Those that are sorted are in equal tiles over their bounds, row by row. Later ones follow in any order.
+    // Each is in the list of one of equal tiles, row by row. The outer tiles reach on without end.
+    private final IntArrayList nextInTile = new IntArrayList();
     private Box bounds = new Box(0, 0, 0, 0);
     private int tilesPerSide = 1;
-    private int[] tileStarts = {0, 0};
+    private int[] firstInTile = {NONE};
 
     Past(ObjectHistory history, long first) {
         this.history = history;
@@ -44,9 +47,13 @@ public final class Past {
                 entries.add((int) (end - first));
             }
         }
-        if (places.size() - sorted() > ENTRIES_PER_TILE + sorted() / 16) {
-            sort();
-            read += places.size();
+        if (places.size() > MOST_PER_TILE * firstInTile.length) {
+            drawTiles();
+        }
+        for (int at = nextInTile.size(); at < places.size(); at++, read++) {
+            int tile = tile(places.getLong(at));
+            nextInTile.add(firstInTile[tile]);
+            firstInTile[tile] = at;
         }
         return read;
     }
@@ -59,10 +66,10 @@ public final class Past {
     public void addThoseIn(Box box, LongPredicate wanted, ChangeLog log) {
         IntArrayList found = new IntArrayList();
         for (int row = row(box.south()); row <= row(box.north()); row++) {
-            int from = tileStarts[row * tilesPerSide + column(box.west())];
-            find(from, tileStarts[row * tilesPerSide + column(box.east()) + 1], wanted, found);
+            for (int column = column(box.west()); column <= column(box.east()); column++) {
+                find(row * tilesPerSide + column, wanted, found);
+            }
         }
-        find(sorted(), places.size(), wanted, found);
         int[] slots = new int[found.size()];
         for (int i = 0; i < slots.length; i++) {
             slots[i] = history.slot(first + found.getInt(i));
@@ -73,35 +80,19 @@ public final class Past {
         }
     }
 
-    private void find(int from, int to, LongPredicate wanted, IntArrayList found) {
-        for (int at = from; at < to; at++) {
+    private void find(int tile, LongPredicate wanted, IntArrayList found) { for (int at = firstInTile[tile]; at != NONE; at = nextInTile.getInt(at)) {
             if (wanted.test(places.getLong(at))) {
                 found.add(entries.getInt(at));
             }
         }
     }
 
-    private int sorted() {
-        return tileStarts[tileStarts.length - 1];
-    }
-
-    private void sort() {
-        long[] oldPlaces = places.toLongArray();
-        int[] oldEntries = entries.toIntArray();
-        bounds = Box.around(oldPlaces);
-        tilesPerSide = 1 + (int) Math.sqrt((double) oldPlaces.length / ENTRIES_PER_TILE);
-        tileStarts = new int[tilesPerSide * tilesPerSide + 1];
-        for (long place : oldPlaces) {
-            tileStarts[tile(place)]++;
-        }
-        for (int tile = 1; tile < tileStarts.length; tile++) {
-            tileStarts[tile] += tileStarts[tile - 1];
-        }
-        for (int i = 0; i < oldPlaces.length; i++) {
-            int at = --tileStarts[tile(oldPlaces[i])];
-            places.set(at, oldPlaces[i]);
-            entries.set(at, oldEntries[i]);
-        }
+    private void drawTiles() {
+        bounds = Box.around(places.toLongArray());
+        tilesPerSide = 1 + (int) Math.sqrt(places.size());
+        firstInTile = new int[tilesPerSide * tilesPerSide];
+        Arrays.fill(firstInTile, NONE);
+        nextInTile.clear();
     }
 
     private int tile(long place) {
