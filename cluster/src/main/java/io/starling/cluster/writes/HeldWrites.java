@@ -8,6 +8,7 @@ import io.starling.cluster.port.Writes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The writes that a slow cluster holds back, here or at their senders, and those that senders have dropped for that reason.
@@ -16,6 +17,8 @@ import java.util.Map;
  */
 final class HeldWrites {
     private record Hold(long readyNanos, long heardNanos) {}
+
+    private record Rush(long firstNanos, long lastNanos) {}
 
     private final Credit credit;
     private final Debts debts;
@@ -26,6 +29,7 @@ final class HeldWrites {
     private final Map<Owed, Long> toldNanos = new HashMap<>();
 
     private long lateNanos;
+    private @Nullable Rush rush;
 
     HeldWrites(Credit credit, Debts debts, Sieve sieve) {
         this.credit = credit;
@@ -35,6 +39,9 @@ final class HeldWrites {
 
     /** Takes what any request that results wait for says of its sender. */
     void onRequest(Writes request, long readyNanos, long sentNanos, long nowNanos) {
+        if (request.droppedNanos() == 0 && mayBeOutdated(sentNanos, nowNanos)) {
+            return;
+        }
         long droppedNanos = request.droppedNanos() == 0 ? 0 : request.droppedNanos() + Stamp.LATE_NANOS;
         long holdingNanos = request.sender() != 0 ? request.holdingNanos() : sentNanos - readyNanos;
         long ageNanos = Math.max(droppedNanos, Math.min(holdingNanos, Stamp.LATE_NANOS));
@@ -82,6 +89,20 @@ final class HeldWrites {
             toldNanos.keySet().forEach(debts::withdraw);
             toldNanos.clear();
         }
+    }
+
+    /**
+     * Requests that have waited out a pause or a partition come in one rush, and their own writes show whether their
+     * sender has found another way. Those that keep coming late are on a slow link, and their word counts.
+     */
+    private synchronized boolean mayBeOutdated(long sentNanos, long nowNanos) {
+        if (nowNanos - sentNanos <= Stamp.LATE_NANOS) {
+            return false;
+        }
+        rush = new Rush(
+                rush == null || nowNanos - rush.lastNanos > nowNanos - sentNanos ? nowNanos : rush.firstNanos,
+                nowNanos);
+        return nowNanos - rush.firstNanos < Debts.GRACE_NANOS / 2;
     }
 
     /** Senders without a name share one entry, which none of them may make younger. */

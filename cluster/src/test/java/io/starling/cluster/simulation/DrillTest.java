@@ -28,6 +28,15 @@ class DrillTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"lose:gateway", "lose:leader"})
+    void aNodeThatReturnsMakesNothingStale(String mishap) {
+        Drill.Span homecoming =
+                fiveNodes().suffer(Mishap.parse(mishap), FAULT_SECONDS).get(1);
+
+        assertThat(homecoming.citySeconds()).isZero();
+    }
+
     @Test
     void resultsAreSoonFreshAfterARestartOfAll() {
         assertThat(fiveNodes().isStaleAfterARestartOfAll(10)).isFalse();
