@@ -15,7 +15,7 @@ import java.util.function.LongPredicate;
  */
 public final class Past {
     private static final int MOST_PER_TILE = 4;
- private static final int NONE = -1;
+    private static final int NONE = -1;
 
     private final ObjectHistory history;
     private final long first;
@@ -58,8 +58,15 @@ public final class Past {
         return read;
     }
 
-    public boolean hasChanged(int slot) {
-        return changed.has(slot);
+    /** Takes the objects that have not changed out of the list. */
+    public void keepChanged(IntArrayList slots) {
+        int[] all = slots.elements();
+        int kept = 0;
+        for (int at = 0; at < slots.size(); at++) {
+            all[kept] = all[at];
+            kept += changed.has(all[at]) ? 1 : 0;
+        }
+        slots.size(kept);
     }
 
     /** Adds to the log those that were at a wanted place in the box, and perhaps at others that are wanted. */
@@ -80,7 +87,8 @@ public final class Past {
         }
     }
 
-    private void find(int tile, LongPredicate wanted, IntArrayList found) { for (int at = firstInTile[tile]; at != NONE; at = nextInTile.getInt(at)) {
+    private void find(int tile, LongPredicate wanted, IntArrayList found) {
+        for (int at = firstInTile[tile]; at != NONE; at = nextInTile.getInt(at)) {
             if (wanted.test(places.getLong(at))) {
                 found.add(entries.getInt(at));
             }

@@ -105,7 +105,7 @@ final class CatchUp {
             fleet.table.fetch(near.elements(), near.size());
             near.forEach((int slot) -> fleet.table.hold(slot));
         }
-        near.removeIf(slot -> !past.hasChanged(slot));
+        past.keepChanged(near);
         log.fetch(near.elements(), near.size());
         // One that is not in the log yet was too far away to be a member, which is as good as absent.
         near.forEach((int slot) -> log.addAsNew(slot));

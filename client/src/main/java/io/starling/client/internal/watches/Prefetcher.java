@@ -1,5 +1,7 @@
 package io.starling.client.internal.watches;
 
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,27 @@ import org.jspecify.annotations.Nullable;
 final class Prefetcher {
     /** Kept so that the compiler cannot drop the reads that make it. */
     long sum;
+
+    /** A lost gateway, or a moment of lateness, concerns many thousands of queries at once. */
+    void forEach(List<KeptQuery> queries, Consumer<KeptQuery> action) {
+        for (int from = 0; from < queries.size(); from += Frame.GROUP) {
+            int to = Math.min(queries.size(), from + Frame.GROUP);
+            long read = 0;
+            for (int at = from; at < to; at++) {
+                read += queries.get(at).shownVersion;
+            }
+            for (int at = from; at < to; at++) {
+                read += queries.get(at).registration.number + queries.get(at).shown.exactAt;
+            }
+            for (int at = from; at < to; at++) {
+                read += queries.get(at).shown.listener.getClass().getModifiers();
+            }
+            sum += read;
+            for (int at = from; at < to; at++) {
+                action.accept(queries.get(at));
+            }
+        }
+    }
 
     /** Returns the result that each change in the frame's present group is to. One that was dropped is null. */
     @Nullable

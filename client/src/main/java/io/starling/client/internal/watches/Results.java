@@ -17,7 +17,12 @@ final class Results {
     private List<KeptQuery> toRecheck = new ArrayList<>();
 
     /** Queries that nothing feeds and that are still fresh, so that only the clock can turn them stale. */
-    private final List<KeptQuery> frozen = new ArrayList<>();
+    private List<KeptQuery> frozen = new ArrayList<>();
+
+    /** None of them is stale while this snapshot is fresh. */
+    private long frozenFrom = Long.MAX_VALUE;
+
+    final Prefetcher prefetcher = new Prefetcher();
 
     Results(Loop loop, Freshness freshness) {
         this.loop = loop;
@@ -71,6 +76,7 @@ final class Results {
         long through = Math.max(registration.stagedAt, coverage.through(registration.number));
         if (registration.stagedAt == 0 || through < query.shown.exactAt) {
             query.marked |= coverage.isMarked(registration.number);
+            watchClockFor(query);
             return false;
         }
         query.shown.swapWith(staged);
@@ -91,6 +97,7 @@ final class Results {
                 query.listedAsFrozen = true;
                 frozen.add(query);
             }
+            watchClockFor(query);
         }
     }
 
@@ -101,16 +108,29 @@ final class Results {
 
     void tick() {
         long floor = freshness.floor(loop.now());
-        frozen.removeIf(query -> {
-            query.listedAsFrozen =
-                    !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
-            if (!query.listedAsFrozen && !query.shown.fed) {
-                query.marked |= !query.shown.closed;
-                recheck(query);
-            }
-            return !query.listedAsFrozen;
-        });
+        if (floor > frozenFrom) {
+            List<KeptQuery> queries = frozen;
+            frozen = new ArrayList<>();
+            frozenFrom = Long.MAX_VALUE;
+            prefetcher.forEach(queries, query -> reviewFrozen(query, floor));
+        }
         tell();
+    }
+
+    private void reviewFrozen(KeptQuery query, long floor) {
+        query.listedAsFrozen =
+                !query.shown.fed && !query.shown.closed && !query.shown.toldStale && !query.isStaleBelow(floor);
+        if (query.listedAsFrozen) {
+            frozen.add(query);
+            watchClockFor(query);
+        } else if (!query.shown.fed) {
+            query.marked |= !query.shown.closed;
+            recheck(query);
+        }
+    }
+
+    private void watchClockFor(KeptQuery query) {
+        frozenFrom = Math.min(frozenFrom, query.marked || query.shown.toldStale ? Long.MIN_VALUE : query.shown.exactAt);
     }
 
     void tell() {
@@ -143,7 +163,7 @@ final class Results {
             List<KeptQuery> queries = toRecheck;
             toRecheck = new ArrayList<>();
             long floor = freshness.floor(loop.now());
-            queries.forEach(query -> tellStaleness(query, floor));
+            prefetcher.forEach(queries, query -> tellStaleness(query, floor));
         }
     }
 

@@ -66,7 +66,7 @@ final class WatchStream extends Link {
     private final Set<KeptQuery> staged = new LinkedHashSet<>();
     private final WatchOps outgoing = new WatchOps();
     private final Frame frame = new Frame();
-    private final Prefetcher prefetcher = new Prefetcher();
+
     private final List<Runnable> rejections = new ArrayList<>();
     private @Nullable ShownResult[] byNumber = new ShownResult[16];
 
@@ -225,7 +225,7 @@ final class WatchStream extends Link {
                 && Math.max(frame.snapshot, coverage.newest()) >= watcher.freshness.floor(loop.now());
         for (boolean last = false; !last; ) {
             last = frame.readGroup();
-            @Nullable ShownResult[] group = prefetcher.fetch(frame, byNumber);
+            @Nullable ShownResult[] group = results.prefetcher.fetch(frame, byNumber);
             unreportedResults += group.length;
             for (int next = 0; next < group.length; results.tell(mayBeFresh)) {
                 synchronized (watcher.resultLock) {

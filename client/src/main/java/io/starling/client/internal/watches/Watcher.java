@@ -209,10 +209,10 @@ public final class Watcher {
     /** Takes these off their stream, to be placed anew. */
     void evacuate(WatchStream stream, List<KeptQuery> queries) {
         synchronized (resultLock) {
-            for (KeptQuery query : queries) {
+            results.prefetcher.forEach(queries, query -> {
                 stream.release(query);
                 placement.add(query);
-            }
+            });
         }
     }
 

@@ -103,6 +103,10 @@ final class Migration {
                     .filter(route -> isSettled(twins, route, nowNanos))
                     .forEach(settled::add);
         }
+        if (settled.stream().mapToInt(route -> route.parts).sum() == table.size()) {
+            slot = 0;
+            return;
+        }
         for (int looks = 0, most = LOOKS_PER_MOVE * budget;
                 slot < table.slots() && budget > 0 && placer.queue.hasBudget() && looks < most;
                 slot++) {
