@@ -7,6 +7,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,26 @@ class NoNeedlessWaitTest {
 
         world.runFor(lostNanos + millis(900) - world.nanos());
         assertThat(nodes.place(gateway, 3)).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void anElectionGetsOnlyTheLostLeadersLogSealed() {
+        var status = nodes.status("n0").orElseThrow();
+        List<String> sealed = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (message.getCuts().getNotice().getWriter().getSealed()) {
+                sealed.add(to.node());
+            }
+            return message;
+        });
+        status.getNodesList().stream()
+                .filter(node -> !node.getStandby() && !node.getName().equals(status.getLeader()))
+                .limit(1)
+                .forEach(busy -> world.node(busy.getName()).stall(Address.WRITES, millis(300)));
+        world.node(status.getLeader()).pause();
+        world.runFor(millis(500));
+
+        assertThat(sealed).isSubsetOf(status.getLeader());
     }
 
     @Test

@@ -22,8 +22,8 @@ final class DrillCommand implements Callable<Integer> {
 
     @Parameters(
             index = "1..*",
-            description = "lose, zone, pause, crash, slow or drain with a role; cut, mute or large with two; loss; or"
-                    + " calm for none. The roles are host, relay, ledger, gateway, leader and client.")
+            description = "lose, zone, pause, crash, slow or drain with a role; cut, mute or large with two; loss;"
+                    + " blackout; or calm for none. The roles are host, relay, ledger, gateway, leader and client.")
     List<String> mishaps = List.of(
             "lose:host",
             "lose:relay",

@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.sim.Network;
+import io.starling.cluster.sim.SimNode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -28,7 +29,9 @@ record Mishap(Harm harm, List<Role> roles) {
         /** No message passes between the two that needs a full packet. */
         LARGE(2),
         /** One packet in a hundred is lost, everywhere. */
-        LOSS(0);
+        LOSS(0),
+        /** Every machine loses power. */
+        BLACKOUT(0);
 
         final int roles;
 
@@ -55,6 +58,10 @@ record Mishap(Harm harm, List<Role> roles) {
         Network network = cluster.world.network();
         if (harm == Harm.LOSS) {
             network.packetLoss(0.01);
+            return List.of("all");
+        }
+        if (harm == Harm.BLACKOUT) {
+            cluster.world.nodes().forEach(SimNode::powerLoss);
             return List.of("all");
         }
         List<String> firsts = holders.apply(roles.get(0));
