@@ -3,6 +3,7 @@ package io.starling.cluster.sequencer;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.NodeRecord;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -249,12 +251,22 @@ final class GatewayLogs {
         firstCutNanos = OptionalLong.of(firstCutNanos.orElse(nowNanos));
         if (nowNanos - firstCutNanos.getAsLong() < Progress.PATIENCE_NANOS) {
             gateways.forEach((node, gateway) -> {
-                if (!node.equals(lostLeader)) {
+                if (!node.equals(lostLeader) && (gateway.beat() != null || !isNearLostLeader(node))) {
                     gateway.hearing.excuse(nowNanos);
                     gateway.storing.excuse(nowNanos);
                 }
             });
         }
+    }
+
+    private boolean isNearLostLeader(String node) {
+        NodeRecord one = state.configuration().member(node);
+        NodeRecord lost = state.configuration().member(lostLeader);
+        return one != null
+                && lost != null
+                && Stream.of(Place.values())
+                        .anyMatch(place -> place.of(one).equals(place.of(lost))
+                                && place.spanOf(state.configuration().gateways()) > 1);
     }
 
     /** It is 0 unless the log is open. */

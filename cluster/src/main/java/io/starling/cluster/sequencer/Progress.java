@@ -31,6 +31,7 @@ final class Progress {
     /** How late the others have been of late, while this one kept moving. */
     private long sharedNanos;
 
+    private boolean hasMoved;
     private boolean late;
     private boolean trails;
     private boolean movedWhileTrailing;
@@ -61,6 +62,7 @@ final class Progress {
     void reach(long next, long nowNanos) {
         if (next > snapshot) {
             snapshot = next;
+            hasMoved = true;
             movedNanos = nowNanos;
             firstTrailingMoveNanos = movedWhileTrailing ? firstTrailingMoveNanos : nowNanos;
             trails &= MICROSECONDS.toNanos(judgedSnapshot - next) > PATIENCE_NANOS;
@@ -91,7 +93,7 @@ final class Progress {
 
     private void judge(long usualNanos, long roundNanos, long nowNanos) {
         late = lateNanos > PATIENCE_NANOS + 2 * roundNanos;
-        sharedNanos = Math.max(usualNanos, nowNanos - movedNanos < PATIENCE_NANOS ? sharedNanos : 0);
+        sharedNanos = Math.max(usualNanos, hasMoved && nowNanos - movedNanos < PATIENCE_NANOS ? sharedNanos : 0);
         if (lateNanos <= 3 * sharedNanos) {
             excuse(nowNanos);
         }

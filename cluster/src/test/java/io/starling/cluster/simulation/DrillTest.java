@@ -17,7 +17,7 @@ class DrillTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"lose:gateway, 2000, 2000"})
+    @CsvSource({"lose:gateway, 2000, 2000", "lose:leader, 0, 500"})
     void aFaultCostsLittle(String mishap, long mostStaleMillis, long mostWriteMillis) {
         List<Drill.Span> spans = fiveNodes().suffer(Mishap.parse(mishap), FAULT_SECONDS);
 
