@@ -60,7 +60,7 @@ final class CutterLink {
         long head = backlog.head().getNumber();
         long needsAfter = Math.min(head, copies.needsAfter());
         var holdings = Holdings.newBuilder()
-                .setApplied(Math.min(head, copies.applied()))
+                .addAllBehind(copies.behind(head))
                 .setNeedsAfter(needsAfter);
         long lacks =
                 backlog.firstMissingAfter(Math.max(needsAfter, backlog.head().getKept()));

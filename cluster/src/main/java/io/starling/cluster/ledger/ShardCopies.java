@@ -1,5 +1,9 @@
 package io.starling.cluster.ledger;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.starling.cluster.wire.CopiesAt;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -39,6 +43,19 @@ final class ShardCopies implements Iterable<ShardCopy> {
             step = copy.stranded ? step : Math.min(step, copy.step);
         }
         return step;
+    }
+
+    /** Those that have not taken this step, but for the stranded ones. */
+    List<CopiesAt> behind(long step) {
+        Map<Long, Long> shardsByStep = new TreeMap<>();
+        for (ShardCopy copy : all) {
+            if (!copy.stranded && copy.step < step) {
+                shardsByStep.merge(copy.step, Masks.of(copy.shard), (one, other) -> one | other);
+            }
+        }
+        return shardsByStep.entrySet().stream()
+                .map(at -> CopiesAt.newBuilder().setStep(at.getKey()).setShards(at.getValue()).build())
+                .toList();
     }
 
     /** They need the steps after this one. */

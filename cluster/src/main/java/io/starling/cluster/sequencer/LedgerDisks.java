@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import java.util.stream.LongStream;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -27,13 +28,16 @@ final class LedgerDisks {
 
     private record Pair(Disk one, Disk other, long shards) {}
 
+    /** A new copy that catches up says nothing about its node's others. */
+    private record Lag(long micros, long shards) {}
+
     private static final class Disk {
         boolean reported;
         long incarnation;
         Holdings holdings = Holdings.getDefaultInstance();
 
         /** How far its copies were behind the cuts when it last reported. */
-        long lagMicros;
+        List<Lag> lags = List.of();
 
         /** The shards that the node has of whatever was last asked about. */
         long shards;
@@ -48,6 +52,14 @@ final class LedgerDisks {
                 }
             }
             return 0;
+        }
+
+        long shardsWithin(long lagMicros) {
+            long within = Masks.ALL;
+            for (Lag lag : lags) {
+                within &= lag.micros > lagMicros ? ~lag.shards : Masks.ALL;
+            }
+            return within;
         }
 
         long shardsStoredThrough(long step) {
@@ -85,8 +97,12 @@ final class LedgerDisks {
         disk.reported = true;
         disk.incarnation = incarnation;
         disk.holdings = holdings;
-        var later = state.stepsFrom(holdings.getApplied() + 1).iterator();
-        disk.lagMicros = later.hasNext() ? state.snapshot() - later.next().getSnapshot() : 0;
+        disk.lags = holdings.getBehindList().stream().map(this::lagOf).toList();
+    }
+
+    private Lag lagOf(CopiesAt copies) {
+        var later = state.stepsFrom(copies.getStep() + 1).iterator();
+        return new Lag(later.hasNext() ? state.snapshot() - later.next().getSnapshot() : 0, copies.getShards());
     }
 
     /** How far a gateway's log is durable in every shard, given that it is up to {@code length}. */
@@ -139,13 +155,12 @@ final class LedgerDisks {
 
     /** How far the quicker two copies of any shard are behind with applying. */
     long lagMicros() {
-        for (long lag : byNode.values().stream()
-                .mapToLong(disk -> disk.lagMicros)
+        for (long lag : LongStream.concat(LongStream.of(0), byNode.values().stream().flatMap(disk -> disk.lags.stream()).mapToLong(Lag::micros))
                 .distinct()
                 .sorted()
                 .toArray()) {
             for (Disk disk : byNode.values()) {
-                disk.shards = disk.lagMicros <= lag ? Masks.ALL : 0;
+                disk.shards = disk.shardsWithin(lag);
             }
             if (isDurable()) {
                 return lag;
