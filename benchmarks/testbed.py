@@ -15,7 +15,7 @@ from collections.abc import Callable
 
 import usage
 
-HUB = "10.77.0.254"
+HUB = "10.88.0.254"
 
 # No port is shared with the machine, so any will do.
 PORT = 7000
@@ -35,7 +35,7 @@ def ip(*commands: str, within: tuple[str, ...] = ()) -> None:
 
 
 def address_of(index: int) -> str:
-    return f"10.77.0.{index + 1}"
+    return f"10.88.0.{index + 1}"
 
 
 @dataclasses.dataclass

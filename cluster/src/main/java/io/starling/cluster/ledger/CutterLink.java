@@ -59,9 +59,7 @@ final class CutterLink {
         sentNanos = env.nanos();
         long head = backlog.head().getNumber();
         long needsAfter = Math.min(head, copies.needsAfter());
-        var holdings = Holdings.newBuilder()
-                .addAllBehind(copies.behind(head))
-                .setNeedsAfter(needsAfter);
+        var holdings = Holdings.newBuilder().addAllBehind(copies.behind(head)).setNeedsAfter(needsAfter);
         long lacks =
                 backlog.firstMissingAfter(Math.max(needsAfter, backlog.head().getKept()));
         if (lacks != askedStep

@@ -1,14 +1,14 @@
 package io.starling.cluster.ledger;
 
-import java.util.Map;
-import java.util.TreeMap;
-import io.starling.cluster.wire.CopiesAt;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.CopiesAt;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +50,14 @@ final class ShardCopies implements Iterable<ShardCopy> {
         Map<Long, Long> shardsByStep = new TreeMap<>();
         for (ShardCopy copy : all) {
             if (!copy.stranded && copy.step < step) {
-                shardsByStep.merge(copy.step, Masks.of(copy.shard), (one, other) -> one | other);
+                shardsByStep.merge(copy.step, Masks.of(copy.shard), Masks::or);
             }
         }
         return shardsByStep.entrySet().stream()
-                .map(at -> CopiesAt.newBuilder().setStep(at.getKey()).setShards(at.getValue()).build())
+                .map(at -> CopiesAt.newBuilder()
+                        .setStep(at.getKey())
+                        .setShards(at.getValue())
+                        .build())
                 .toList();
     }
 

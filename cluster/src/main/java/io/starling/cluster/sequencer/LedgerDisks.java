@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import java.util.stream.LongStream;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /** What the ledger nodes have said is on their disks, and so what a cut may commit and what may be forgotten. */
 final class LedgerDisks {
@@ -155,7 +155,11 @@ final class LedgerDisks {
 
     /** How far the quicker two copies of any shard are behind with applying. */
     long lagMicros() {
-        for (long lag : LongStream.concat(LongStream.of(0), byNode.values().stream().flatMap(disk -> disk.lags.stream()).mapToLong(Lag::micros))
+        for (long lag : LongStream.concat(
+                        LongStream.of(0),
+                        byNode.values().stream()
+                                .flatMap(disk -> disk.lags.stream())
+                                .mapToLong(Lag::micros))
                 .distinct()
                 .sorted()
                 .toArray()) {

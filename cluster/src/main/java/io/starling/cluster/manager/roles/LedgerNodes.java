@@ -19,9 +19,10 @@ final class LedgerNodes {
     /** Two in each of three zones. */
     private static final int LEAST = 6;
 
-    private static final double MOST_BUSY = 0.5;
-    /** A node under more load wakes more threads, and seems little busier. These rows take a fifth of a gigabit link. */
-    private static final double MOST_ROWS_PER_SECOND = 1_500_000;
+    /** Much of a ledger thread's time goes on messages, of which more nodes make no fewer. */
+    private static final double MOST_BUSY = 0.7;
+    /** A node under more load wakes more threads, and seems little busier. These rows take a quarter of a gigabit link. */
+    private static final double MOST_ROWS_PER_SECOND = 2_500_000;
     /** Of a node's memory for data, which its regions need too. */
     private static final double MOST_FULL = 0.5;
 
