@@ -40,8 +40,8 @@ public final class FieldRecords {
         return size;
     }
 
-    /** Copies so many cells. It is no user of the set or the names. */
-    public int add(int set, int names, long[] cells, int from, int count) {
+    /** Copies the bits of so many values. It is no user of the set or the names. */
+    public int add(int set, int names, long[] bits, int from, int count) {
         if (count >= free.size() || free.get(count).isEmpty()) {
             addPage(count);
         }
@@ -49,7 +49,7 @@ public final class FieldRecords {
         long[] page = page(record);
         page[at(record)] = Packed.of(set, names);
         for (int index = 0; index != count; index++) {
-            page[at(record) + 1 + index] = cells[from + index];
+            page[at(record) + 1 + index] = bits[from + index];
         }
         size++;
         words += 1 + count;
@@ -57,14 +57,14 @@ public final class FieldRecords {
     }
 
     /** Whether {@link #add} would make an equal one. */
-    public boolean has(int record, int set, int names, long[] cells, int from, int count) {
+    public boolean has(int record, int set, int names, long[] bits, int from, int count) {
         long[] page = page(record);
         if (page[at(record)] != Packed.of(set, names)) {
             return false;
         }
         long difference = 0;
         for (int index = 0; index != count; index++) {
-            difference |= page[at(record) + 1 + index] ^ cells[from + index];
+            difference |= page[at(record) + 1 + index] ^ bits[from + index];
         }
         return difference == 0;
     }
@@ -99,8 +99,8 @@ public final class FieldRecords {
         return counts[(record - FIRST) >>> PAGE_BITS];
     }
 
-    long cell(int record, int index) {
-        return page(record)[at(record) + 1 + index];
+    double value(int record, int index) {
+        return Double.longBitsToDouble(page(record)[at(record) + 1 + index]);
     }
 
     long bytes() {

@@ -6,6 +6,7 @@ import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Range;
 import io.starling.index.store.ByteStrings;
 import io.starling.index.store.Hashes;
+import io.starling.index.store.Packed;
 import io.starling.model.IndexBytes;
 import io.starling.model.Ranges;
 import io.starling.model.SpacePrefix;
@@ -36,6 +37,9 @@ public final class LabelTable {
 
     public final FieldRecords records = new FieldRecords();
     public final RangeTable ranges = new RangeTable(tags);
+
+    /** By field: the complement of the list of names in which it was last found, and its place there. */
+    private long[] places = {};
 
     private int[] generations = {};
     private long labels;
@@ -84,8 +88,23 @@ public final class LabelTable {
 
     /** Returns NaN if the object has no field whose name is this tag. */
     public double value(int labelsOfObject, int field) {
-        int index = FieldRecords.isRecord(labelsOfObject) ? sets.indexOfNote(records.names(labelsOfObject), field) : -1;
-        return index < 0 ? Double.NaN : FieldSet.valueOf(records.cell(labelsOfObject, index));
+        if (!FieldRecords.isRecord(labelsOfObject)) {
+            return Double.NaN;
+        }
+        int names = records.names(labelsOfObject);
+        int index = field < places.length && Packed.high(places[field]) == ~names
+                ? Packed.low(places[field])
+                : findPlace(names, field);
+        return index < 0 ? Double.NaN : records.value(labelsOfObject, index);
+    }
+
+    private int findPlace(int names, int field) {
+        int index = sets.indexOfNote(names, field);
+        if (index >= 0) {
+            places = field < places.length ? places : Arrays.copyOf(places, field + field / 2 + 1);
+            places[field] = Packed.of(~names, index);
+        }
+        return index;
     }
 
     /** They are valid until a set is released. */
@@ -96,7 +115,7 @@ public final class LabelTable {
             into.setNames(
                     sets.page(names), sets.start(names), sets.end(names) - sets.start(names), sets.noteCount(names));
             for (int index = 0; index < into.count(); index++) {
-                into.setCell(index, records.cell(labelsOfObject, index));
+                into.setCell(index, FieldSet.cellOf(records.value(labelsOfObject, index)));
             }
         }
     }
@@ -125,6 +144,9 @@ public final class LabelTable {
     public void release(int set) {
         if (sets.users(set) == 1) {
             for (int i = 0; i < tagCount(set); i++) {
+                if (tag(set, i) < places.length) {
+                    places[tag(set, i)] = 0;
+                }
                 tags.release(tag(set, i));
             }
             labels -= tagCount(set);
@@ -225,6 +247,11 @@ public final class LabelTable {
         return sets.size() + records.size() > FEW;
     }
 
+    /** The same for the sets alone, which is what counts for objects that have just changed. */
+    public boolean areManySets() {
+        return sets.size() > FEW;
+    }
+
     /** Notes an object's labels for the next {@link #fetch}. */
     public void fetchLater(int labelsOfObject) {
         toFetch.add(Math.max(0, setOf(labelsOfObject)));
@@ -261,7 +288,7 @@ public final class LabelTable {
     }
 
     public void fetch() {
-        sets.fetch(toFetch.elements(), sets.size() > FEW ? toFetch.size() : 0);
+        sets.fetch(toFetch.elements(), areManySets() ? toFetch.size() : 0);
         toFetch.clear();
     }
 

@@ -15,6 +15,9 @@ public final class Hits {
     public static final int END = Integer.MAX_VALUE;
     public static final int REPEATED = -1;
 
+    /** In a note: the object matched the query's filter, and still does. */
+    public static final int PASSES = 4;
+
     /** Beside its change, a hit has this many bits for what its judge has found out. */
     private static final int NOTE_BITS = 3;
 
@@ -38,7 +41,7 @@ public final class Hits {
     private int size;
     private final Slack slack = new Slack();
 
-    /** By change, the last ticket that took it. */
+    /** By change, the last ticket that took it, above that hit's note. */
     private int[] takers = {};
 
     private final Bits flooded = new Bits();
@@ -131,11 +134,16 @@ public final class Hits {
     /** Returns a hit's change, or {@link #REPEATED} if the query has taken that already. */
     public int take(int hit, int ticket) {
         int change = change(hit);
-        if (takers[change] == ticket) {
+        if (takers[change] >> NOTE_BITS == ticket) {
             return REPEATED;
         }
-        takers[change] = ticket;
+        takers[change] = ticket << NOTE_BITS | note(hit);
         return change;
+    }
+
+    /** Whether the change is known to pass the filter of the query that took it last. */
+    public boolean passes(int change) {
+        return (takers[change] & PASSES) != 0;
     }
 
     /** Whether a query was spared some of its changes, and so must search again. */

@@ -76,7 +76,7 @@ public final class ChangeLog {
 
     /** Brings the tags of the objects into the cache. */
     public void fetchTags(LabelTable sets) {
-        if (sets.areMany()) {
+        if (sets.areManySets()) {
             for (int change = 0; change < size; change++) {
                 sets.fetchLater(labels(change));
             }

@@ -5,7 +5,6 @@ import io.starling.index.labels.FieldRecords;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Packed;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /** The fields of the {@link PendingReports} that have any. */
@@ -14,10 +13,12 @@ final class PendingFields {
 
     private final LabelTable labels;
 
-    /** For each such report, the number of its names and their count, and then the cells. */
-    private final LongArrayList words = new LongArrayList(0);
+    /** For each such report, the number of its names and their count, and then the values. */
+    private long[] words = {};
 
-    /** By report, where its cells begin. */
+    private int size;
+
+    /** By report, where its values begin. */
     private int[] starts = {};
 
     /** The lists of names that it is a user of. */
@@ -28,7 +29,7 @@ final class PendingFields {
     }
 
     boolean isEmpty() {
-        return words.isEmpty();
+        return size == 0;
     }
 
     void add(int report, FieldSet fields) {
@@ -38,10 +39,13 @@ final class PendingFields {
         if (report >= starts.length) {
             starts = Arrays.copyOf(starts, 2 * report + 1);
         }
-        words.add(Packed.of(lists.topInt(), fields.count()));
-        starts[report] = words.size();
-        for (int index = 0; index < fields.count(); index++) {
-            words.add(fields.cell(index));
+        int start = size + 1;
+        size = start + fields.count();
+        words = size <= words.length ? words : Arrays.copyOf(words, 2 * size);
+        words[start - 1] = Packed.of(lists.topInt(), fields.count());
+        starts[report] = start;
+        for (int index = 0; index != fields.count(); index++) {
+            words[start + index] = Double.doubleToRawLongBits(fields.value(index));
         }
     }
 
@@ -51,12 +55,12 @@ final class PendingFields {
         if (start == NONE) {
             return set;
         }
-        long[] cells = words.elements();
-        int names = Packed.high(cells[start - 1]);
-        int count = Packed.low(cells[start - 1]);
-        return FieldRecords.isRecord(present) && labels.records.has(present, set, names, cells, start, count)
+
+        int names = Packed.high(words[start - 1]);
+        int count = Packed.low(words[start - 1]);
+        return FieldRecords.isRecord(present) && labels.records.has(present, set, names, words, start, count)
                 ? present
-                : labels.records.add(set, names, cells, start, count);
+                : labels.records.add(set, names, words, start, count);
     }
 
     void clear() {
@@ -64,6 +68,6 @@ final class PendingFields {
             labels.release(lists.popInt());
         }
         Arrays.fill(starts, NONE);
-        words.clear();
+        size = 0;
     }
 }

@@ -145,7 +145,7 @@ public final class RegionObjects {
         if (anyFields) {
             fetchFields(count);
         }
-        if (pending.labeled > 0 && labels.areMany()) {
+        if (pending.labeled > 0 && labels.areManySets()) {
             fetchLabels(count);
         }
         if (logging && log.size() == 0) {
@@ -352,7 +352,7 @@ public final class RegionObjects {
     }
 
     private void releaseBatch() {
-        if (labels.areMany()) {
+        if (labels.areManySets()) {
             for (int i = 0; i < batch.size(); i++) {
                 labels.fetchLater(batch.getInt(i));
             }

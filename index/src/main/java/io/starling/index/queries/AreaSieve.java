@@ -153,7 +153,7 @@ final class AreaSieve {
     private int keep(Hits hits, int from, int count, int keptSoFar) {
         int kept = keptSoFar;
         for (int i = 0; i < count; i++) {
-            int always = rows.relabeled(hitRows[i], log, hits.change(from + i))
+            int always = (rows.relabeled(hitRows[i], log, hits.change(from + i)) & ~(hits.note(from + i) / Hits.PASSES))
                     | -rows.flags(hitRows[i], QueryRows.MOVES) >>> 31;
             hits.keep(from + i, kept, notes[i]);
             kept += ((notes[i] ^ notes[i] >> 1) | (notes[i] & always)) & 1;

@@ -52,7 +52,7 @@ final class AreaUpkeep {
             if (change == Hits.REPEATED) {
                 continue;
             }
-            int member = hits.note(hit);
+            int member = hits.note(hit) & (WAS | IS);
             if ((plainness | rows.relabeled(row, log, change)) == 0) {
                 writer.crossed(log.slot(change), member >> 1);
                 gain += 2 * member - (WAS | IS);
@@ -94,9 +94,9 @@ final class AreaUpkeep {
         return (member >> 1) - (member & WAS);
     }
 
-    /** For a change that has hit the query. */
+    /** For a change that the query has just taken from its hits. */
     private int matches(int row, int change) {
-        if (rows.is(row, QueryRows.EXACT) && rows.relabeled(row, log, change) == 0) {
+        if ((rows.is(row, QueryRows.EXACT) && rows.relabeled(row, log, change) == 0) || plans.areaHits.passes(change)) {
             return WAS | IS;
         }
         int matches = matches(table.filter(row), log, change);

@@ -184,7 +184,7 @@ final class NearestUpkeep {
         int rank = ranking.find(row, slot);
         boolean unmoved = staysPut(row, change);
         if (rank == Ranking.NONE) {
-            return !unmoved || rows.relabeled(row, log, change) != 0;
+            return !unmoved || mayMatchOtherwise(row, change);
         }
         boolean stays = unmoved && matches(row, change);
         if (stays) {
@@ -222,6 +222,7 @@ final class NearestUpkeep {
     /** Returns false if the object fails the filter, and did so before. */
     private boolean mayMatter(int row, int change) {
         if (rows.is(row, QueryRows.EXACT)
+                || plans.nearestHits.passes(change)
                 || log.relabeled(change) > log.onlyFields(change)
                 || table.filter(row).accepts(log.labels(change), fleet.labels)
                 || (rows.relabeled(row, log, change) != 0
@@ -237,8 +238,12 @@ final class NearestUpkeep {
         return matches(row, change) ? ranking.meters(row, log.place(change), log.motion(change)) : -1;
     }
 
+    private boolean mayMatchOtherwise(int row, int change) {
+        return rows.relabeled(row, log, change) != 0 && !plans.nearestHits.passes(change);
+    }
+
     private boolean matches(int row, int change) {
-        return rows.relabeled(row, log, change) == 0 || table.filter(row).accepts(log.labels(change), fleet.labels);
+        return !mayMatchOtherwise(row, change) || table.filter(row).accepts(log.labels(change), fleet.labels);
     }
 
     private boolean staysPut(int row, int change) {

@@ -17,6 +17,7 @@ import io.starling.index.selections.WasteAccounts;
 import io.starling.index.store.Room;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** Keeps each query listed in the right grids, and the grids up to date. */
 final class QueryGrids {
@@ -46,6 +47,7 @@ final class QueryGrids {
     private final Grids grids;
     private final GridChooser chooser;
     private final Matcher matcher;
+    private final RangeSieve ranges;
     private final PileSieve piles;
     private final Consumer<RegionQuery> refuse;
 
@@ -54,6 +56,9 @@ final class QueryGrids {
 
     /** The queries whose plans are not exact. */
     private int inexact;
+
+    /** Those of them that are so for more than their ranges. */
+    private int testingTags;
 
     private int mismatches;
     private boolean wasteful;
@@ -83,8 +88,12 @@ final class QueryGrids {
         waste = new WasteAccounts(fleet, tree, grids);
         AreaSieve sieve = new AreaSieve(settlement, tickets);
         piles = new PileSieve(settlement, cells.covers, tickets);
-        matcher = new Matcher(
-                fleet, cells, routes, fleet.log, nearestHits, areaHits, first -> sieve.sift(areaHits, first), piles);
+        ranges = new RangeSieve(fleet, this);
+        IntConsumer siftAreas = first -> {
+            ranges.sift(areaHits, first);
+            sieve.sift(areaHits, first);
+        };
+        matcher = new Matcher(fleet, cells, routes, fleet.log, nearestHits, areaHits, siftAreas, piles);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -96,9 +105,9 @@ final class QueryGrids {
         return grids.count();
     }
 
-    /** Whether any query's plan has objects that fail its filter. */
+    /** Whether any query's plan has objects whose tags fail its filter. */
     boolean areInexact() {
-        return inexact > 0;
+        return testingTags > 0;
     }
 
     boolean hasRoomForCovers(int covers) {
@@ -125,8 +134,9 @@ final class QueryGrids {
             tickets.fetchFor(2 * settlement.fleet.log.size());
             matcher.matchChanges();
             piles.sift(nearestHits);
+            ranges.sift(nearestHits, 0);
             reshaper.reshape();
-            if (inexact > table.subscribers() / QUERIES_PER_INEXACT_ONE) {
+            if (testingTags > table.subscribers() / QUERIES_PER_INEXACT_ONE) {
                 settlement.fleet.log.fetchTags(settlement.fleet.labels);
             }
         }
@@ -153,7 +163,20 @@ final class QueryGrids {
 
     /** Notes a hit by an object that fails the query's filter. */
     void onMismatch(int row, int set) {
-        if (set != LabelTable.ABSENT && ++mismatches % MISMATCHES_PER_LOOK == 0) {
+        if (set != LabelTable.ABSENT && isTimeToLook(1)) {
+            lookInto(row, set);
+        }
+    }
+
+    /** Counts one such hit, or none. */
+    boolean isTimeToLook(int hits) {
+        mismatches += hits;
+        return mismatches == MISMATCHES_PER_LOOK;
+    }
+
+    void lookInto(int row, int set) {
+        mismatches = 0;
+        if (set != LabelTable.ABSENT) {
             RegionQuery query = table.at(row);
             waste.onMismatches(query.plan, query.filter, set, MISMATCHES_PER_LOOK * WASTE_PER_HIT);
             wasteful = true;
@@ -221,6 +244,7 @@ final class QueryGrids {
         if (query.listedMeters != RegionQuery.UNLISTED) {
             listings.cancel(query.ticket);
             tickets.cancel(query.ticket);
+            ranges.remove(query.ticket);
             query.listedMeters = RegionQuery.UNLISTED;
         }
     }
@@ -236,6 +260,9 @@ final class QueryGrids {
         query.listedPlace = query instanceof NearestQuery ? table.ranking.centre(query.row) : query.place();
         query.listedMeters = query.reachMeters();
         tickets.accept(ticket, query.row);
+        if (query.filter.hasRanges) {
+            ranges.add(ticket, query.filter, !query.testsTags);
+        }
         if (!listings.list(ticket, query.plan)) {
             refuse.accept(query);
         }
@@ -244,6 +271,9 @@ final class QueryGrids {
     private void setPlan(RegionQuery query, Grid[] plan, boolean exact) {
         inexact += (exact ? 0 : 1) - (query.isExact() ? 0 : 1);
         table.rows.set(query.row, QueryRows.EXACT, exact);
+        testingTags -= query.testsTags ? 1 : 0;
+        query.testsTags = !exact && !(query.filter.hasRanges && tree.settleTags(plan, query.filter));
+        testingTags += query.testsTags ? 1 : 0;
         for (Grid grid : query.plan) {
             grid.users--;
         }

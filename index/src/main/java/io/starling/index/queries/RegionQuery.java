@@ -45,6 +45,9 @@ public abstract sealed class RegionQuery permits NearestQuery, AreaQuery {
     double cosLat;
     Grid[] plan = NO_PLAN;
 
+    /** Whether objects in its plan's grids may have the wrong tags or marks. */
+    boolean testsTags;
+
     /** Whether it follows the changes. It does not while it waits for a search. */
     boolean live;
 

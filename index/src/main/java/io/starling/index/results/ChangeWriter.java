@@ -286,7 +286,7 @@ public final class ChangeWriter {
         fleet.ids.fetch(entered, count);
         if (fleet.labels.areMany()) {
             for (int event = 0; event < events; event++) {
-                if (kinds[event] != LEFT) {
+                if (kinds[event] == ENTERED || (kinds[event] == MOVED && fleet.labels.areManySets())) {
                     fleet.labels.fetchLater(fleet.table.labels(slots[event]));
                 }
             }

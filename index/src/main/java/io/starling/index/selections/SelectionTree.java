@@ -63,6 +63,23 @@ public final class SelectionTree {
         return root != null ? root : add(everything, filter.required[0], true, snapshot);
     }
 
+    /** Whether only ranges can keep an object of these grids from matching the filter. */
+    public boolean settleTags(Grid[] plan, LabelFilter filter) {
+        for (Grid grid : plan) {
+            boolean settled = filter.alternatives.length == 0;
+            for (int condition : filter.alternatives) {
+                settled |= of(grid).requires(condition);
+            }
+            for (int condition : filter.required) {
+                settled &= Condition.isRange(condition) || of(grid).requires(condition);
+            }
+            if (!settled) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Counts the selections whose last condition is a range. */
     int ranges() {
         return ranges;
