@@ -159,11 +159,10 @@ paths:
                 $ref: "#/components/schemas/Object"
                 required: [epoch, marks, snapshot]
                 properties:
-                  speed: {type: number}
-                  heading: {type: number}
                   expires: {$ref: "#/components/schemas/Snapshot"}
                   absent: {const: expired}
                   markHolders: {type: object, additionalProperties: {type: string}}
+                  markFields: {type: array, items: {$ref: "#/components/schemas/FieldName"}}
                   markExpires: {type: object, additionalProperties: {$ref: "#/components/schemas/Snapshot"}}
                   snapshot: {$ref: "#/components/schemas/Snapshot"}
         default: {$ref: "#/components/responses/Error"}
@@ -495,6 +494,7 @@ components:
     Tag: {type: string, minLength: 1, maxLength: 128}
     Tags: {type: array, maxItems: 64, items: {$ref: "#/components/schemas/Tag"}}
     FilterTags: {type: array, maxItems: 256, items: {$ref: "#/components/schemas/Tag"}}
+    FieldName: {type: string, minLength: 1, maxLength: 64}
     Count: {type: integer, format: int64, minimum: 0}
     Snapshot: {type: integer, format: int64, description: Microseconds since 1970.}
     Lon: {type: number, minimum: -180, maximum: 180}
@@ -507,6 +507,15 @@ components:
         all: {$ref: "#/components/schemas/FilterTags"}
         any: {$ref: "#/components/schemas/FilterTags"}
         none: {$ref: "#/components/schemas/FilterTags"}
+        where:
+          type: object
+          description: Inclusive ranges, by field. An object without the field does not match.
+          maxProperties: 32
+          propertyNames: {$ref: "#/components/schemas/FieldName"}
+          additionalProperties:
+            type: object
+            additionalProperties: false
+            properties: {min: {type: number}, max: {type: number}}
     Update:
       type: object
       required: [op, id, seq, lon, lat]
@@ -522,6 +531,12 @@ components:
         speed: {type: [number, "null"], minimum: -1, description: Null or -1 counts as absent.}
         heading: {type: [number, "null"], minimum: -1, maximum: 360, description: Null or -1 counts as absent.}
         tags: {$ref: "#/components/schemas/Tags"}
+        fields:
+          type: object
+          description: Replaces the fields that reports have given. Without it they stay.
+          maxProperties: 16
+          propertyNames: {$ref: "#/components/schemas/FieldName"}
+          additionalProperties: {type: number}
         ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
         fixTime: {type: number, minimum: 0, description: Milliseconds since 1970.}
     Remove:
@@ -546,6 +561,12 @@ components:
         key: {type: string, minLength: 1, maxLength: 128}
         holder: {type: string, minLength: 1, maxLength: 128}
         renew: {type: boolean}
+        fields:
+          type: object
+          description: Sets fields that no report touches. Null drops one.
+          maxProperties: 16
+          propertyNames: {$ref: "#/components/schemas/FieldName"}
+          additionalProperties: {type: [number, "null"]}
         add: {$ref: "#/components/schemas/Tags"}
         drop: {$ref: "#/components/schemas/Tags"}
         if: {$ref: "#/components/schemas/Filter"}
@@ -598,6 +619,7 @@ components:
         exclude: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
         aheadSeconds: {type: number, minimum: 0, maximum: 120}
         sampleOneIn: {type: integer, format: int32, minimum: 1}
+        include: {type: array, items: {enum: [fields, speed, heading]}}
     Object:
       type: object
       required: [id, seq, lon, lat, tags, ageMs]
@@ -610,6 +632,9 @@ components:
         meters: {type: number}
         tags: {$ref: "#/components/schemas/Tags"}
         marks: {$ref: "#/components/schemas/Tags"}
+        fields: {type: object, additionalProperties: {type: number}}
+        speed: {type: number}
+        heading: {type: number}
         speedClass: {type: integer}
         ageMs: {type: integer, format: int64}
     Objects: {type: array, items: {$ref: "#/components/schemas/Object"}}

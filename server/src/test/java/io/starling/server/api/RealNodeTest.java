@@ -38,6 +38,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Both interfaces in front of a real node. Each test keeps to its own part of the globe. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -118,6 +120,50 @@ class RealNodeTest {
         assertThat(reply.headers().firstValueAsLong("Starling-Credit").orElse(0))
                 .isGreaterThanOrEqualTo(250);
         assertThat(served.post(path, report, "Starling-Held", "-1").body()).contains("whole milliseconds");
+    }
+
+    @Test
+    void aChangeOfOnlyAValueEntersMovesAndLeaves() throws Exception {
+        String report =
+                "{\"op\":\"update\",\"id\":\"cab\",\"seq\":%d,\"lon\":99,\"lat\":-9,\"fields\":{\"battery\":%s}}";
+        String mark = "{\"fields\":{\"battery\":%s},\"op\":\"mark\",\"id\":\"cab\",\"key\":\"%1$s\"}";
+        try (var watch = served.watch(
+                "{\"op\":\"watch\",\"query\":\"q\",\"changes\":true,\"include\":[\"fields\"],"
+                        + "\"nearest\":{\"lon\":99,\"lat\":-9,\"k\":1,\"maxMeters\":9},\"filter\":{\"where\":{\"battery\":{\"min\":0.3}}}}")) {
+            assertThat(watch.news()).contains("accepted");
+            assertThat(watch.news()).endsWith("\"objects\":[]}");
+            served.post("/v1/write", report.formatted(1, "0.29999999999999993"));
+            served.post("/v1/write", report.formatted(2, "0.3"));
+            assertThat(watch.news()).contains("\"entered\":[{\"id\":\"cab\",\"seq\":2", "\"fields\":{\"battery\":0.3}");
+            served.post("/v1/write", report.formatted(3, "0.30000000000000004"));
+            assertThat(watch.news()).contains("\"moved\":[{", "\"fields\":{\"battery\":0.30000000000000004}");
+            served.post("/v1/write", mark.formatted("-1e300"));
+            assertThat(watch.news()).contains("\"left\":[\"cab\"]");
+            assertThat(served.get("/v1/objects/cab").body())
+                    .contains("\"fields\":{\"battery\":-1.0E300},\"markFields\":[\"battery\"]");
+            served.post("/v1/write", mark.formatted("null"));
+            assertThat(watch.news()).contains("\"entered\":[{\"id\":\"cab\",\"seq\":3");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            write | "fields":{"a":"1"}                           | fields.a must be a number
+            write | "fields":{"a":null}                          | fields.a must be a number
+            write | "fields":{"a":1e999}                         | fields.a is too large
+            write | "fields":{"a":1,"a":2}                       | fields.a is given twice
+            write | "fields":{"":1}                              | each name in fields must have 1 to 64 bytes
+            query | "filter":{"where":{"a":{"min":2,"max":1}}}   | where.a is empty
+            query | "filter":{"where":{"a":{"above":2}}}         | filter.where.a.above
+            query | "filter":{"where":{"a":2}}                   | filter.where.a must be an object
+            query | "include":["tags"]                           | include may have fields, speed and heading
+            """)
+    void anErrorNamesTheField(String call, String part, String error) throws Exception {
+        String rest = call.equals("write")
+                ? "\"op\":\"update\",\"id\":\"bad\",\"seq\":1,\"lon\":0,\"lat\":0"
+                : "\"ids\":[\"bad\"]";
+        assertThat(served.post("/v1/" + call, "{" + rest + "," + part + "}").body())
+                .contains(error);
     }
 
     @Test
