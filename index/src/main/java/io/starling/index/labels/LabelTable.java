@@ -38,7 +38,7 @@ public final class LabelTable {
     public final FieldRecords records = new FieldRecords();
     public final RangeTable ranges = new RangeTable(tags);
 
-    /** By field: the complement of the list of names in which it was last found, and its place there. */
+    /** By field: the complement of the list of names that last came with it, and its place there. */
     private long[] places = {};
 
     private int[] generations = {};
@@ -51,7 +51,6 @@ public final class LabelTable {
 
     private final Fields fields = new Fields();
     private final IntArrayList parsed = new IntArrayList();
-    private final IntArrayList toFetch = new IntArrayList();
 
     /**
      * Adds a user to the set that is encoded as the fields of a {@code Member}, and returns its number.
@@ -94,17 +93,8 @@ public final class LabelTable {
         int names = records.names(labelsOfObject);
         int index = field < places.length && Packed.high(places[field]) == ~names
                 ? Packed.low(places[field])
-                : findPlace(names, field);
+                : sets.indexOfNote(names, field);
         return index < 0 ? Double.NaN : records.value(labelsOfObject, index);
-    }
-
-    private int findPlace(int names, int field) {
-        int index = sets.indexOfNote(names, field);
-        if (index >= 0) {
-            places = field < places.length ? places : Arrays.copyOf(places, field + field / 2 + 1);
-            places[field] = Packed.of(~names, index);
-        }
-        return index;
     }
 
     /** They are valid until a set is released. */
@@ -123,7 +113,13 @@ public final class LabelTable {
     /** Adds a user to the list of their names, and returns its number. */
     public int acquireNames(FieldSet fields) {
         int hash = Hashes.of(fields.names(), fields.namesAt(), fields.namesLength());
-        return acquire(hash, fields.names(), fields.namesAt(), fields.namesLength());
+        int names = acquire(hash, fields.names(), fields.namesAt(), fields.namesLength());
+        for (int index = 0; index < tagCount(names); index++) {
+            int field = tag(names, index);
+            places = field < places.length ? places : Arrays.copyOf(places, field + field / 2 + 1);
+            places[field] = Packed.of(~names, index);
+        }
+        return names;
     }
 
     public boolean areNamesOf(int names, FieldSet fields) {
@@ -175,8 +171,13 @@ public final class LabelTable {
         return condition;
     }
 
+    /** The same for a field that is known. Groups of queries call this and the next two at once. */
+    public synchronized int acquireRange(int field, double min, double max) {
+        return ranges.acquire(field, min, max);
+    }
+
     /** Adds a user to a {@link Condition}'s tag or range. */
-    public void retainCondition(int condition) {
+    public synchronized void retainCondition(int condition) {
         if (Condition.isRange(condition)) {
             ranges.retain(condition);
         } else {
@@ -184,7 +185,7 @@ public final class LabelTable {
         }
     }
 
-    public void releaseCondition(int condition) {
+    public synchronized void releaseCondition(int condition) {
         if (Condition.isRange(condition)) {
             ranges.release(condition);
         } else {
@@ -252,11 +253,6 @@ public final class LabelTable {
         return sets.size() > FEW;
     }
 
-    /** Notes an object's labels for the next {@link #fetch}. */
-    public void fetchLater(int labelsOfObject) {
-        toFetch.add(Math.max(0, setOf(labelsOfObject)));
-    }
-
     /** Prepares for {@link #acquire} with these hashes, which it spoils. The encodings lie one after another. */
     public void fetchForAcquiring(int[] hashes, int count, byte[] encodings, int[] ends) {
         sets.fetchByHash(hashes, count);
@@ -269,13 +265,11 @@ public final class LabelTable {
         tags.fetchByHash(parsed.elements(), parsed.size());
     }
 
-    /** In place of {@link #fetch}, for sets that are about to be released. */
-    public void fetchForRelease() {
-        int[] noted = toFetch.elements();
-        sets.fetch(noted, toFetch.size());
+    void fetchForRelease(int[] noted, int count) {
+        sets.fetch(noted, count);
         parsed.clear();
         int ending = 0;
-        for (int i = 0; i < toFetch.size(); i++) {
+        for (int i = 0; i < count; i++) {
             int set = noted[i];
             if (sets.users(set) == 1) {
                 addTags(set);
@@ -284,12 +278,10 @@ public final class LabelTable {
         }
         sets.fetchByHash(noted, ending);
         tags.fetch(parsed.elements(), parsed.size());
-        toFetch.clear();
     }
 
-    public void fetch() {
-        sets.fetch(toFetch.elements(), areManySets() ? toFetch.size() : 0);
-        toFetch.clear();
+    void fetch(int[] noted, int count) {
+        sets.fetch(noted, areManySets() ? count : 0);
     }
 
     /** Every set's number is below this. */

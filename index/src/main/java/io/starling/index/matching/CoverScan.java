@@ -10,6 +10,7 @@ import io.starling.index.cells.Cover;
 import io.starling.index.cells.CoverLists;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Motion;
+import io.starling.index.store.Bits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ final class CoverScan {
     private final CoverLists covers;
     private final PileVisits piles;
     private final ChangeLog log;
+    private final Bits onlyFields;
     private final Hits nearestHits;
     private final Hits areaHits;
     private final Tracks tracks;
@@ -61,6 +63,7 @@ final class CoverScan {
     CoverScan(
             Cells cells,
             ChangeLog log,
+            Bits onlyFields,
             Tracks tracks,
             Hits nearestHits,
             Hits areaHits,
@@ -70,6 +73,7 @@ final class CoverScan {
         this.cells = cells;
         this.sieve = sieve;
         this.log = log;
+        this.onlyFields = onlyFields;
         this.tracks = tracks;
         this.nearestHits = nearestHits;
         this.areaHits = areaHits;
@@ -217,7 +221,7 @@ final class CoverScan {
         long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM);
         long hasTo = -(subject & TO);
-        long concerned = Cover.concerned(log.relabeled(change), log.onlyFields(change));
+        long concerned = Cover.concerned(log.relabeled(change), onlyFields.count(change));
         long[] words = covers.words();
         int end = covers.areasEnd(leaf);
         long[] found = areaHits.reserve(end - covers.start(leaf));

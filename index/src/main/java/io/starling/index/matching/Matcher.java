@@ -12,9 +12,9 @@ import io.starling.index.cells.GridFrame;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Motion;
-import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.selections.GridRoutes;
+import io.starling.index.store.Bits;
 import java.util.function.IntConsumer;
 
 /** Moves each changed object in the grids that have it, and finds the queries that cover its old or its new place. */
@@ -22,8 +22,9 @@ public final class Matcher {
     private static final int BATCH = 256;
     private static final int OTHER_GRIDS = -1;
 
-    private final ObjectTable table;
     private final LabelTable sets;
+    private final Bits held;
+    private final Bits onlyFields;
     private final Cells cells;
     private final GridFrame frame;
     private final GridRoutes routes;
@@ -38,26 +39,29 @@ public final class Matcher {
             RegionObjects fleet,
             Cells cells,
             GridRoutes routes,
-            ChangeLog log,
+            Bits held,
+            Bits onlyFields,
             Hits nearestHits,
             Hits areaHits,
             IntConsumer sieve,
             PileVisits piles) {
         this.cells = cells;
         this.routes = routes;
-        this.log = log;
-        table = fleet.table;
         sets = fleet.labels;
+        this.held = held;
+        this.onlyFields = onlyFields;
+        log = fleet.log;
         frame = GridFrame.of(fleet.box);
         tracks = new Tracks(log);
-        scan = new CoverScan(cells, log, tracks, nearestHits, areaHits, sieve, piles);
+        scan = new CoverScan(cells, log, onlyFields, tracks, nearestHits, areaHits, sieve, piles);
         present = new Visits(cells);
         ahead = new Visits(cells);
     }
 
     public void matchChanges() {
         tracks.forget();
-        table.fetchHolds(log.size());
+        onlyFields.clear();
+        held.fetchFor(log.size());
         cells.fetchFor(log.size());
         for (int from = 0; from < log.size(); from += BATCH) {
             int to = Math.min(log.size(), from + BATCH);
@@ -86,7 +90,7 @@ public final class Matcher {
     }
 
     private void route(int change) {
-        int subject = change << FLAG_BITS | table.release(log.slot(change)) * HELD;
+        int subject = change << FLAG_BITS | held.remove(log.slot(change)) * HELD;
         int labels = log.labels(change);
         boolean relabeled = labels != log.oldLabels(change);
         int kept = relabeled ? keptRoutes(change) : OTHER_GRIDS;
@@ -139,7 +143,7 @@ public final class Matcher {
         if (kept != routes.of(before, log.slot(change))) {
             return OTHER_GRIDS;
         } else if (sets.setOf(before) == sets.setOf(after)) {
-            log.noteOnlyFields(change);
+            onlyFields.add(change);
         }
         return kept;
     }

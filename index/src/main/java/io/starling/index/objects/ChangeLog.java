@@ -1,5 +1,6 @@
 package io.starling.index.objects;
 
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Packed;
@@ -19,9 +20,6 @@ public final class ChangeLog {
     private static final int PLACE = 4;
     private static final int MOTION = 5;
     private static final int WORDS = 6;
-    /** A flag above the labels. */
-    private static final long ONLY_FIELDS = 1L << Integer.SIZE;
-
     private static final int KEPT_RESTATED = 256;
 
     private final ObjectTable table;
@@ -75,13 +73,11 @@ public final class ChangeLog {
     }
 
     /** Brings the tags of the objects into the cache. */
-    public void fetchTags(LabelTable sets) {
-        if (sets.areManySets()) {
-            for (int change = 0; change < size; change++) {
-                sets.fetchLater(labels(change));
-            }
-            sets.fetch();
+    public void fetchTags(LabelFetcher fetcher) {
+        for (int change = 0; change < size; change++) {
+            fetcher.add(labels(change));
         }
+        fetcher.fetch();
     }
 
     public boolean has(int slot) {
@@ -92,15 +88,6 @@ public final class ChangeLog {
     public int relabeled(int change) {
         int difference = oldLabels(change) ^ labels(change);
         return (difference | -difference) >>> 31;
-    }
-
-    /** Returns 1 if it has kept its tags, its marks and its grids, so that its new labels matter only to ranges. Else 0. */
-    public int onlyFields(int change) {
-        return (int) (words[change * WORDS + LABELS] >>> Integer.SIZE);
-    }
-
-    public void noteOnlyFields(int change) {
-        words[change * WORDS + LABELS] |= ONLY_FIELDS;
     }
 
     /** Whether the object's epoch, tags or marks may have changed. */
@@ -166,7 +153,7 @@ public final class ChangeLog {
         long[] into = words;
         for (int at = current * WORDS; at < size * WORDS; at += WORDS) {
             int slot = Packed.high(into[at + SLOT_AND_OLD_LABELS]);
-            into[at + LABELS] = Integer.toUnsignedLong(table.labels(slot));
+            into[at + LABELS] = table.labels(slot);
             into[at + PLACE] = table.place(slot);
             into[at + MOTION] = table.motion(slot);
             if (Packed.low(into[at + SLOT_AND_OLD_LABELS]) == LabelTable.ABSENT) {

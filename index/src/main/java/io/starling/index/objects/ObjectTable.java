@@ -1,7 +1,6 @@
 package io.starling.index.objects;
 
 import io.starling.index.labels.LabelTable;
-import io.starling.index.store.Bits;
 import io.starling.index.store.Numbers;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Prefetch;
@@ -25,7 +24,6 @@ public final class ObjectTable {
     private static final int PAGE_SLOTS = 1 << PAGE_BITS;
 
     private final Numbers slots = new Numbers();
-    private final Bits held = new Bits();
     private long[][] pages = {{0, Packed.of(0, LabelTable.ABSENT), 0, 0, 0, 0, 0}};
 
     /** Every slot in use is below this. */
@@ -92,24 +90,6 @@ public final class ObjectTable {
 
     public long reported(int slot) {
         return get(slot, REPORTED);
-    }
-
-    /**
-     * Says that some query must hear of the object's next change, even if it only leaves a cell or stays where it is. That
-     * holds for the candidates of nearest queries, and the members of areas that report moves.
-     */
-    public void hold(int slot) {
-        held.add(slot);
-    }
-
-    /** Returns 1 if it was held, or else 0. A query that still cares will hold it again. */
-    public int release(int slot) {
-        return held.remove(slot);
-    }
-
-    /** This many objects are about to be held or released. */
-    public void fetchHolds(int objects) {
-        held.fetchFor(objects);
     }
 
     long expires(int slot) {

@@ -1,6 +1,7 @@
 package io.starling.index.objects;
 
 import io.starling.index.labels.FieldRecords;
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.store.IntsByKey;
 import io.starling.index.store.Packed;
@@ -34,6 +35,7 @@ public final class RegionObjects {
     /** The changes since the last settle, while they are {@link #logChanges logged}. */
     public final ChangeLog log = new ChangeLog(table);
 
+    private final LabelFetcher labelFetcher = new LabelFetcher(labels);
     private final IntsByKey slotsByKey = new IntsByKey();
     private final Expiry expiry = new Expiry(table);
     private final IntConsumer dropper = this::drop;
@@ -196,10 +198,10 @@ public final class RegionObjects {
     private void fetchLabels(int count) {
         for (int i = 0; i < count; i++) {
             if (pending.labels(i) >= 0) {
-                labels.fetchLater(table.labels(likelySlots[i]));
+                labelFetcher.add(table.labels(likelySlots[i]));
             }
         }
-        labels.fetch();
+        labelFetcher.fetch();
         batch.addElements(0, pending.hashes, 0, pending.labeled);
         labels.fetchForAcquiring(batch.elements(), batch.size(), pending.encodings, pending.encodingEnds);
         batch.clear();
@@ -354,9 +356,9 @@ public final class RegionObjects {
     private void releaseBatch() {
         if (labels.areManySets()) {
             for (int i = 0; i < batch.size(); i++) {
-                labels.fetchLater(batch.getInt(i));
+                labelFetcher.add(batch.getInt(i));
             }
-            labels.fetchForRelease();
+            labelFetcher.fetchForRelease();
         }
         while (!batch.isEmpty()) {
             labels.release(batch.popInt());

@@ -4,6 +4,7 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.ZoneWalk;
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.queries.AreaQuery.Unjudged;
@@ -35,6 +36,7 @@ final class AreaSearch {
 
     private final Settlement settlement;
     private final RegionObjects fleet;
+    private final LabelFetcher labelFetcher;
     private final QueryGrids plans;
     private final Cells cells;
     private final AreaUpkeep upkeep;
@@ -59,6 +61,7 @@ final class AreaSearch {
         this.plans = plans;
         this.upkeep = upkeep;
         fleet = settlement.fleet;
+        labelFetcher = new LabelFetcher(fleet.labels);
         cells = plans.cells;
         walk = new ZoneWalk(cells, settlement.effort);
     }
@@ -228,9 +231,9 @@ final class AreaSearch {
         boolean allMatch = query.isExact() && !query.isGathering();
         if (!allMatch && fleet.labels.areMany()) {
             for (int i = from; i < to; i++) {
-                fleet.labels.fetchLater(table.labels(slots[i]));
+                labelFetcher.add(table.labels(slots[i]));
             }
-            fleet.labels.fetch();
+            labelFetcher.fetch();
         }
         int mismatches = 0;
         int mismatchedSet = 0;

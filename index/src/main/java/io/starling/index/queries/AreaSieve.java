@@ -15,6 +15,7 @@ import io.starling.model.geo.Sectors;
 final class AreaSieve {
     private static final int BATCH = 256;
 
+    private final Settlement settlement;
     private final QueryTable table;
     private final QueryRows rows;
     private final AreaRows areas;
@@ -36,6 +37,7 @@ final class AreaSieve {
     private int[] lines = {};
 
     AreaSieve(Settlement settlement, Tickets tickets) {
+        this.settlement = settlement;
         this.tickets = tickets;
         table = settlement.table;
         rows = table.rows;
@@ -153,7 +155,7 @@ final class AreaSieve {
     private int keep(Hits hits, int from, int count, int keptSoFar) {
         int kept = keptSoFar;
         for (int i = 0; i < count; i++) {
-            int always = (rows.relabeled(hitRows[i], log, hits.change(from + i)) & ~(hits.note(from + i) / Hits.PASSES))
+            int always = (settlement.relabeled(hitRows[i], hits.change(from + i)) & ~(hits.note(from + i) / Hits.PASSES))
                     | -rows.flags(hitRows[i], QueryRows.MOVES) >>> 31;
             hits.keep(from + i, kept, notes[i]);
             kept += ((notes[i] ^ notes[i] >> 1) | (notes[i] & always)) & 1;

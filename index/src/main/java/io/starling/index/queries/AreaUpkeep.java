@@ -53,7 +53,7 @@ final class AreaUpkeep {
                 continue;
             }
             int member = hits.note(hit) & (WAS | IS);
-            if ((plainness | rows.relabeled(row, log, change)) == 0) {
+            if ((plainness | settlement.relabeled(row, change)) == 0) {
                 writer.crossed(log.slot(change), member >> 1);
                 gain += 2 * member - (WAS | IS);
             } else {
@@ -81,7 +81,7 @@ final class AreaUpkeep {
         int slot = log.slot(change);
         boolean moves = rows.is(row, QueryRows.MOVES);
         if (moves && member >= IS) {
-            fleet.table.hold(slot);
+            settlement.held.add(slot);
         }
         double meters = member >= IS && rows.is(row, QueryRows.BY_RADIUS) ? areas.meters(row, log.place(change)) : 0;
         if (member == WAS) {
@@ -96,7 +96,7 @@ final class AreaUpkeep {
 
     /** For a change that the query has just taken from its hits. */
     private int matches(int row, int change) {
-        if ((rows.is(row, QueryRows.EXACT) && rows.relabeled(row, log, change) == 0) || plans.areaHits.passes(change)) {
+        if ((rows.is(row, QueryRows.EXACT) && settlement.relabeled(row, change) == 0) || plans.areaHits.passes(change)) {
             return WAS | IS;
         }
         int matches = matches(table.filter(row), log, change);
@@ -159,7 +159,7 @@ final class AreaUpkeep {
     void enter(AreaQuery query, int slot, long place, long motion) {
         query.addMembers(1);
         if (query.reportsMoves()) {
-            fleet.table.hold(slot);
+            settlement.held.add(slot);
         }
         if (!query.isCountOnly()) {
             writer.entered(slot, query.memberMeters(place, motion, settlement.projection));
@@ -197,7 +197,7 @@ final class AreaUpkeep {
                 writer.left(slot);
             }
         } else {
-            fleet.table.hold(slot);
+            settlement.held.add(slot);
             writer.moved(slot, query.memberMeters(place, motion, settlement.projection));
         }
     }

@@ -103,7 +103,7 @@ final class CatchUp {
         search.collectNear(query, near);
         if (query.reportsMoves()) {
             fleet.table.fetch(near.elements(), near.size());
-            near.forEach((int slot) -> fleet.table.hold(slot));
+            near.forEach((int slot) -> settlement.held.add(slot));
         }
         past.keepChanged(near);
         log.fetch(near.elements(), near.size());

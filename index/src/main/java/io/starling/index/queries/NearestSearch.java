@@ -51,7 +51,7 @@ final class NearestSearch {
             }
         } while (!run(query));
         for (int rank = 0; rank < ranking.size(query.row); rank++) {
-            fleet.table.hold(ranking.slot(query.row, rank));
+            settlement.held.add(ranking.slot(query.row, rank));
         }
         return true;
     }

@@ -132,7 +132,7 @@ final class NearestUpkeep {
             }
             to = offer(row, slot, meters, from != Ranking.NONE);
         } else {
-            fleet.table.hold(slot);
+            settlement.held.add(slot);
         }
         int k = ranking.k(row);
         if (isMember(from, k)) {
@@ -188,7 +188,7 @@ final class NearestUpkeep {
         }
         boolean stays = unmoved && matches(row, change);
         if (stays) {
-            fleet.table.hold(slot);
+            settlement.held.add(slot);
         } else {
             ranking.remove(row, rank);
         }
@@ -212,7 +212,7 @@ final class NearestUpkeep {
             return Ranking.NONE;
         }
         ranking.insert(row, rank, slot, meters);
-        fleet.table.hold(slot);
+        settlement.held.add(slot);
         if (ranking.size(row) == ranking.room(row)) {
             ranking.trim(row, NearestQuery.wanted(ranking.k(row)));
         }
@@ -223,9 +223,9 @@ final class NearestUpkeep {
     private boolean mayMatter(int row, int change) {
         if (rows.is(row, QueryRows.EXACT)
                 || plans.nearestHits.passes(change)
-                || log.relabeled(change) > log.onlyFields(change)
+                || log.relabeled(change) > settlement.onlyFields.count(change)
                 || table.filter(row).accepts(log.labels(change), fleet.labels)
-                || (rows.relabeled(row, log, change) != 0
+                || (settlement.relabeled(row, change) != 0
                         && table.filter(row).accepts(log.oldLabels(change), fleet.labels))) {
             return true;
         }
@@ -239,7 +239,7 @@ final class NearestUpkeep {
     }
 
     private boolean mayMatchOtherwise(int row, int change) {
-        return rows.relabeled(row, log, change) != 0 && !plans.nearestHits.passes(change);
+        return settlement.relabeled(row, change) != 0 && !plans.nearestHits.passes(change);
     }
 
     private boolean matches(int row, int change) {

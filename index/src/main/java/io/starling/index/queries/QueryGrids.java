@@ -4,6 +4,7 @@ import io.starling.index.cells.Cells;
 import io.starling.index.cells.Grid;
 import io.starling.index.cells.Listings;
 import io.starling.index.cells.Reshaper;
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.matching.Hits;
 import io.starling.index.matching.Matcher;
@@ -49,6 +50,7 @@ final class QueryGrids {
     private final Matcher matcher;
     private final RangeSieve ranges;
     private final PileSieve piles;
+    private final LabelFetcher labelFetcher;
     private final Consumer<RegionQuery> refuse;
 
     /** The queries to list before the next matching. Some may have ended since. */
@@ -87,13 +89,14 @@ final class QueryGrids {
         chooser = new GridChooser(fleet, tree, grids);
         waste = new WasteAccounts(fleet, tree, grids);
         AreaSieve sieve = new AreaSieve(settlement, tickets);
+        labelFetcher = new LabelFetcher(fleet.labels);
         piles = new PileSieve(settlement, cells.covers, tickets);
-        ranges = new RangeSieve(fleet, this);
+        ranges = new RangeSieve(settlement, this);
         IntConsumer siftAreas = first -> {
             ranges.sift(areaHits, first);
             sieve.sift(areaHits, first);
         };
-        matcher = new Matcher(fleet, cells, routes, fleet.log, nearestHits, areaHits, siftAreas, piles);
+        matcher = new Matcher(fleet, cells, routes, settlement.held, settlement.onlyFields, nearestHits, areaHits, siftAreas, piles);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -136,8 +139,8 @@ final class QueryGrids {
             piles.sift(nearestHits);
             ranges.sift(nearestHits, 0);
             reshaper.reshape();
-            if (testingTags > table.subscribers() / QUERIES_PER_INEXACT_ONE) {
-                settlement.fleet.log.fetchTags(settlement.fleet.labels);
+            if (testingTags > table.subscribers() / QUERIES_PER_INEXACT_ONE && settlement.fleet.labels.areManySets()) {
+                settlement.fleet.log.fetchTags(labelFetcher);
             }
         }
         if (waste.onSnapshot(settlement.snapshot) || grids.isReviewing()) {

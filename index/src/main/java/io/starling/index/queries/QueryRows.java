@@ -1,7 +1,6 @@
 package io.starling.index.queries;
 
 import io.starling.index.QueryCost;
-import io.starling.index.objects.ChangeLog;
 import io.starling.index.store.Blocks;
 import io.starling.index.store.Packed;
 import io.starling.index.store.Slab;
@@ -93,11 +92,6 @@ final class QueryRows extends Slab {
 
     boolean is(int row, int flag) {
         return flags(row, flag) != 0;
-    }
-
-    /** Returns 1 if the object has new labels that the query may judge otherwise, or else 0. */
-    int relabeled(int row, ChangeLog log, int change) {
-        return log.relabeled(change) & ~(log.onlyFields(change) & (flags(row, VALUES) - 1) >>> 31);
     }
 
     void set(int row, int flag, boolean on) {

@@ -26,6 +26,7 @@ final class RangeSieve {
     private static final int COUNT = 3;
 
     private final ChangeLog log;
+ private final Bits onlyFields;
     private final LabelTable sets;
     private final QueryGrids plans;
     private final Bits ranged = new Bits();
@@ -36,10 +37,11 @@ final class RangeSieve {
     private int[] chosen = {};
     private int[] lines = {};
 
-    RangeSieve(RegionObjects fleet, QueryGrids plans) {
+    RangeSieve(Settlement settlement, QueryGrids plans) {
         this.plans = plans;
-        log = fleet.log;
-        sets = fleet.labels;
+        log = settlement.fleet.log;
+ onlyFields = settlement.onlyFields;
+        sets = settlement.fleet.labels;
     }
 
     /** @param tagsMatch whether all objects in its grids have the tags and marks that it wants */
@@ -102,7 +104,7 @@ final class RangeSieve {
             int change = hits.change(chosen[i]);
             int passes = passEach(lines[2 * i], log.oldLabels(change), log.labels(change));
             int fails = (passes - 1) >>> 31;
-            int sameTags = log.relabeled(change) - log.onlyFields(change) - 1;
+            int sameTags = log.relabeled(change) - onlyFields.count(change) - 1;
             hits.keep(
                     chosen[i], chosen[i], fails | ((passes + 1) & (int) words[lines[2 * i]] & sameTags & Hits.PASSES));
             if (plans.isTimeToLook(fails)) {

@@ -3,6 +3,7 @@ package io.starling.index.queries;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.results.ChangeWriter;
 import io.starling.index.results.PartialSink;
+import io.starling.index.store.Bits;
 import io.starling.index.store.SearchBudget;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Projection;
@@ -22,6 +23,16 @@ final class Settlement {
 
     final RegionObjects fleet;
     final QueryTable table;
+    /**
+     * The slots of whose next change some query must hear, even if the object only leaves a cell or stays where it is. Those
+     * are the candidates of nearest queries, and the members of areas that report moves. A change takes its slot out, and a
+     * query that still cares adds it again.
+     */
+    final Bits held = new Bits();
+
+    /** The changes whose object has kept its tags, its marks and its grids, so that its new labels matter only to ranges. */
+    final Bits onlyFields = new Bits();
+
     final SearchBudget budget = new SearchBudget();
     final ChangeWriter writer;
     final Projection projection = new Projection();
@@ -66,6 +77,12 @@ final class Settlement {
     /** First results that find it so wait for the next settle. */
     boolean isSpent() {
         return budget.isSpent() || sentBytes > settleBytes;
+    }
+
+    /** Returns 1 if the object has new labels that the query may judge otherwise, or else 0. */
+    int relabeled(int row, int change) {
+        int ignoresValues = (table.rows.flags(row, QueryRows.VALUES) - 1) >>> 31;
+        return fleet.log.relabeled(change) & ~(onlyFields.count(change) & ignoresValues);
     }
 
     void countHits(int hits) {

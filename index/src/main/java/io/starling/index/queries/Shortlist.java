@@ -2,6 +2,7 @@ package io.starling.index.queries;
 
 import io.starling.index.cells.Centre;
 import io.starling.index.cells.Track;
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.objects.ObjectTable;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 /** The objects of one search that may still be among the nearest. It goes by rough distances until the end. */
 final class Shortlist {
     private final RegionObjects fleet;
+    private final LabelFetcher labelFetcher;
     private final ObjectTable table;
     private final Centre centre;
     private final Track track = new Track();
@@ -36,6 +38,7 @@ final class Shortlist {
 
     Shortlist(RegionObjects fleet, Centre centre) {
         this.fleet = fleet;
+        labelFetcher = new LabelFetcher(fleet.labels);
         this.centre = centre;
         table = fleet.table;
     }
@@ -130,9 +133,9 @@ final class Shortlist {
     private int dropMismatches(int from) {
         if (fleet.labels.areMany()) {
             for (int i = from; i < size; i++) {
-                fleet.labels.fetchLater(table.labels(Packed.low(entries[i])));
+                labelFetcher.add(table.labels(Packed.low(entries[i])));
             }
-            fleet.labels.fetch();
+            labelFetcher.fetch();
         }
         int before = size;
         size = from;

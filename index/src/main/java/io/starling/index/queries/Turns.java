@@ -41,9 +41,12 @@ final class Turns {
         rows = table.rows;
     }
 
-    void takeAll(PartialSink sink) {
+    /** Returns the price of the nearest queries' turns. */
+    long takeAll(PartialSink sink) {
         takeAll(plans.areaHits, sink);
+        long before = spentNanos();
         takeAll(plans.nearestHits, sink);
+        return spentNanos() - before;
     }
 
     private void takeAll(Hits hits, PartialSink sink) {

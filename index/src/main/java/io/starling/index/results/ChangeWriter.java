@@ -1,6 +1,7 @@
 package io.starling.index.results;
 
 import io.starling.api.ChangeBuffer;
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Packed;
 import io.starling.model.Includes;
@@ -48,6 +49,7 @@ public final class ChangeWriter {
     private static final int WORDS = 4;
 
     private final RegionObjects fleet;
+    private final LabelFetcher labelFetcher;
     private final ChangeEncoder encoder;
     private final Ruler ruler;
     private final ChangeBuffer change = new ChangeBuffer();
@@ -76,6 +78,7 @@ public final class ChangeWriter {
 
     public ChangeWriter(RegionObjects fleet, Ruler ruler) {
         this.fleet = fleet;
+        labelFetcher = new LabelFetcher(fleet.labels);
         this.ruler = ruler;
         encoder = new ChangeEncoder(fleet);
     }
@@ -287,10 +290,10 @@ public final class ChangeWriter {
         if (fleet.labels.areMany()) {
             for (int event = 0; event < events; event++) {
                 if (kinds[event] == ENTERED || (kinds[event] == MOVED && fleet.labels.areManySets())) {
-                    fleet.labels.fetchLater(fleet.table.labels(slots[event]));
+                    labelFetcher.add(fleet.table.labels(slots[event]));
                 }
             }
-            fleet.labels.fetch();
+            labelFetcher.fetch();
         }
         for (int i = 0; i < unmeasured.size(); i++) {
             int event = Packed.high(unmeasured.getLong(i));

@@ -5,6 +5,7 @@ import io.starling.index.cells.Grid;
 import io.starling.index.cells.GridFrame;
 import io.starling.index.cells.Reshaper;
 import io.starling.index.labels.Condition;
+import io.starling.index.labels.LabelFetcher;
 import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Room;
 import io.starling.index.store.SearchBudget;
@@ -36,6 +37,7 @@ public final class Grids {
     private static final int NO_TAG = -1;
 
     private final RegionObjects fleet;
+    private final LabelFetcher labelFetcher;
     private final Cells cells;
     private final Reshaper reshaper;
     private final SelectionTree tree;
@@ -53,6 +55,7 @@ public final class Grids {
             RegionObjects fleet, Cells cells, Reshaper reshaper, SelectionTree tree, GridRoutes routes, Room room) {
         this.room = room;
         this.fleet = fleet;
+        labelFetcher = new LabelFetcher(fleet.labels);
         this.cells = cells;
         this.reshaper = reshaper;
         this.tree = tree;
@@ -206,9 +209,9 @@ public final class Grids {
 
     private void fetchTags(int from, int to) {
         for (int slot = from; slot < to; slot++) {
-            fleet.labels.fetchLater(fleet.table.labels(slot));
+            labelFetcher.add(fleet.table.labels(slot));
         }
-        fleet.labels.fetch();
+        labelFetcher.fetch();
     }
 
     private void insert(Grid grid, IntArrayList selected, SearchBudget budget) {

@@ -37,6 +37,10 @@ public final class Bits {
         return (int) (word >>> number) & 1;
     }
 
+    public void clear() {
+        Arrays.fill(words, 0);
+    }
+
     /** Returns the least member that is not below the number, or {@link #NONE}. */
     public int next(int number) {
         long mask = -1L << number;
