@@ -24,6 +24,7 @@ final class LabelSetPool implements IdIndex.Names {
     private int[] holders = new int[1];
     private int numbers = 1;
     private int firstUnused;
+    private int unusedCount;
     private long heldBytes;
     private long indexedBytes;
     private long weight;
@@ -115,12 +116,12 @@ final class LabelSetPool implements IdIndex.Names {
             sets.remove(number);
             shownNumbers[number % FEW] = IdIndex.ABSENT;
             unused.set(number);
-            firstUnused = Math.min(firstUnused, number);
+            firstUnused = unusedCount++ == 0 ? number : Math.min(firstUnused, number);
         }
     }
 
     int distinct() {
-        return numbers - 1 - unused.cardinality();
+        return numbers - 1 - unusedCount;
     }
 
     long heldBytes() {
@@ -178,10 +179,8 @@ final class LabelSetPool implements IdIndex.Names {
     }
 
     private int add(LabelSet set) {
-        int number = unused.nextSetBit(firstUnused);
-        if (number < 0) {
-            number = numbers++;
-        }
+        int number = unusedCount == 0 ? numbers++ : unused.nextSetBit(firstUnused);
+        unusedCount = Math.max(0, unusedCount - 1);
         if (number == holders.length) {
             holders = Arrays.copyOf(holders, 2 * number);
         }
