@@ -73,7 +73,9 @@ class RandomRegionTest {
                 (jobs, job) -> {
                     long before = SharedState.hashOf(index);
                     IntStream.range(0, jobs).parallel().forEach(job);
-                    assertThat(SharedState.hashOf(index)).as("what the threads share").isEqualTo(before);
+                    assertThat(SharedState.hashOf(index))
+                            .as("what the threads share")
+                            .isEqualTo(before);
                 },
                 threads,
                 0);

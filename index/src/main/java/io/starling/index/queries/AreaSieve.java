@@ -155,8 +155,9 @@ final class AreaSieve {
     private int keep(Hits hits, int from, int count, int keptSoFar) {
         int kept = keptSoFar;
         for (int i = 0; i < count; i++) {
-            int always = (settlement.relabeled(hitRows[i], hits.change(from + i)) & ~(hits.note(from + i) / Hits.PASSES))
-                    | -rows.flags(hitRows[i], QueryRows.MOVES) >>> 31;
+            int always =
+                    (settlement.relabeled(hitRows[i], hits.change(from + i)) & ~(hits.note(from + i) / Hits.PASSES))
+                            | -rows.flags(hitRows[i], QueryRows.MOVES) >>> 31;
             hits.keep(from + i, kept, notes[i]);
             kept += ((notes[i] ^ notes[i] >> 1) | (notes[i] & always)) & 1;
         }

@@ -96,7 +96,8 @@ final class AreaUpkeep {
 
     /** For a change that the query has just taken from its hits. */
     private int matches(int row, int change) {
-        if ((rows.is(row, QueryRows.EXACT) && settlement.relabeled(row, change) == 0) || plans.areaHits.passes(change)) {
+        if ((rows.is(row, QueryRows.EXACT) && settlement.relabeled(row, change) == 0)
+                || plans.areaHits.passes(change)) {
             return WAS | IS;
         }
         int matches = matches(table.filter(row), log, change);

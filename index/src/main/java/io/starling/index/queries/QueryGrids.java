@@ -96,7 +96,8 @@ final class QueryGrids {
             ranges.sift(areaHits, first);
             sieve.sift(areaHits, first);
         };
-        matcher = new Matcher(fleet, cells, routes, settlement.held, settlement.onlyFields, nearestHits, areaHits, siftAreas, piles);
+        matcher = new Matcher(
+                fleet, cells, routes, settlement.held, settlement.onlyFields, nearestHits, areaHits, siftAreas, piles);
     }
 
     /** Whether it has no grid and no selection left. */

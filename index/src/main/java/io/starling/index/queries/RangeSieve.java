@@ -5,7 +5,6 @@ import io.starling.index.labels.LabelFilter;
 import io.starling.index.labels.LabelTable;
 import io.starling.index.matching.Hits;
 import io.starling.index.objects.ChangeLog;
-import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Bits;
 import io.starling.index.store.Prefetch;
 import java.util.Arrays;
@@ -26,7 +25,7 @@ final class RangeSieve {
     private static final int COUNT = 3;
 
     private final ChangeLog log;
- private final Bits onlyFields;
+    private final Bits onlyFields;
     private final LabelTable sets;
     private final QueryGrids plans;
     private final Bits ranged = new Bits();
@@ -40,7 +39,7 @@ final class RangeSieve {
     RangeSieve(Settlement settlement, QueryGrids plans) {
         this.plans = plans;
         log = settlement.fleet.log;
- onlyFields = settlement.onlyFields;
+        onlyFields = settlement.onlyFields;
         sets = settlement.fleet.labels;
     }
 
