@@ -300,3 +300,32 @@ test('draws a very large area in the shape that it counts', async () => {
   assert.ok(await page.locator('.leaflet-area-pane path').evaluate(isDrawnInside, probe));
   assert.deepEqual(faults, []);
 });
+
+test('shows an admin the space that it chooses, and a token of one space only that', async () => {
+  const headers = { authorization: `Bearer ${ADMIN}` };
+  const body = JSON.stringify({ op: 'update', id: 'probe', seq: 1, lon: 2, lat: 48 });
+  await until('there is a space', () => succeeds('/v1/spaces/bikes', { method: 'PUT', headers }));
+  await until('it has a bike', async () => {
+    await succeeds('/v1/write?space=bikes', { method: 'POST', headers, body });
+    return succeeds('/v1/objects/probe?space=bikes', { headers });
+  });
+  const reopenWith = async (token) => {
+    await page.evaluate((given) => sessionStorage.setItem('token', given), token);
+    await page.goto(`http://${API}/`);
+  };
+
+  await reopenWith(ADMIN);
+  await page.selectOption('#space', 'bikes');
+  await shows(page, '#total-objects', /^1$/);
+  await shows(page, '#sample', /^1 in view/);
+  await photograph(page, 'space');
+
+  const own = randomUUID();
+  writeFileSync(`${folder}/tokens`, `admin ${ADMIN}\nread ${own} space=bikes\n`);
+  await until('the token counts', () => succeeds('/v1/status', { headers: { authorization: `Bearer ${own}` } }));
+  await reopenWith(own);
+  await shows(page, '#sample', /^1 in view/);
+  await shows(page, '#state', /live/);
+  assert.deepEqual(await page.locator('#space option').allTextContents(), ['bikes']);
+  assert.deepEqual(faults, []);
+});
