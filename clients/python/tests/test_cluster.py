@@ -68,6 +68,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         self.assertAlmostEqual(last["fixTime"], fixed, delta=1)
         await self.starling.write([{"op": "remove", "id": "py-gone", "seq": 2}])
         self.assertIsNone(await self.starling.get("py-gone", absent=True))
+
     async def test_a_range_follows_the_fields_of_reports_and_marks(self):
         watch = self.starling.watch({"nearest": {"lon": 15, "lat": 15, "k": 1}, "include": ["fields", "heading"],
                                      "filter": {"where": {"py": {"min": 37}}}})

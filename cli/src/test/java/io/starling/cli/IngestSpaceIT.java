@@ -1,0 +1,37 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Answer;
+import io.starling.api.v1.Query;
+import io.starling.client.ClientOptions;
+import io.starling.client.Queries;
+import io.starling.client.StarlingClient;
+import org.junit.jupiter.api.Test;
+
+class IngestSpaceIT extends WithKafka {
+    @Test
+    void itFillsOnlyItsSpaceAndItsLossMakesOnlyThatStale() throws Exception {
+        String server = "127.0.0.1:" + starling.port;
+        Query near = Queries.circle(10, 50, 10).build();
+        upWithTopic(1);
+        sendCars(0, 100);
+        assertThat(starling.run(ingest + " --space rides", 1)).contains("rides");
+        starling.run("spaces put rides --server " + server);
+
+        try (var rides = StarlingClient.connect(ClientOptions.servers(server).space("rides"))) {
+            Process running = starling.start(ingest + " --space rides");
+            until(running, () -> {
+                Answer answer = rides.query(near).join();
+                return answer.getMembersCount() == 100 && !answer.getStale();
+            });
+            running.destroyForcibly().waitFor();
+            while (!rides.query(near).join().getStale() || isStale()) {
+                Thread.sleep(50);
+            }
+
+            assertThat(rides.status().join().getSourcesList()).hasSize(1);
+            assertThat(count()).isZero();
+        }
+    }
+}
