@@ -27,12 +27,32 @@ changes below 64 threads.
 | Dear queries were weighed by the regions' time on the wall clock. Cold hosts that waited for a core looked busy, so 32 became 50, with 125 new regions in 16 s. | It goes by CPU time: 32 hosts, and no new region |
 | Without zones, the 32 hosts were spread over all 16 groups, each with a relay that every gateway and ledger node had to serve | Four groups fill first |
 | After a restart of all nodes no box has a known cost (found by reading) | The number of boxes says how many hosts to call up |
+| A fleet that expires in an outage would send the hosts back just before it returns (found by reading) | They go back only after five minutes |
+
+A map that is drawn in steps is about as even. In the placement's model, the full load joined 1,000 nodes over 16 s. The busiest host then had 2.14 times the mean, and 2.09 without a reserve.
 
 ## Three faults of the local crowd
 
 - `up` names each node as a machine of its own, so the rule for hosts that share cores counted 32,000 cores. It now also goes by the address.
 - Hosts ran at the lowest priority. With 80 nodes on ten cores they got 25 ms a second each, while the central nodes' compilers took 2.2 cores. Nothing was ever fresh.
 - Eight gateways each ran the optimizing compiler, for 2.1 cores in all central nodes. Without it those took 0.65.
+
+## Result
+
+`benchmarks/crowd --nodes 1000 -- --scale 0.02 --seconds 20` on a quiet machine with 32 cores, at `353d370a`. Three random seeds, with the default warm-up of 8 s.
+The host withheld 79, 4 and 4 s. The first column is an earlier run, and did not take turns with these.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Freshness p99, ms | Never | 44, 38, 38 |
+| Stale | 80% | None |
+| Reports applied | 59% | All, in the warm-up too |
+| Server cores | 30 | 7.2, 8.2, 7.8 |
+| Regions | 2,460 | 130 to 136, on 32 to 36 nodes, and none new |
+| Memory | 99 GB | 92 GB |
+
+None of 42,000 checked answers was wrong. A node in reserve takes about 2.1 ms of CPU a second, nearly all of it for the leader's polls and its own timer, and 88 MB.
+The leader's manager takes 0.4 cores.
 
 ## The round
 

@@ -78,7 +78,7 @@ final class Costs {
         for (Tile tile : draft.tiles.values()) {
             measure(tile, pull, isTakingOver(tile));
         }
-        reserve.review();
+        reserve.review(seconds);
         speed = 0;
         hosts = 0;
         threads = 0;

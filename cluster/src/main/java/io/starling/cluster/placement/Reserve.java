@@ -26,13 +26,17 @@ final class Reserve {
     /** Without zones, each group of a relay counts as one. A group with any work costs all gateways and ledger nodes messages. */
     private static final int ZONES_AT_ONCE = 4;
 
+    /** A fleet that an outage has let expire comes back all at once. */
+    private static final double SURPLUS_SECONDS = 300;
+
     private final Draft draft;
+    private double surplusSeconds;
 
     Reserve(Draft draft) {
         this.draft = draft;
     }
 
-    void review() {
+    void review(double seconds) {
         double objects = 0;
         boolean known = true;
         for (Tile tile : draft.tiles.values()) {
@@ -46,9 +50,10 @@ final class Reserve {
         double least = Math.max(LEAST_THREADS, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES);
         double wanted = Math.max(least, 2 * needed);
         double working = threadsOf(Worker::works);
+        surplusSeconds = known && working > 2 * wanted ? surplusSeconds + seconds : 0;
         if (working < Math.max(least, needed)) {
             resize(working, threadsOf(Worker::stays) < 2 * wanted ? Double.POSITIVE_INFINITY : wanted);
-        } else if (known && working > 2 * wanted) {
+        } else if (surplusSeconds > SURPLUS_SECONDS) {
             resize(working, wanted);
         }
     }

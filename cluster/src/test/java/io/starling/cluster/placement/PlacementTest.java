@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +70,7 @@ class PlacementTest {
 
     @Test
     void aFleetTakesAsManyHostsAsItIsWorth() {
-        var cluster = new ModelCluster(SEED, 300, 1, 3, 3);
+        var cluster = new ModelCluster(SEED, 150, 1, 3, 3);
         cluster.traffic.city(0, 8e4, 6e3);
         cluster.settle();
         assertThat(loadedMembers(cluster)).hasSizeBetween(30, 40);
@@ -90,7 +91,27 @@ class PlacementTest {
         cluster.await(10, () -> loadedMembers(cluster).size() == cluster.members.size());
 
         cluster.traffic.clear().city(0, 8e4, 6e3);
-        cluster.await(60, () -> loadedMembers(cluster).size() <= 100);
+        cluster.run(60);
+        assertThat(loadedMembers(cluster)).as("in a lull").hasSameSizeAs(cluster.members.values());
+        cluster.await(330, () -> loadedMembers(cluster).size() <= 50);
+    }
+
+    @Test
+    void aFleetThatJoinsBitByBitEndsUpOnAllHosts() {
+        int nodes = 200;
+        var cluster = new ModelCluster(SEED, nodes, 1, 1, 3);
+        cluster.traffic = new Traffic(SEED, 3 * nodes);
+        for (int second = 0; second < 16; second++) {
+            cluster.traffic.city(0, 250_000, 0);
+            cluster.run(1);
+        }
+        cluster.run(5);
+        assertThat(loadedMembers(cluster)).hasSize(nodes);
+
+        IntStream.range(0, 16).forEach(part -> cluster.traffic.city(0, 0, 300_000.0 / 16));
+        cluster.run(15);
+        assertThat(cluster.imbalance()).isLessThan(2);
+        assertThat(cluster.lastRegion).as("regions built").isLessThan(5L * nodes);
     }
 
     @Test
