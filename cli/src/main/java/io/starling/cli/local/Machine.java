@@ -51,6 +51,10 @@ record Machine(int cores, long memoryMb) {
         // The ledger nodes keep it, since each of them takes every write.
         String compiler =
                 crowd && (gateway || !central) ? "-XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.25" : "";
+        // Most of a crowd is idle, and huge pages would only cost it memory. Only Linux's JVM knows the flag.
+        String pages = crowd && !central && "Linux".equals(System.getProperty("os.name"))
+                ? "-XX:-UseTransparentHugePages"
+                : "";
         String own = Objects.requireNonNullElse(System.getenv("STARLING_JAVA_OPTS"), "");
         String firstHeap = share > 1 && !own.contains("-Xmx") ? " -Xms" + Math.min(FIRST_HEAP_MB, heapMb) + "m" : "";
         // The launcher's small young generation is for a machine of two cores. Here a busy node takes more than its
@@ -68,6 +72,7 @@ record Machine(int cores, long memoryMb) {
                         "-Dstarling.machine.cores=" + cores,
                         heap,
                         compiler,
+                        pages,
                         jvmFlag,
                         own));
         List<String> options = crowd ? List.of("--roles", central ? "voter,ledger" : "regions") : List.of();
