@@ -25,8 +25,6 @@ public final class SendQueue<M> {
 
     /** Live messages may have so many more in flight while the link shows no queue. On a narrow one they would be a long queue. */
     private static final int TRUSTED_BYTES = 24 << 10;
-    /** Longer than a round's burst takes on a link that keeps up. */
-    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
     public interface Wire<M> {
         /** Carries some bytes of a message. With its last ones the message belongs to the wire. */
@@ -112,7 +110,7 @@ public final class SendQueue<M> {
             roundTrip.add(nowNanos - ask.nanos, ask.light, nowNanos);
             live.onDelivered(ask.liveBytes, nowNanos);
             repair.onDelivered(ask.repairBytes, nowNanos);
-            boolean queued = roundTrip.queuedNanos() > LATE_NANOS;
+            boolean queued = roundTrip.showsQueue(ask.nanos);
             trust(ask.liveBytes, queued, nowNanos);
             if (queued && ask.liveBytes > 0) {
                 late = true;
@@ -130,13 +128,13 @@ public final class SendQueue<M> {
      */
     private void trust(long deliveredBytes, boolean queued, long nowNanos) {
         long next;
-        if (!queued) {
+        if (!roundTrip.isLate()) {
             next = Math.max(
                     trustedBytes - deliveredBytes / 8, Math.min(TRUSTED_BYTES, trustedBytes + deliveredBytes / 8));
-        } else if (nowNanos - deliveredNanos < LATE_NANOS / 12) {
+        } else if (nowNanos - deliveredNanos < RoundTrip.LATE_NANOS / 12) {
             next = trustedBytes + 2 * deliveredBytes;
         } else {
-            next = trustedBytes / 2;
+            next = queued ? trustedBytes / 2 : trustedBytes;
         }
         trustedBytes = (int) Math.min(Flows.MOST_MAIL_BYTES, next);
         deliveredNanos = nowNanos;
@@ -266,7 +264,7 @@ public final class SendQueue<M> {
                 return false;
             }
             long mostBytes = moreBytes + window.bytes(roundTripNanos, queuedNanos, nowNanos);
-            long leastAskBytes = (Math.min(TRUSTED_BYTES, moreBytes) + window.leastBytes) / 2;
+            long leastAskBytes = (Math.min(TRUSTED_BYTES, moreBytes) + (long) window.leastBytes) / 2;
             for (int passedOver = 0; passedOver < turns.size() && flyingBytes < mostBytes; ) {
                 // A small first piece shows how long the link takes without this sender's own queue.
                 long askBytes = full && flyingBytes == 0

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Traffic;
+import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -12,14 +13,14 @@ import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 class SendQueueTest implements SendQueue.Wire<String> {
     private static final int BYTES_PER_MILLI = 10_000;
 
+    private final Flow flow = new Flows(new Address("a", Address.LEDGER), task -> {}, () -> (from, message) -> {})
+            .to(new Address("b", Address.FIRST_HOST), Traffic.LIVE);
     private int asks;
 
     @CartesianTest(name = "every {0} ms, in one receipt: {1}")
     void aPeerThatIsShortOfCpuStillGetsAllThatIsSent(
             @Values(ints = {20, 50, 150}) int apartMillis, @Values(booleans = {true, false}) boolean together) {
         var queue = new SendQueue<>(this, new FullLinks(0), "b");
-        Flow flow = new Flows(new Address("a", Address.LEDGER), task -> {}, () -> (from, message) -> {})
-                .to(new Address("b", Address.FIRST_HOST), Traffic.LIVE);
 
         for (int now = 1; now <= 3000; now++) {
             flow.onQueued(BYTES_PER_MILLI);
@@ -36,6 +37,23 @@ class SendQueueTest implements SendQueue.Wire<String> {
         }
 
         assertThat(flow.backlog()).isZero();
+    }
+
+    @Test
+    void singlePausesOfAPeerMakeNoRepairGiveWay() {
+        var node = new FullLinks(0);
+        var queue = new SendQueue<>(this, node, "b");
+
+        for (int now = 1; now <= 3000; now++) {
+            flow.onQueued(BYTES_PER_MILLI);
+            queue.add(flow, "", BYTES_PER_MILLI, () -> false);
+            if (now % 200 < 150) {
+                queue.onReceipt(new Receipt(asks, 0, false), millis(now));
+                asks = 0;
+            }
+            queue.pump(millis(now));
+            assertThat(node.isPressed(millis(now))).isFalse();
+        }
     }
 
     @Override
