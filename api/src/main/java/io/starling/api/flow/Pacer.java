@@ -17,6 +17,7 @@ public final class Pacer {
     private long lagMicros;
     private double weightPerMicro;
     private boolean paces;
+    private boolean wasLate;
     private boolean hasHeld;
 
     /** @param least what may always be on its way */
@@ -53,7 +54,10 @@ public final class Pacer {
         double speed = (double) (before - unreachedWeight) / (double) (madeMicros - reportedMicros);
         weightPerMicro = paces ? (weightPerMicro + speed) / 2 : speed;
         reportedMicros = madeMicros;
-        paces = (paces && hasHeld) || madeMicros - reachedMicros > (paces ? lagMicros / 2 : lagMicros);
+        boolean late = madeMicros - reachedMicros > (paces ? lagMicros / 2 : lagMicros);
+        // One late report may be of a pause that is long over.
+        paces = paces ? hasHeld || late : late && wasLate;
+        wasLate = madeMicros - reachedMicros > lagMicros / 2;
         hasHeld = false;
     }
 }

@@ -63,6 +63,14 @@ class PacerTest {
         assertThat(pacer.hasRoom(now)).isTrue();
     }
 
+    @Test
+    void oneLateReportHoldsNothingBack() {
+        run(1000, 1, 4, 4);
+        pacer.onReport(now - 400 * MILLI, now, 300 * MILLI);
+        pacer.onSent(1_000_000, now);
+        assertThat(pacer.hasRoom(now)).isTrue();
+    }
+
     private void run(int millis, int offered, int capacity, int regionCapacity) {
         indexed = 0;
         refused = 0;
