@@ -41,7 +41,6 @@ final class Beats {
     private boolean barrierWanted;
     private boolean watched;
 
-    /** @param doubtNanos gives the age of the oldest write that pongs wait for though it is not in the log */
     Beats(
             Env env,
             RequestQueue requests,

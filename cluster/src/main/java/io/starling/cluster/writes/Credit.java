@@ -32,23 +32,18 @@ final class Credit {
     private volatile long slowNanos;
     private volatile boolean wasSlow;
     private long measuredNanos;
-    private volatile long staleNanos;
+    private volatile boolean stale;
 
     Credit(long nowNanos) {
         measuredNanos = nowNanos;
     }
 
-    /**
-     * Writes give way to anything that queues, and results do not. So the longer results have lacked writes, the more credit
-     * those get.
-     */
-    void onRoundTrip(long nanos, boolean stale, long nowNanos) {
-        staleNanos = stale ? staleNanos + nowNanos - measuredNanos : 0;
-        long countedNanos = Math.max(nanos, staleNanos / (2 * RISE_PARTS));
+    void onRoundTrip(long nanos, boolean resultsAreStale, long nowNanos) {
+        stale = resultsAreStale;
         distanceNanos = Math.min(nanos, distanceNanos + (nowNanos - measuredNanos) / RISE_PARTS);
         measuredNanos = nowNanos;
         // On slow disks it grows with the credit, which must stop well before leases run out.
-        roundTripNanos = Math.max(distanceNanos, (roundTripNanos + Math.min(countedNanos, Lease.TERM_NANOS / 4)) / 2);
+        roundTripNanos = Math.max(distanceNanos, (roundTripNanos + Math.min(nanos, Lease.TERM_NANOS / 4)) / 2);
     }
 
     void onLedgerDistance(long nanos) {
@@ -62,7 +57,7 @@ final class Credit {
 
     /** Slow rounds earn senders more only once results are stale anyway. */
     long ofSendersNanos() {
-        return SENDERS_NANOS + 2 * (staleNanos > 0 ? Math.max(ledgerNanos, roundTripNanos) : distanceNanos);
+        return SENDERS_NANOS + 2 * (stale ? Math.max(ledgerNanos, roundTripNanos) : distanceNanos);
     }
 
     long ofBatchesNanos(boolean live) {
