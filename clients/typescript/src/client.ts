@@ -189,7 +189,10 @@ export class Starling {
     let error = 'the reply was cut short';
     try {
       const body = writes.map(stringify).join('\n');
-      lines = (await this.#nodes.request(path, body, attempt))!.toString().split('\n').slice(0, -1);
+      lines = (await this.#nodes.request(path, body, attempt, 'POST', writes.length))!
+        .toString()
+        .split('\n')
+        .slice(0, -1);
     } catch (failure) {
       if (!(failure instanceof Unanswered) || failure instanceof Unsent) throw failure;
       error = failure.message;

@@ -2,6 +2,7 @@
 import type { IncomingHttpHeaders } from 'node:http';
 import { setTimeout as sleep } from 'node:timers/promises';
 import type { Address } from './addresses.js';
+import { Window, type Ticket } from './credit.js';
 import { CLUSTER_HEADER } from './identity.js';
 import { StarlingError, Unanswered, Unsent } from './messages.js';
 import type { Route } from './route.js';
@@ -33,6 +34,8 @@ export class Nodes {
   /** Since a request was last served: the addresses that have failed one, and those that refused it, not as nodes. */
   readonly #failed = new Set<Address>();
   readonly #refusers = new Set<Address>();
+  /** By path, so that a load holds up no live write. */
+  readonly #windows = new Map<string, Window>();
   #open = 0;
   #answeredAt = -Infinity;
 
@@ -95,19 +98,35 @@ export class Nodes {
    * Returns the reply's body, or undefined if a GET or DELETE finds nothing.
    * It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
    */
-  async request(
+  request(
     path: string,
     body: string | undefined,
     attempt: Attempt,
     method?: string,
+    writes = 0,
   ): Promise<Buffer | undefined> {
     const queuedAt = performance.now();
+    const inTurn = (ticket: Ticket): Promise<Buffer | undefined> =>
+      this.#inTurn(path, body, attempt, ticket, queuedAt, method);
+    if (writes === 0) return inTurn({ headers: {}, creditMs: 0 });
+    if (!this.#windows.has(path)) this.#windows.set(path, new Window());
+    return this.#windows.get(path)!.inRoom(writes, inTurn);
+  }
+
+  async #inTurn(
+    path: string,
+    body: string | undefined,
+    attempt: Attempt,
+    ticket: Ticket,
+    queuedAt: number,
+    method?: string,
+  ): Promise<Buffer | undefined> {
     if (this.#open++ >= MOST_OPEN_REQUESTS) await new Promise<void>((start) => this.#queued.add(start));
     try {
       if (performance.now() - Math.max(queuedAt, this.#answeredAt) > this.retryForMs + attempt.silenceMs) {
         throw new Unsent(`${this.route.addresses.urls.join(', ')}: no answer to the requests before this one`);
       }
-      const bytes = await this.#send(path, body, attempt, method);
+      const bytes = await this.#send(path, body, attempt, ticket, method);
       this.#answeredAt = performance.now();
       this.onServed();
       return bytes;
@@ -118,9 +137,16 @@ export class Nodes {
     }
   }
 
-  async #send(path: string, body: string | undefined, attempt: Attempt, method?: string): Promise<Buffer | undefined> {
+  async #send(
+    path: string,
+    body: string | undefined,
+    attempt: Attempt,
+    ticket: Ticket,
+    method?: string,
+  ): Promise<Buffer | undefined> {
     const visit = (attempt.visit = await this.route.visit());
-    const reply = await this.#exchange(visit, path, body, attempt, method);
+    const reply = await this.#exchange(visit, path, body, attempt, ticket, method);
+    ticket.creditMs = Number(reply.headers['starling-credit']) || 0;
     this.route.onReply(visit.address, reply);
     const { status, headers, bytes } = reply;
     const [isOwn, start] = [this.route.identity.isOwn(headers), bytes.toString('utf8', 0, MOST_QUOTED_BYTES)];
@@ -140,10 +166,11 @@ export class Nodes {
     path: string,
     body: string | undefined,
     attempt: Attempt,
+    ticket: Ticket,
     method?: string,
   ): Promise<Reply> {
     const stamp = path.startsWith('/v1/write') ? this.route.clock.stamp(attempt.validMs) : {};
-    const headers = { ...this.route.headers, 'starling-dialed': visit.address.dialed, ...stamp };
+    const headers = { ...this.route.headers, 'starling-dialed': visit.address.dialed, ...stamp, ...ticket.headers };
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), attempt.silenceMs);
     try {

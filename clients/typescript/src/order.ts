@@ -2,7 +2,7 @@
 import { randomUUID } from 'node:crypto';
 import type { Write } from './messages.js';
 
-const WRITES_IN_A_REQUEST = 5000;
+export const WRITES_IN_A_REQUEST = 5000;
 
 /**
  * Yields the places of each request's writes. A request must be settled before the next is sent.

@@ -167,7 +167,8 @@ class Starling:
 
     async def _attempt(self, path: str, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
         try:
-            reply = await self._nodes.request(path, "\n".join(map(to_line, writes)).encode(), attempt)
+            body = "\n".join(map(to_line, writes)).encode()
+            reply = await self._nodes.request(path, body, attempt, writes=len(writes))
             lines, error = (reply or b"").split(b"\n")[:-1], "the reply was cut short"
         except Unsent:
             raise

@@ -1,5 +1,7 @@
 """Sends requests, paces their attempts, and tells a node's answer from that of some other web server."""
 import asyncio
+import collections
+import contextlib
 import math
 import random
 import time
@@ -10,6 +12,7 @@ import aiohttp
 from yarl import URL
 
 from .addresses import Address
+from .credit import Ticket, Window
 from .identity import HEADER
 from .messages import StarlingError, Unanswered, Unsent
 from .route import Route
@@ -45,6 +48,7 @@ class Nodes:
         self.patience = patience
         self.retry_for = retry_for
         self._turns = asyncio.Semaphore(MOST_OPEN_REQUESTS)
+        self._windows = collections.defaultdict[str, Window](Window)  # By path, so that a load holds up no live write.
         self._answered_at = -math.inf
         # Since a request was last served: the addresses that have failed one, and those that refused it, not as nodes.
         self._failed: set[Address] = set()
@@ -97,31 +101,35 @@ class Nodes:
             await asyncio.sleep(random.uniform(0, pause))
             pause, valid = min(2 * pause, LONGEST_PAUSE_SECONDS), min(2 * valid, LONGEST_VALID_SECONDS)
 
-    async def request(self, path: str, body: bytes | None, attempt: Attempt, method: str = "") -> bytes | None:
+    async def request(self, path: str, body: bytes | None, attempt: Attempt, method: str = "",
+                      writes: int = 0) -> bytes | None:
         """Returns the reply's body, or None if a GET or DELETE finds nothing. The path must be percent-encoded.
 
         It waits its turn for as long as other requests are being answered, and that wait is no node's silence.
         """
         queued_at = time.monotonic()
-        async with self._turns:
+        room = self._windows[path].room(writes) if writes else contextlib.nullcontext(Ticket({}))
+        async with room as ticket, self._turns:
             if time.monotonic() - max(queued_at, self._answered_at) > self.retry_for + attempt.silence:
                 raise Unsent(f"{', '.join(self.route.addresses.urls)}: no answer to the requests before this one")
-            content = await self._exchange(method or ("GET" if body is None else "POST"), path, body, attempt)
+            content = await self._exchange(method or ("GET" if body is None else "POST"), path, body, attempt, ticket)
             self._answered_at = time.monotonic()
             self.on_served()
             return content
 
-    async def _exchange(self, method: str, path: str, body: bytes | None, attempt: Attempt) -> bytes | None:
+    async def _exchange(self, method: str, path: str, body: bytes | None, attempt: Attempt,
+                        ticket: Ticket) -> bytes | None:
         visit = attempt.visit = await self.route.visit()
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         headers = identity.headers | {"Starling-Dialed": address.dialed}
         if path.startswith("/v1/write"):
-            headers |= self.route.clock.stamp(attempt.valid_seconds)
+            headers |= self.route.clock.stamp(attempt.valid_seconds) | ticket.headers
         try:
             with visit.session() as session:
                 async with asyncio.timeout(attempt.silence) as timer, session.request(
                         method, URL(address.url + path, encoded=True), data=body, headers=headers) as reply:
                     self.route.on_reply(address, reply.headers, asked_at)
+                    ticket.on_reply(reply.headers)
                     parts = []
                     async for part in reply.content.iter_any():
                         parts.append(part)
