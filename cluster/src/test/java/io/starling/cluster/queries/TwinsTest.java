@@ -84,6 +84,21 @@ class TwinsTest {
     }
 
     @Test
+    void aDeadHostIsNotExcusedByTheFeedsThatStoppedWithIt() {
+        Rig rig = new Rig(11, OBJECTS).withTwins();
+        watchAreas(rig);
+        int[] installs = {0};
+        rig.world.network().tap((from, to, message) -> {
+            installs[0] += Installs.in(message).size();
+            return message;
+        });
+        rig.world.node("h0").pause();
+        Rig.HOSTS.forEach(host -> rig.world.network().hold(Rig.LEDGER, host));
+        rig.world.runFor(millis(140));
+        assertThat(installs[0]).isPositive();
+    }
+
+    @Test
     void aSubscriberResumesItsAreasOnAnotherStream() {
         Rig rig = new Rig(3, OBJECTS);
         CheckingSubscriber lost = watchAreas(rig);

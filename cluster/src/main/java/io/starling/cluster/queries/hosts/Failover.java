@@ -64,7 +64,8 @@ final class Failover {
         int most = Math.max(2, sortLateness(links) / 2 + 1);
         long usualLateNanos = Math.max(clusterLateNanos, sharedBy(most));
         long besidesOneNanos = sharedBy(most + 1);
-        links.forEach(link -> link.delay.onUsual(usualLateNanos, besidesOneNanos));
+        long silenceNanos = Math.max(clusterLateNanos, secondLongestSilenceNanos(links));
+        links.forEach(link -> link.delay.onUsual(usualLateNanos, besidesOneNanos, silenceNanos));
         boolean changed = false;
         for (HostLink link : links) {
             Conduct conduct = link.conduct;
@@ -86,6 +87,16 @@ final class Failover {
             }
         }
         return changed;
+    }
+
+    private static long secondLongestSilenceNanos(Collection<HostLink> links) {
+        long longest = 0;
+        long second = 0;
+        for (HostLink link : links) {
+            second = Math.max(second, Math.min(longest, link.delay.recentSilenceNanos()));
+            longest = Math.max(longest, link.delay.recentSilenceNanos());
+        }
+        return second;
     }
 
     /** Returns how many hosts are in use. */

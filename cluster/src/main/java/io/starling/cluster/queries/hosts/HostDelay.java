@@ -28,6 +28,8 @@ public final class HostDelay {
     private boolean expected;
     private boolean lagging;
     private long recentLateNanos;
+    private long recentSilenceNanos;
+    private long excusedSilenceNanos;
     private long usualLateNanos;
     private long usualBesidesOneNanos;
     private long reviewedNanos;
@@ -86,10 +88,18 @@ public final class HostDelay {
     void onReview(long nowNanos) {
         long overdueNanos = overdueNanos(nowNanos);
         lagging = overdueNanos > graceNanos() / 2;
-        long fadedNanos =
-                recentLateNanos - recentLateNanos * Math.min(MEMORY_NANOS, nowNanos - reviewedNanos) / MEMORY_NANOS;
-        recentLateNanos = Math.max(Math.min(MEMORY_NANOS, overdueNanos - graceNanos()), fadedNanos);
+        recentLateNanos = remember(recentLateNanos, overdueNanos, nowNanos);
+        recentSilenceNanos = remember(recentSilenceNanos, silentNanos(nowNanos), nowNanos);
         reviewedNanos = nowNanos;
+    }
+
+    private long remember(long recentNanos, long presentNanos, long nowNanos) {
+        long fadedNanos = recentNanos - recentNanos * Math.min(MEMORY_NANOS, nowNanos - reviewedNanos) / MEMORY_NANOS;
+        return Math.max(Math.min(MEMORY_NANOS, presentNanos - graceNanos()), fadedNanos);
+    }
+
+    long recentSilenceNanos() {
+        return recentSilenceNanos;
     }
 
     /** The worst of the last seconds, or -1 if the gateway does not use the host. */
@@ -101,8 +111,10 @@ public final class HostDelay {
      * Says how late most hosts have lately been. One that is on time just then has only been lucky.
      *
      * @param besidesOneNanos the same without the latest host, so that one which has gone does not excuse itself
+     * @param silenceNanos how much longer than usual any host may be silent
      */
-    void onUsual(long lateNanos, long besidesOneNanos) {
+    void onUsual(long lateNanos, long besidesOneNanos, long silenceNanos) {
+        excusedSilenceNanos = silenceNanos;
         usualLateNanos = lateNanos;
         usualBesidesOneNanos = besidesOneNanos;
     }
@@ -125,7 +137,10 @@ public final class HostDelay {
         // On a full link the busiest host is late first, and its parts would take that with them.
         boolean sameLink =
                 doubtNanos(nowNanos) > graceNanos() / 2 && other.silenceOnFullLink.getAsLong() < graceNanos();
-        return gone || (!sameLink && otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos));
+        // A lost node makes the others late, by its feeds and its queries. But it does not make them silent.
+        boolean aloneSilent = other.silentNanos(nowNanos)
+                > Math.max(graceNanos() + MARGIN_NANOS, lateNanos(nowNanos)) + 2 * excusedSilenceNanos;
+        return gone || (!sameLink && (aloneSilent || otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos)));
     }
 
     /** How much of its lead over another host may be luck. */
