@@ -99,6 +99,22 @@ class TwinsTest {
     }
 
     @Test
+    void aHostThatWasLeftIsNotExcusedByTheRushThatFollowed() {
+        Rig rig = new Rig(12, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        rig.world.runFor(millis(250));
+        Rig.HOSTS.forEach(host -> rig.world.network().hold(Rig.LEDGER, host));
+        healAfter(rig, 300);
+        subscriber.watch("new", square(0, 0, 12), false, 0);
+        rig.world.runFor(millis(50));
+
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        rig.world.runFor(millis(300));
+        assertThat(subscriber.behindMicros("new")).isLessThan(25_000);
+    }
+
+    @Test
     void aSubscriberResumesItsAreasOnAnotherStream() {
         Rig rig = new Rig(3, OBJECTS);
         CheckingSubscriber lost = watchAreas(rig);

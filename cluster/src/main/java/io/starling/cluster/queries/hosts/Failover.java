@@ -60,7 +60,7 @@ final class Failover {
         reviewedNanos = nowNanos;
         clusterLateNanos += timeline.lacksWrites(nowNanos) ? spanNanos : -spanNanos;
         clusterLateNanos = Math.max(0, Math.min(HostDelay.MEMORY_NANOS, clusterLateNanos));
-        links.forEach(link -> link.delay.onReview(nowNanos));
+        links.forEach(link -> link.delay.onReview(link.conduct.isTrusted(nowNanos), nowNanos));
         int most = Math.max(2, sortLateness(links) / 2 + 1);
         long usualLateNanos = Math.max(clusterLateNanos, sharedBy(most));
         long besidesOneNanos = sharedBy(most + 1);

@@ -27,6 +27,7 @@ public final class HostDelay {
 
     private boolean expected;
     private boolean lagging;
+    private boolean onProbation;
     private long recentLateNanos;
     private long recentSilenceNanos;
     private long excusedSilenceNanos;
@@ -85,7 +86,8 @@ public final class HostDelay {
     }
 
     /** Notes how late it is, at each review of the hosts. */
-    void onReview(long nowNanos) {
+    void onReview(boolean isTrusted, long nowNanos) {
+        onProbation = !isTrusted;
         long overdueNanos = overdueNanos(nowNanos);
         lagging = overdueNanos > graceNanos() / 2;
         recentLateNanos = remember(recentLateNanos, overdueNanos, nowNanos);
@@ -140,7 +142,10 @@ public final class HostDelay {
         // A lost node makes the others late, by its feeds and its queries. But it does not make them silent.
         boolean aloneSilent = other.silentNanos(nowNanos)
                 > Math.max(graceNanos() + MARGIN_NANOS, lateNanos(nowNanos)) + 2 * excusedSilenceNanos;
-        return gone || (!sameLink && (aloneSilent || otherNanos > graceNanos() + MARGIN_NANOS + doubtNanos(nowNanos)));
+        // Nor does the lateness that its parts have brought elsewhere keep the rest of them on a host that was left.
+        long luckNanos =
+                other.onProbation ? 2 * Math.max(excusedSilenceNanos, lateNanos(nowNanos)) : doubtNanos(nowNanos);
+        return gone || (!sameLink && (aloneSilent || otherNanos > graceNanos() + MARGIN_NANOS + luckNanos));
     }
 
     /** How much of its lead over another host may be luck. */
