@@ -136,7 +136,7 @@ final class HostMemoryTest {
         rig.town.uniqueTags = true;
         rig.town.lengthenTagsSouthWestOf(MIDDLE / 2);
         rig.world.runFor(millis(20));
-        assertThat(rig.lostRegions).isOne();
+        assertThat(rig.lostBoxes).hasSize(1); // Its next region may be on the same host.
         assertThat(rig.unfit.getBytes()).isGreaterThan(1 << 20);
         assertThat(room.isShort()).isFalse();
         assertThat(subscriber.behindMicros("north-east")).isLessThan(25_000);

@@ -29,9 +29,11 @@ import io.starling.model.geo.Box;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -58,6 +60,7 @@ final class Rig {
 
     int changesPerCut = 12;
     int lostRegions;
+    final Set<Box> lostBoxes = new HashSet<>();
 
     /** What the last lost region has said of its size. */
     RegionReport.Unfit unfit = RegionReport.Unfit.getDefaultInstance();
@@ -289,6 +292,7 @@ final class Rig {
         }
         if (report.getLost()) {
             lostRegions++;
+            lostBoxes.add(Boxes.of(region.getBounds()));
             unfit = report.getUnfit();
             lose(region);
             publishView();

@@ -2,6 +2,6 @@ package io.starling.index.matching;
 
 /** Takes the visits to piles that many nearest queries cover, and makes their hits once the matching is done. */
 public interface PileVisits {
-    /** @param wasThere whether the object was in the pile before its change */
+    /** Takes whether the object was in the pile before its change. */
     void add(int leaf, int change, boolean wasThere);
 }

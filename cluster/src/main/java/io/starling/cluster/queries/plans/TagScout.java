@@ -44,6 +44,7 @@ final class TagScout extends Scout {
     private record Arrival(int tag, Box box) {}
 
     /** Tags of which a query needs one, and the boxes that may have any. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Trail(int[] tags, List<Box> boxes) {}
 
     TagScout(Audience audience, int number, Plan first, Placer placer) {

@@ -37,7 +37,7 @@ final class TagSketch {
     }
 
     private int word(int hash) {
-        return (int) (Integer.toUnsignedLong(hash) * words.length >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(hash) * words.length) >>> Integer.SIZE);
     }
 
     private static long bits(int hash) {
