@@ -70,14 +70,14 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         self.assertIsNone(await self.starling.get("py-gone", absent=True))
 
     async def test_a_range_follows_the_fields_of_reports_and_marks(self):
-        watch = self.starling.watch({"nearest": {"lon": 15, "lat": 15, "k": 1}, "include": ["fields", "heading"],
+        watch = self.starling.watch({"nearest": {"lon": 15, "lat": 55, "k": 1}, "include": ["fields", "heading"],
                                      "filter": {"where": {"py": {"min": 37}}}})
-        await self.starling.write([update("py-f", 1, 15, 15, heading=270, fields={"py": 37})])
+        await self.starling.write([update("py-f", 1, 15, 55, heading=270, fields={"py": 37})])
         self.assertEqual((await first(watch, lambda result: result.count == 1)).objects[0]["heading"], 270)
         await self.starling.write([{"op": "mark", "id": "py-f", "key": "k", "fields": {"rating": 4.72}}])
         await first(watch, lambda result: result.objects[0]["fields"] == {"py": 37, "rating": 4.72})
-        bad, _ = await self.starling.write([update("py-f", 2, 15, 15, fields={"py": float("nan")}),
-                                            update("py-f", 3, 15, 15, fields={"py": 36.9})])
+        bad, _ = await self.starling.write([update("py-f", 2, 15, 55, fields={"py": float("nan")}),
+                                            update("py-f", 3, 15, 55, fields={"py": 36.9})])
         self.assertIn("fields.py", bad["error"])
         await first(watch, lambda result: result.count == 0)
 

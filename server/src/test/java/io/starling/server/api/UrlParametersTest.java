@@ -13,7 +13,7 @@ class UrlParametersTest {
 
     @ParameterizedTest
     @CsvSource({
-        "GET, /v1/objects/car?snapshot=5, snapshot, takes none",
+        "GET, /v1/objects/car?snapshot=5, snapshot, takes only absent",
         "GET, /v1/status?verbose, verbose, takes none",
         "POST, /v1/query?k=3, k, takes none",
         "POST, /v1/drain?undo=true, undo, takes none",
