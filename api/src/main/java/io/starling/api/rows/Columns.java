@@ -21,6 +21,9 @@ public final class Columns {
     public static final int TTL_MICROS = 8;
     public static final int FIX_MILLIS = 9;
 
+    /** How many more values of fields a row has in the tail. Only the encoding has it, and no sheet. */
+    static final int SPELLED_VALUES = 10;
+
     /** How much of the legend's stem an id begins with. Only the encoding has it, and no sheet. */
     static final int ID_SHARED = 11;
 

@@ -60,6 +60,7 @@ public final class Legend {
     public static Legend read(Cursor in, long known) {
         long columns = in.varint();
         long implied = Columns.has(columns, Columns.ID) ? 1L << Columns.ID_SHARED : 0;
+        implied |= Columns.has(columns, Columns.FIELD_NAMES) ? columns & 1L << Columns.SPELLED_VALUES : 0;
         long strange = (columns & ~known) ^ implied;
         if (strange != 0) {
             throw new Cursor.Broken("column " + Long.numberOfTrailingZeros(strange) + " is unknown or out of place");

@@ -87,6 +87,7 @@ public final class RunReader {
             }
             if (names[row] != ABSENT) {
                 names[row] = readList(legend, names[row], sheet);
+                readValues(legend, sheet, row);
             }
             if (payloads[row] != ABSENT) {
                 int start = sheet.textBytes();
@@ -99,6 +100,20 @@ public final class RunReader {
         }
         if (legend.has(Columns.ID_SHARED)) {
             Arrays.fill(shared, first, end, ABSENT);
+        }
+        if (legend.has(Columns.SPELLED_VALUES)) {
+            Arrays.fill(sheet.writable(Columns.SPELLED_VALUES), first, end, ABSENT);
+        }
+    }
+
+    /** Those in the tail belong to the columns after the legend's last. */
+    private void readValues(Legend legend, Sheet sheet, int row) {
+        int column = Math.max(Columns.FIRST_VALUE, Long.SIZE - Long.numberOfLeadingZeros(legend.columns));
+        for (long left = sheet.get(Columns.SPELLED_VALUES, row, 0); left != 0; left--) {
+            if (column == Columns.COUNT) {
+                throw new Cursor.Broken("a row has too many values");
+            }
+            sheet.set(column++, row, tail.fixed64());
         }
     }
 

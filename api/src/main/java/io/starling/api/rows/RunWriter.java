@@ -19,7 +19,8 @@ import java.util.List;
  *
  * <pre>
  * run:  the number of rows, the tail's length, each row's codes, the tail
- * tail: for each row the rest of its id, each of its lists unless the dictionary has that whole, and its payload
+ * tail: for each row the rest of its id, each of its lists unless the dictionary has that whole,
+ *       the values that have no column, and its payload
  * list: the number of items, and for each its number in the dictionary, or 0 with its length and bytes
  * </pre>
  */
@@ -46,16 +47,20 @@ public final class RunWriter {
     private int stemStart;
     private int stemLength;
 
+    /** Few rows have a value from this column on. Those go into the tail, so that the other rows do not pay for them. */
+    private int firstSpelled;
+
     /** The sheet is free again afterwards. All other methods are about the last one that was encoded. */
     public RunWriter encode(Sheet sheet) {
         rows = sheet.rows();
+        firstSpelled = sheet.uses(Columns.FIELD_NAMES) ? firstSparse(sheet) : Columns.COUNT;
         encodeTexts(sheet);
         scales.clear();
         long columns = 0;
         int bits = 0;
         for (long rest = sheet.used() | tails.used(); rest != 0; rest &= rest - 1) {
             int column = Long.numberOfTrailingZeros(rest);
-            Scale scale = Scale.fitting(column, cells(sheet, column), rows, bits);
+            Scale scale = column >= firstSpelled ? null : Scale.fitting(column, cells(sheet, column), rows, bits);
             if (scale != null) {
                 scales.add(scale);
                 columns |= 1L << column;
@@ -131,6 +136,22 @@ public final class RunWriter {
         return scratch.length >= bytes ? scratch : new byte[Math.max(bytes, bytes + scratch.length / 2)];
     }
 
+    private int firstSparse(Sheet sheet) {
+        int column = Columns.COUNT;
+        while (column > Columns.FIRST_VALUE && !(sheet.uses(column - 1) && isDense(sheet.column(column - 1)))) {
+            column--;
+        }
+        return column;
+    }
+
+    private boolean isDense(long[] cells) {
+        int needed = (rows + 3) / 4;
+        for (int row = 0; row < rows && needed > 0; row++) {
+            needed -= cells[row] == ABSENT ? 0 : 1;
+        }
+        return needed == 0;
+    }
+
     private long[] cells(Sheet sheet, int column) {
         return (tails.uses(column) ? tails : sheet).column(column);
     }
@@ -202,19 +223,24 @@ public final class RunWriter {
             if (lists[row] != ABSENT || names[row] != ABSENT || payloads[row] != ABSENT) {
                 tails.appendText(texts, from, to - from);
                 from = to;
-                encodeRest(texts, row, lists[row], names[row], payloads[row]);
+                encodeRest(sheet, row, lists[row], names[row], payloads[row]);
             }
             tailStarts[row + 1] = tails.textBytes() + to - from;
         }
         tails.appendText(texts, from, to - from);
     }
 
-    private void encodeRest(byte[] texts, int row, long listCell, long names, long payload) {
+    private void encodeRest(Sheet sheet, int row, long listCell, long names, long payload) {
+        byte[] texts = sheet.texts();
         if (listCell != ABSENT) {
             tails.set(Columns.LIST, row, encodeList(texts, textStart(listCell), textLength(listCell)));
         }
         if (names != ABSENT) {
             tails.set(Columns.FIELD_NAMES, row, encodeList(texts, textStart(names), textLength(names)));
+            for (int column = firstSpelled; column < Columns.COUNT && sheet.has(column, row); column++) {
+                tails.set(Columns.SPELLED_VALUES, row, column + 1L - firstSpelled);
+                tails.appendWord(sheet.get(column, row));
+            }
         }
         if (payload != ABSENT) {
             tails.set(Columns.PAYLOAD, row, textLength(payload));

@@ -1,5 +1,8 @@
 package io.starling.api.rows;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -11,6 +14,7 @@ public final class Sheet {
     /** The one number that no cell can hold. */
     public static final long ABSENT = Long.MIN_VALUE;
 
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long[] NO_CELLS = {};
     private static final byte[] NO_TEXTS = new byte[Long.BYTES];
 
@@ -208,6 +212,11 @@ public final class Sheet {
         }
         System.arraycopy(bytes, from, texts, textBytes, length);
         textBytes += length;
+    }
+
+    void appendWord(long word) {
+        appendText(NO_TEXTS, 0, Long.BYTES);
+        WORD.set(texts, textBytes - Long.BYTES, word);
     }
 
     /** The cell for all that has been appended since the texts had this length. */

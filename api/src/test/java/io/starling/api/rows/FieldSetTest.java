@@ -46,6 +46,17 @@ class FieldSetTest {
         assertThat(new RunWriter().encode(sheet).wholeBytes()).isLessThan(2100);
     }
 
+    @Test
+    void rowsWithoutFieldsDoNotPayForTheValuesOfAFew() {
+        var sheet = new Sheet();
+        var fields = new FieldSet();
+        for (int row = 0; row < 10; row++) {
+            random.ints(16, 0, 16).forEach(name -> fields.put("f" + name, random.nextDouble()));
+            fields.write(sheet, sheet.add(100));
+        }
+        assertThat(new RunWriter().encode(sheet).wholeBytes()).isLessThan(3000);
+    }
+
     /** They are stored. */
     @Test
     void cellsNeverChange() {

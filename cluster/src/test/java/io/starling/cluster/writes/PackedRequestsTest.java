@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import io.starling.api.Cursor;
 import io.starling.api.rows.Columns;
+import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
 import io.starling.api.rows.WriteRows;
@@ -60,6 +61,30 @@ class PackedRequestsTest {
     void aRowIsJudgedAndStoredAsTheWriteThatItStandsFor(long seed) {
         var random = new Random(seed);
         IntStream.range(0, 3000).forEach(row -> addAny(random));
+        assertJudgedAsSpelled();
+    }
+
+    @ParameterizedTest(name = "one in {0}")
+    @ValueSource(ints = {2, 20})
+    void soAreItsFields(int oneIn) {
+        var random = new Random(oneIn);
+        List<String> names =
+                List.of("\n\1a\n\1b", "\n\1b\n\1a", "\n\1a\n\1a", "\n\0\n\1a", "\n\1a\n\1é", "\n\1a", "\n\1a\22\1b", "");
+        long[] cells = {
+            FieldSet.cellOf(1), Double.doubleToLongBits(1), Double.doubleToLongBits(Double.NaN), -1L << 52, Sheet.ABSENT
+        };
+        for (int row = 0; row < 3000; row++) {
+            addAny(random);
+            if (random.nextInt(oneIn) == 0) {
+                setText(Columns.FIELD_NAMES, row, names.get(pick(random, names.size())));
+                sheet.set(Columns.FIRST_VALUE, row, cells[pick(random, cells.length)]);
+                sheet.set(Columns.FIRST_VALUE + 1, row, cells[pick(random, cells.length)]);
+            }
+        }
+        assertJudgedAsSpelled();
+    }
+
+    private void assertJudgedAsSpelled() {
         var spelled = UnknownFieldSet.newBuilder();
         IntStream.range(0, 3000)
                 .forEach(row -> spelled.mergeLengthDelimitedField(
