@@ -50,14 +50,8 @@ public final class FencesCommand {
         @Nullable
         Double meters;
 
-        @Option(names = "--all", paramLabel = "TAG", split = ",", description = "Only objects with all of these.")
-        List<String> all = new ArrayList<>();
-
-        @Option(names = "--any", paramLabel = "TAG", split = ",", description = "Only objects with one of these.")
-        List<String> any = new ArrayList<>();
-
-        @Option(names = "--none", paramLabel = "TAG", split = ",", description = "Only objects with none of these.")
-        List<String> none = new ArrayList<>();
+        @Mixin
+        FilterOptions filter = new FilterOptions();
 
         @Option(
                 names = "--leave-after",
@@ -78,8 +72,8 @@ public final class FencesCommand {
                     .setVersion(version == null ? 0 : version)
                     .setLeaveAfterSeconds(leaveAfter)
                     .setCross(cross);
-            if (all.size() + any.size() + none.size() > 0) {
-                fence.getFilterBuilder().addAllAll(all).addAllAny(any).addAllNone(none);
+            if (filter.filter().getSerializedSize() > 0) {
+                fence.setFilter(filter.filter());
             }
             Optional.ofNullable(meters)
                     .ifPresent(radius -> fence.getCircleBuilder().setMeters(radius));

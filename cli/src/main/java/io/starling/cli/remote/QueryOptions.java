@@ -2,7 +2,6 @@ package io.starling.cli.remote;
 
 import com.google.common.primitives.Doubles;
 import io.starling.api.v1.Query;
-import io.starling.api.v1.Range;
 import io.starling.cli.trace.InputFile;
 import io.starling.client.Queries;
 import io.starling.model.BadInput;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -58,20 +58,8 @@ final class QueryOptions {
     @Option(names = "--count", description = "For a circle or an area: only how many.")
     boolean count;
 
-    @Option(names = "--all", paramLabel = "TAG", split = ",", description = "Only objects with each of these.")
-    List<String> all = new ArrayList<>();
-
-    @Option(names = "--any", paramLabel = "TAG", split = ",", description = "Only objects with one of these.")
-    List<String> any = new ArrayList<>();
-
-    @Option(names = "--none", paramLabel = "TAG", split = ",", description = "Only objects with none of these.")
-    List<String> none = new ArrayList<>();
-
-    @Option(
-            names = "--where",
-            paramLabel = "FIELD=MIN..MAX",
-            description = "Only objects with a value in this range, as in battery=37.. or seats=4. May be repeated.")
-    List<String> where = new ArrayList<>();
+    @Mixin
+    FilterOptions filter = new FilterOptions();
 
     @Option(
             names = "--include",
@@ -110,11 +98,7 @@ final class QueryOptions {
         if (aheadSeconds != null) {
             query.setAheadSeconds(aheadSeconds);
         }
-        query.getFilterBuilder()
-                .addAllAll(unquoted(all))
-                .addAllAny(unquoted(any))
-                .addAllNone(unquoted(none));
-        where.forEach(range -> query.getFilterBuilder().addWhere(range(range)));
+        query.mergeFilter(filter.filter());
         include.forEach(word -> query.addInclude(Includes.named(word)));
         QueryRules.check(query.build());
         return query.build();
@@ -137,32 +121,6 @@ final class QueryOptions {
                     .setWithin(QueryReader.parseArea(InputFile.read(within).content()));
         }
         return QueryReader.parse(Objects.requireNonNull(json).getBytes(StandardCharsets.UTF_8)).toBuilder();
-    }
-
-    private static Range range(String text) {
-        int sign = text.lastIndexOf('=');
-        String[] bounds = text.substring(sign + 1).split("\\.\\.", 2);
-        String max = bounds[bounds.length - 1];
-        if (sign < 0
-                || text.endsWith("=")
-                || text.contains("...")
-                || Stream.of(bounds).anyMatch(bound -> !bound.isEmpty() && Doubles.tryParse(bound) == null)) {
-            throw BadInput.of(
-                    "--where takes FIELD=MIN..MAX, FIELD=MIN.., FIELD=..MAX or FIELD=VALUE, not %s",
-                    BadInput.quote(text));
-        }
-        Range.Builder range = Range.newBuilder().setField(text.substring(0, sign));
-        if (!bounds[0].isEmpty()) {
-            range.setMin(Double.parseDouble(bounds[0]));
-        }
-        return (max.isEmpty() ? range : range.setMax(Double.parseDouble(max))).build();
-    }
-
-    /** A list is not split inside double quotes, but its tag keeps them. */
-    private static List<String> unquoted(List<String> tags) {
-        return tags.stream()
-                .map(tag -> tag.replaceFirst("(?s)^\"(.*,.*)\"$", "$1"))
-                .toList();
     }
 
     private static double[] numbers(String text, String form, int count) {

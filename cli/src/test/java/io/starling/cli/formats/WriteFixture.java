@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -91,6 +92,11 @@ public final class WriteFixture {
         writes.add(
                 Writes.mark(van, Mark.newBuilder().addAdd("ride").setHolder("b").setKey("b")));
         writes.add(Writes.releaseHeld(van, "ride", "b"));
+        writes.add(Writes.update(prefix + "-electric", 1, 1, 2)
+                .setFields(Writes.fields(Map.of("battery", 41.5, "größe", Math.PI)))
+                .build());
+        writes.add(Writes.update(prefix + "-electric", 2, 1, 2).build());
+        writes.add(Writes.setFields(prefix + "-electric", Map.of("rating", 4.72), "rated"));
         writes.add(Writes.update(prefix + "-wide", 1, 1, 2)
                 .setTags(Writes.tags("a".repeat(128), "b".repeat(128)))
                 .build());
