@@ -111,7 +111,7 @@ class RealNodeTest {
 
     @Test
     void aReplyGrantsCreditAndARequestSaysHowLongItWaitedForThat() throws Exception {
-        String report = "{\"op\":\"update\",\"id\":\"held\",\"seq\":1,\"lon\":-120,\"lat\":-62}";
+        String report = "{\"op\":\"update\",\"id\":\"kept\",\"seq\":1,\"lon\":-120,\"lat\":-62}";
         String path = "/v1/write?live=false";
 
         var reply = served.post(path, report, "Starling-Held", "700");
