@@ -50,13 +50,13 @@ test('an expired driver has a last place', limit, async () => {
 
 test('a range follows the fields of reports and marks', limit, async () => {
   const filter = { where: { ts: { min: 37 } } };
-  const watch = starling.watch({ nearest: { lon: 25, lat: 25, k: 1 }, filter, include: ['fields', 'heading'] });
-  await starling.write([update('ts-f', 1, 25, 25, { heading: 270, fields: { ts: 37 } })]);
+  const watch = starling.watch({ nearest: { lon: 25, lat: 55, k: 1 }, filter, include: ['fields', 'heading'] });
+  await starling.write([update('ts-f', 1, 25, 55, { heading: 270, fields: { ts: 37 } })]);
   assert.equal((await first(watch, ({ count }) => count === 1)).objects[0].heading, 270);
   const marks = [2 ** 53, NaN].map((seq) => ({ op: 'mark', id: 'ts-f', key: `${seq}`, fields: { seq } }));
   assert.equal((await starling.write(marks))[1].error, 'fields.seq is NaN');
   await first(watch, ({ objects }) => objects[0].fields.seq === 2 ** 53);
-  await starling.write([update('ts-f', 2, 25, 25, { fields: { ts: 36.9 } })]);
+  await starling.write([update('ts-f', 2, 25, 55, { fields: { ts: 36.9 } })]);
   await first(watch, ({ count }) => count === 0);
 });
 
