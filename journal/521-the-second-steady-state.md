@@ -41,7 +41,7 @@ A lost gateway or ledger node may now take two groups' hosts with it until their
 ## Not done
 
 - **Smaller groups for small relays.** It would help a cluster that has no large nodes, but every group costs each gateway two messages a round.
-- **The return is still stale** for about 0.4 s. The return of a single gateway does the same in the drill, so the hosts are probably not the cause. But 330 of them reconnect at once, ask for the contents of regions that they are about to lose, and seek the leader 9,000 times a second for 3 s.
+- **The return was still stale** for about 0.4 s. That came from the writes which the returning gateways still claimed to hold, and was mended apart from this. Besides, 330 hosts reconnect at once, ask for the contents of regions that they are about to lose, and seek the leader 9,000 times a second for 3 s.
 
 ## Wrong guesses
 
