@@ -31,7 +31,7 @@ final class AwaitedHints {
 
     /** Takes the row's number in its entry. */
     void add(long key, int row, int slot) {
-        words = 2 * count < words.length ? words : Arrays.copyOf(words, 8 * count + 8);
+        words = 2 * count < words.length ? words : Arrays.copyOf(words, 2 * Math.max(2 * count, hints.lastAwaited * 5 / 4) + 8);
         words[2 * count] = key;
         words[2 * count + 1] = (long) row << Integer.SIZE | Integer.toUnsignedLong(slot);
         count++;
@@ -40,6 +40,9 @@ final class AwaitedHints {
     /** Comes after each shard's rows, for all shards in turn. */
     void endShard(int shard) {
         starts[shard + 1] = count;
+        if (shard == Shards.COUNT - 1) {
+            hints.lastAwaited = count;
+        }
     }
 
     /** Only a report that has applied counts, since no other keeps its id from being forgotten. */

@@ -26,6 +26,9 @@ final class Hints {
     private final long[] heard = new long[Shards.COUNT];
     private final long[] forgotten = new long[Shards.COUNT];
 
+    /** How many the last batch awaited, which is about what the next needs room for. */
+    int lastAwaited;
+
     Hints(NodeRoom room) {
         Arrays.setAll(tables, shard -> new HintTable(shard, room));
     }

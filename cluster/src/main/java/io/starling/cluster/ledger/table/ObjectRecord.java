@@ -97,6 +97,11 @@ final class ObjectRecord {
         return state() == UNREPORTED ? Version.NONE : new Version(epoch(), seq());
     }
 
+    /** That of its {@link #version}. */
+    static long reportedSeq(byte[] page, int at) {
+        return (page[at + STATE] & STATE_BITS) == UNREPORTED ? Version.NONE.seq() : getLong(page, at + SEQ);
+    }
+
     int idLength() {
         return page[at + ID_LENGTH];
     }

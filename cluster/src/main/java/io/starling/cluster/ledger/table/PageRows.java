@@ -45,7 +45,7 @@ final class PageRows {
             ObjectRecord record = records.record(first + row);
             if (record.state() != ObjectRecord.FREE) {
                 record.save(sheet, row);
-                versions.save(first + row, sheet, row);
+                versions.save(first + row, record.epoch(), sheet, row);
                 fields.save(first + row, sheet, row);
             }
         }

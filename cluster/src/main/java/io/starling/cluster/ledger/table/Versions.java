@@ -106,13 +106,12 @@ final class Versions {
     }
 
     /** Takes over from the stored report the versions that its successor will not stand for. */
-    void beforeReport(int slot, boolean keepsTags, boolean hasMarks) {
-        ObjectRecord record = records.apply(slot);
-        if (keepsTags && !record.isBehind(Part.TAGS.bit)) {
-            write(Part.TAGS.column, slot, record.version());
+    void beforeReport(int slot, byte[] page, int at, boolean keepsTags, boolean hasMarks) {
+        if (keepsTags && !ObjectRecord.areBehind(page, at, Part.TAGS.bit)) {
+            write(Part.TAGS.column, slot, 0, ObjectRecord.reportedSeq(page, at));
         }
-        if (hasMarks && !record.isBehind(Part.MARKS.bit)) {
-            write(Part.MARKS.column, slot, record.version());
+        if (hasMarks && !ObjectRecord.areBehind(page, at, Part.MARKS.bit)) {
+            write(Part.MARKS.column, slot, 0, ObjectRecord.reportedSeq(page, at));
         }
     }
 
@@ -176,12 +175,12 @@ final class Versions {
     }
 
     /** Adds to the slot's row of {@link PageRows} the epoch and the seq of each version that is kept. */
-    void save(int slot, Sheet sheet, int row) {
+    void save(int slot, long epoch, Sheet sheet, int row) {
         for (int column = 0; column < COLUMNS; column += 2) {
-            Version version = read(column, slot);
-            if (!version.equals(Version.NONE)) {
-                sheet.set(PageRows.FIRST_VERSION + column, row, version.epoch());
-                sheet.set(PageRows.FIRST_VERSION + column + 1, row, version.seq());
+            long seq = columns[column + 1].get(slot) - 1;
+            if (seq >= 0) {
+                sheet.set(PageRows.FIRST_VERSION + column, row, epoch - columns[column].get(slot));
+                sheet.set(PageRows.FIRST_VERSION + column + 1, row, seq);
             }
         }
     }
@@ -201,7 +200,11 @@ final class Versions {
     }
 
     private void write(int column, int slot, Version version) {
-        columns[column].set(slot, version.seq() < 0 ? 0 : records.apply(slot).epoch() - version.epoch());
-        columns[column + 1].set(slot, version.seq() + 1);
+        write(column, slot, version.seq() < 0 ? 0 : records.apply(slot).epoch() - version.epoch(), version.seq());
+    }
+
+    private void write(int column, int slot, long epochsBelow, long seq) {
+        columns[column].set(slot, epochsBelow);
+        columns[column + 1].set(slot, seq + 1);
     }
 }
