@@ -28,6 +28,11 @@ final class Coverage {
     /** Those that the gateway has called stale, and has not spoken for since. */
     private final BitSet marked = new BitSet();
 
+    // For working out, several times a round.
+    private final BitSet open = new BitSet();
+    private final BitSet best = new BitSet();
+    private final BitSet doubtful = new BitSet();
+
     private boolean allMarked;
 
     /** Progress counts from now on for a query that has a whole result at this snapshot. */
@@ -86,9 +91,10 @@ final class Coverage {
         return number < older.length ? older[number] : 0;
     }
 
-    /** The counted queries that are marked, or for which progress has not reached the floor. */
+    /** The counted queries that are marked, or for which progress has not reached the floor. Valid until the next call. */
     BitSet doubtful(long floor) {
-        BitSet doubtful = (BitSet) counted.clone();
+        doubtful.clear();
+        doubtful.or(counted);
         if (!allMarked) {
             for (int at = 0; at < claims.size() && claims.get(at).snapshot >= floor && !doubtful.isEmpty(); at++) {
                 doubtful.and(claims.get(at).leftOut);
@@ -109,10 +115,6 @@ final class Coverage {
         return snapshot;
     }
 
-    BitSet counted() {
-        return (BitSet) counted.clone();
-    }
-
     private void add(Claim claim) {
         int at = 0;
         while (at < claims.size() && claims.get(at).snapshot > claim.snapshot) {
@@ -124,9 +126,11 @@ final class Coverage {
             claims.add(at, claim);
         }
         // A claim is kept only while it is the best for some query.
-        BitSet open = counted();
+        open.clear();
+        open.or(counted);
         for (int next = 0; next < claims.size(); next++) {
-            BitSet best = (BitSet) open.clone();
+            best.clear();
+            best.or(open);
             best.andNot(claims.get(next).leftOut);
             open.and(claims.get(next).leftOut);
             if (next == MOST_CLAIMS) {

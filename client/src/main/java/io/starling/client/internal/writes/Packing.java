@@ -15,8 +15,12 @@ import java.util.stream.IntStream;
 
 /** Turns batches into requests, and undoes the packing of their replies. */
 public final class Packing {
+    private static final int MOST_KEPT_BYTES = 512 << 10;
+
     private final Sheet gathered = new Sheet();
     private final RunWriter writer = new RunWriter();
+    private byte[] kept = {};
+    private Slices keptFor = new Slices();
 
     /** Takes the request's other fields, and the highest packing that its gateway has named. */
     public Slices encode(WriteRequest.Builder request, Batch batch, int packing) {
@@ -27,7 +31,7 @@ public final class Packing {
         }
         Slices encoded = Slices.of(request.build().toByteArray());
         int length = writer.encode(rows).wholeBytes();
-        byte[] field = new byte[1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length];
+        byte[] field = arrayFor(encoded, 1 + CodedOutputStream.computeUInt32SizeNoTag(length) + length);
         field[0] = WriteRequest.PACKED_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
         encoded.add(field, 0, writer.writeWhole(field, Varints.put(field, 1, length)));
         return encoded;
@@ -53,6 +57,16 @@ public final class Packing {
             }
         }
         return whole.build();
+    }
+
+    /** gRPC mostly copies a message at once, and its array then serves the next. */
+    private byte[] arrayFor(Slices message, int bytes) {
+        if (bytes > MOST_KEPT_BYTES) {
+            return new byte[bytes];
+        }
+        kept = keptFor.available() == 0 && kept.length >= bytes ? kept : new byte[bytes];
+        keptFor = message;
+        return kept;
     }
 
     private Sheet rowsOf(Batch batch) {
