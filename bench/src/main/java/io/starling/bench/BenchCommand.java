@@ -38,7 +38,7 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int TRACE_LAG_SECONDS = 1;
 
     /** About what the heap holds after a minute of the full load, mostly in results. */
-    private static final long FULL_HEAP_BYTES = 5_200_000_000L;
+    private static final long FULL_HEAP_BYTES = 6_400_000_000L;
 
     /** An area over a share of the map has its members in one array, which is copied as it grows. */
     private static final double HEAP_FACTOR_WITH_DISTRICTS = 1.9;
