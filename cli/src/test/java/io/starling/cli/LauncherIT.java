@@ -17,7 +17,7 @@ class LauncherIT {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            node   | large | -XX:ActiveProcessorCount=4 -Xmx2g      | MaxNewSize         | 201326592
+            node   | large | -XX:ActiveProcessorCount=4 -Xmx2g      | MaxNewSize         | 134217728
             node   | large | -XX:ActiveProcessorCount=4 -Xmx192m    | MaxNewSize         | 67108864
             node   | large | -XX:ActiveProcessorCount=2             | MaxNewSize         | 33554432
             node   | large | -XX:ActiveProcessorCount=1             | TieredStopAtLevel  | 1
@@ -27,7 +27,7 @@ class LauncherIT {
             node   | small | -XX:MaxRAM=64g                         | MaxHeapSize        | 1073741824
             node   | small | -Xms1100m                              | InitialHeapSize    | 1153433600
             node   | large | -XX:+UseZGC -Xmx1g                     | UseZGC             | true
-            node   | large | -XX:+UseG1GC                           | MaxGCPauseMillis   | 10
+            node   | large | -XX:+UseG1GC                           | MaxGCPauseMillis   | 5
             node   | large | -XX:+DisableExplicitGC                 | G1UseAdaptiveIHOP  | true
             node   | small | -XX:+UseParallelGC                     | UseParallelGC      | true
             node   | large | -XX:OnOutOfMemoryError="echo too full" | OnOutOfMemoryError | echo too full

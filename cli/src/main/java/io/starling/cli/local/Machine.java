@@ -21,7 +21,7 @@ record Machine(int cores, long memoryMb) {
     /** It spares a load's first seconds some markings. Idle, it is not touched. */
     private static final long FIRST_HEAP_MB = 640;
 
-    private static final long YOUNG_MB = 192;
+    private static final long YOUNG_MB = 128;
 
     static Machine current() {
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
