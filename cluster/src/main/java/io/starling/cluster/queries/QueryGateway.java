@@ -47,6 +47,9 @@ public final class QueryGateway implements Actor, QueryPort {
     /** How long results wait for those of their stream's other hosts, to share their frames. */
     private static final long LINGER_NANOS = MILLISECONDS.toNanos(3);
 
+    /** Few hosts make few frames anyway, and a subscriber can read one's results while the others work. */
+    private static final long LINGER_NANOS_PER_HOST = 60_000;
+
     /** Streams get progress and hosts are judged this often, even if nothing arrives. */
     private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
 
@@ -266,7 +269,7 @@ public final class QueryGateway implements Actor, QueryPort {
     /** While the cuts and the hosts keep time, neither timer ever wakes the thread. */
     private void setTimers() {
         if (news) {
-            linger.setBy(env.nanos() + LINGER_NANOS);
+            linger.setBy(env.nanos() + Math.min(LINGER_NANOS, LINGER_NANOS_PER_HOST * hosts.count()));
         }
         boolean idle = streams.isEmpty() && oneShots.isEmpty() && batches.isEmpty() && !hosts.haveSessions();
         tick.setAt(idle ? reportedNanos + IDLE_NANOS : sentNanos + Math.min(0, reviewedNanos - sentNanos) + TICK_NANOS);
