@@ -31,7 +31,9 @@ final class AwaitedHints {
 
     /** Takes the row's number in its entry. */
     void add(long key, int row, int slot) {
-        words = 2 * count < words.length ? words : Arrays.copyOf(words, 2 * Math.max(2 * count, hints.lastAwaited * 5 / 4) + 8);
+        words = 2 * count < words.length
+                ? words
+                : Arrays.copyOf(words, 2 * Math.max(2 * count, hints.lastAwaited * 5 / 4) + 8);
         words[2 * count] = key;
         words[2 * count + 1] = (long) row << Integer.SIZE | Integer.toUnsignedLong(slot);
         count++;

@@ -17,6 +17,20 @@ class PaceTest {
     private final Pace pace = new Pace();
 
     @Test
+    void aFewLargeMachinesHaveShorterRounds() {
+        join(5, node -> "machine-" + node + ":7001");
+
+        assertThat(roundMillis()).isEqualTo(6);
+    }
+
+    @Test
+    void nodesWithFewCoresEachDoNot() {
+        join(3, node -> "127.0.0.1:" + (7000 + node));
+
+        assertThat(roundMillis()).isEqualTo(8);
+    }
+
+    @Test
     void aNewLeaderThatHasHeardNobodyKeepsTheRound() {
         join(1000, node -> "machine-" + node + ":7001");
 

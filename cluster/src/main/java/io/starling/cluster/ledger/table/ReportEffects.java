@@ -228,7 +228,8 @@ final class ReportEffects {
                 ? ObjectRecord.MARKS_BEHIND | (row.hasPayload ? 0 : ObjectRecord.TAGS_BEHIND)
                 : 0;
         if (!ObjectRecord.areBehind(page, at, behind)) {
-            table.versions.beforeReport(slot, page, at, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
+            table.versions.beforeReport(
+                    slot, page, at, !row.hasPayload, table.labelSets.hasMarks(table.labelsNumber(slot)));
         }
         if (ObjectRecord.cameWithFields(page, at) && !row.hasFields) {
             table.versions.keepFields(slot);
