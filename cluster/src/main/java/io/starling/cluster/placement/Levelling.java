@@ -68,9 +68,7 @@ final class Levelling {
         return draft.workers.stream()
                 .filter(worker -> worker.takes() && !worker.inReserve)
                 .filter(worker -> worker.copies.stream().anyMatch(copy -> copy.builds() || copy.forerunner != null)
-                        || (isJudged(worker)
-                                && shortfall(worker) >= 1
-                                && !(worker.light.proven() && budget.allowsLoading())))
+                        || (shortfall(worker) >= 1 && !(worker.light.proven() && budget.allowsLoading())))
                 .map(Worker::name)
                 .collect(Collectors.toSet());
     }

@@ -72,7 +72,6 @@ public final class RegionHost implements Actor {
         objectGauge = env.meters().gauge("host_objects", "Objects in this node's regions.");
         partGauge = env.meters().gauge("host_queries", "Queries in this node's regions, once for each region.");
         reportedNanos = env.nanos();
-        reportDue = true;
     }
 
     @Override
@@ -125,6 +124,7 @@ public final class RegionHost implements Actor {
     }
 
     private void onView(View view) {
+        reportDue |= regions.isEmpty(); // Its first report must wait for a view, since the agent starts last.
         feeds.onView(view);
         server.sessions.onGateways(view.getGatewaysList());
         LongOpenHashSet listed = new LongOpenHashSet();

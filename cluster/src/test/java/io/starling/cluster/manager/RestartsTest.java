@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.RegionStatus;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,7 +21,14 @@ class RestartsTest {
         cluster.await(s -> TestCluster.loadedNodes(s) == 3);
         cluster.world.node(name(2)).crash();
         cluster.world.runFor(millis(4_000));
+        // A real host starts before its agent, which so misses its first report.
+        cluster.world.network().tap((from, to, message) -> message.getReport().hasHost() ? null : message);
+        cluster.world.node(name(2)).laneDelay(millis(4_000), millis(4_001));
         cluster.start(2);
+        cluster.world.node(name(2)).laneDelay(100_000, 1_000_000);
+        cluster.world.node(name(2)).env(Address.FIRST_HOST).execute(() -> {});
+        cluster.world.runFor(millis(1));
+        cluster.world.network().tap((from, to, message) -> message);
         cluster.await(s -> !s.getNodes(2).getStandby());
 
         assertThat(TestCluster.loadedNodes(cluster.await(s -> s.getNodes(2).getCaughtUp())))
