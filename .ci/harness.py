@@ -36,10 +36,10 @@ class Cluster:
             self.start_node(port)
         until("the cluster is founded", lambda: self.call(self.ports[0], "/v1/init", "{}")[0] == 200)
 
-    def start_node(self, port: int) -> None:
+    def start_node(self, port: int, starling: Path | str = "./starling") -> None:
         names = {api: f"127.0.0.1:{api + len(self.ports)}" for api in self.ports}
         self.nodes[port] = self.start(
-            "./starling", "node", "--dir", self.folder / str(port), "--name", names[port],
+            starling, "node", "--dir", self.folder / str(port), "--name", names[port],
             "--seeds", ",".join(list(names.values())[:3]), "--api", f"127.0.0.1:{port}", "--machine", port,
             "--hosts", 1, "--tls", self.certs, "--tokens", self.certs / "tokens", "--log", self.folder / f"{port}.log")
 

@@ -400,7 +400,7 @@ paths:
   /settledz:
     get:
       operationId: settled
-      summary: As /readyz, but 503 until this node's copies and vote have caught up after its start.
+      summary: As /readyz, but after a start also 503 until this node has caught up and no repair is under way.
       security: []
       responses:
         "200": {description: The next node may be restarted.}
@@ -448,6 +448,7 @@ components:
               leader: {type: string}
               snapshot: {$ref: "#/components/schemas/Snapshot"}
               problems: {type: array, items: {type: string}}
+              level: {type: integer, description: The level in use. Each node has a release and a newestLevel.}
               clockGapMicros:
                 type: integer
                 format: int64
