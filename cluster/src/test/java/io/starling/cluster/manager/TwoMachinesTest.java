@@ -68,7 +68,7 @@ class TwoMachinesTest {
 
         @Test
         void writesGoOnWhileTheLoneNodeIsRefilledOverASlowLink() {
-            assertThat(cluster.place(150_000, 10)).containsOnly(Outcome.APPLIED);
+            assertThat(cluster.place(400_000, 10)).containsOnly(Outcome.APPLIED);
             cluster.world.runFor(millis(3_000));
             lone.wipe();
             cluster.world.network().capacity(name(2), 5);

@@ -62,6 +62,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     long mostBytesAtOneSnapshot;
     int results;
     int pieces;
+    int progresses;
     int progressesWithStaleness;
     long longestSilenceNanos;
     int resets;
@@ -259,6 +260,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     }
 
     private void onProgress(Progress next) {
+        progresses++;
         assertThat(next.getSnapshot()).isGreaterThanOrEqualTo(eager ? 0 : snapshot);
         assertThat(eager || next.getBehind().isEmpty()).isTrue();
         longestSilenceNanos = Math.max(longestSilenceNanos, rig.world.nanos() - progressNanos);

@@ -55,6 +55,24 @@ class SlowWayTest {
     }
 
     @Test
+    void hostsThatAreUnevenlyLateCostAStreamLittleMoreProgress() {
+        Rig rig = new Rig(7, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchBusyTown(rig, true);
+        subscriber.progresses = 0;
+        rig.world.runFor(millis(1000));
+        int usual = subscriber.progresses;
+        for (int host = 0; host < 4; host++) {
+            rig.world.network().lengthen("h" + host, Rig.GATEWAY, millis(320 + 14 * host));
+        }
+        rig.world.runFor(millis(500));
+
+        subscriber.progresses = 0;
+        rig.world.runFor(millis(1000));
+
+        assertThat(subscriber.progresses).isBetween(10, 3 * usual / 2);
+    }
+
+    @Test
     void aHostThatWasHeldUpForSecondsSendsEachMemberTwiceAtMost() {
         Rig rig = new Rig(2, OBJECTS);
         CheckingSubscriber subscriber = watchBusyTown(rig, true);

@@ -1,0 +1,34 @@
+package io.starling.cluster.writes;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.flow.Window;
+import org.junit.jupiter.api.Test;
+
+/** Rounds turn slow, as when all nodes are short of CPU. */
+class CreditTest {
+    private final Credit credit = new Credit(0);
+
+    CreditTest() {
+        credit.onRoundTrip(millis(5), false, millis(1000));
+        for (int cut = 1; cut <= 5; cut++) {
+            credit.onRoundTrip(millis(160), true, millis(1000 + 80 * cut));
+        }
+    }
+
+    @Test
+    void thatShrinksNoWindow() {
+        for (long creditNanos : new long[] {credit.ofBatchesNanos(true), credit.ofSendersNanos()}) {
+            var window = new Window(1);
+            window.onAnswered(window.take(10_000, 0), creditNanos, millis(350));
+            assertThat(window.room()).isGreaterThan(10_000);
+        }
+    }
+
+    @Test
+    void andYetTheClusterIsToBlameForWhatItsSendersHoldBack() {
+        credit.onWaited(millis(350), millis(1400));
+        assertThat(credit.wasSlowSince(millis(1400))).isTrue();
+    }
+}
