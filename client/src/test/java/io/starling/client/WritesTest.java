@@ -54,6 +54,38 @@ class WritesTest extends TwoGateways {
     }
 
     @Test
+    void aClientWhoseOwnThreadIsLateInAnOverloadStillUsesItsCredit() {
+        List<Runnable> owed = new ArrayList<>();
+        first.onWrite = (request, replies) -> owed.add(() -> replies.onNext(
+                reply(request, Outcome.APPLIED).toBuilder().setCreditMs(250).build()));
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
+        List<Outcome> outcomes = new ArrayList<>();
+
+        for (int call = 0; call < 60; call++) {
+            var writes = new WriteBuffer();
+            for (int car = 0; car < 1000; car++) {
+                writes.update(call + "-" + car, 1, 13, 52);
+            }
+            client.write(writes, results -> outcomes.add(results.outcome(0)));
+            time.advance(100);
+            if (call % 2 == 1 && !owed.isEmpty()) {
+                owed.remove(0).run();
+            }
+        }
+        for (time.settle(); !owed.isEmpty(); time.settle()) {
+            owed.remove(0).run();
+        }
+        assertThat(outcomes).hasSize(60).contains(Outcome.REFUSED);
+
+        var result = client.write(CAR);
+        time.jump(250);
+        time.settle();
+        owed.forEach(Runnable::run);
+
+        assertThat(time.await(result).outcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void takesABriefReplyForEveryWriteOfItsRequest() {
         first.onWrite = (request, replies) -> replies.onNext(WriteReply.newBuilder()
                 .setNumber(request.getNumber())

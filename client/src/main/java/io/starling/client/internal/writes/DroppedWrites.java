@@ -111,11 +111,14 @@ final class DroppedWrites {
         int slot = find(key);
         Tags newest = own;
         if (isMissing(droppedIn[slot])) {
-            newest = seq > entries[2 * slot + 1] ? newest : tags[slot];
+            newest = rank != REPORT_WITH_TAGS || seq > entries[2 * slot + 1] ? newest : tags[slot];
             seq = Math.max(seq, entries[2 * slot + 1]);
             count(droppedIn[slot], -1);
         }
-        put(slot, key, seq, period, newest);
+        put(slot, key, seq, period);
+        if (rank == REPORT_WITH_TAGS) {
+            tags[slot] = newest;
+        }
         count(period, 1);
     }
 
@@ -170,8 +173,8 @@ final class DroppedWrites {
     /** The later report lends its id and its place, which cannot count under an older seq. */
     private void overtake(long key, long seq, Sheet sheet, int row) {
         int slot = find(key);
-        Tags dropped = tags[slot];
-        if (dropped != null && isMissingUpTo(slot, seq)) {
+        Tags dropped = isMissingUpTo(slot, seq) ? tags[slot] : null;
+        if (dropped != null) {
             Write write = Packing.spelled(sheet, row).toBuilder()
                     .setSeq(entries[2 * slot + 1])
                     .setTags(dropped)
@@ -246,12 +249,9 @@ final class DroppedWrites {
         allocate((int) Math.min(mostSlots, Math.max(LEAST_SLOTS, 4 * Long.highestOneBit(kept))));
         for (int old = 0; old < oldPeriods.length && 2 * kept <= droppedIn.length; old++) {
             if (isMissing(oldPeriods[old])) {
-                put(
-                        find(oldEntries[2 * old]),
-                        oldEntries[2 * old],
-                        oldEntries[2 * old + 1],
-                        oldPeriods[old],
-                        oldTags[old]);
+                int slot = find(oldEntries[2 * old]);
+                put(slot, oldEntries[2 * old], oldEntries[2 * old + 1], oldPeriods[old]);
+                tags[slot] = oldTags[old];
             }
         }
     }
@@ -263,8 +263,7 @@ final class DroppedWrites {
         used = 0;
     }
 
-    private void put(int slot, long key, long seq, int droppedPeriod, @Nullable Tags ownTags) {
-        tags[slot] = ownTags;
+    private void put(int slot, long key, long seq, int droppedPeriod) {
         used += droppedIn[slot] == 0 ? 1 : 0;
         entries[2 * slot] = key;
         entries[2 * slot + 1] = seq;

@@ -305,8 +305,12 @@ final class WriteLinks {
             super(WriteLinks.this.loop, gateway, StarlingGrpc.getWriteMethod());
         }
 
+        /** After a stall of the loop itself, the reply may only be unread. */
         boolean isLive(long now) {
-            return wasHeard() && (!owes() || now - quietSinceNanos() < QUIET_NANOS);
+            return wasHeard()
+                    && (!owes()
+                            || now - quietSinceNanos() < QUIET_NANOS
+                            || loop.awakeNanosSince(quietSinceNanos()) < HEARTBEAT_NANOS);
         }
 
         boolean hasCredit() {

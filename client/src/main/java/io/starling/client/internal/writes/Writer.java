@@ -36,6 +36,9 @@ public final class Writer implements WriteLinks.Listener {
     /** So many writes need not wait for company. */
     private static final int WORTH_A_REQUEST = 512;
 
+    /** Busy callers must not keep the loop from its replies, or all gateways would seem silent. */
+    private static final int WRITES_PER_TURN = 16_384;
+
     /** A gateway asks for a wait this long when the cause will not pass by itself. */
     private static final int LASTING_REFUSAL_MS = 1_000;
 
@@ -83,6 +86,7 @@ public final class Writer implements WriteLinks.Listener {
     /** When a reply last settled a write. */
     private long progressNanos;
 
+    private boolean behindInbox;
     private boolean ticking;
     private boolean closed;
 
@@ -194,12 +198,20 @@ public final class Writer implements WriteLinks.Listener {
             loop.startTicking(Loop.TICK_NANOS, this::tick);
             links.tick();
         }
-        // Only what is there now, so that busy callers cannot keep the loop from its replies.
-        for (int count = inbox.size(); count > 0; count--) {
+        int left = closed ? Integer.MAX_VALUE : behindInbox ? 0 : WRITES_PER_TURN;
+        for (int count = inbox.size(); count > 0 && left > 0; count--) {
             Submission submission = inbox.remove();
+            left -= submission.size();
             for (int from = 0; from < submission.size(); from += Holders.TOGETHER) {
                 admit(submission, from, Math.min(submission.size(), from + Holders.TOGETHER));
             }
+        }
+        if (left <= 0 && !behindInbox && !inbox.isEmpty()) {
+            behindInbox = true;
+            loop.schedule(1, () -> {
+                behindInbox = false;
+                takeIn();
+            });
         }
         seal();
         onRoom();
@@ -320,6 +332,11 @@ public final class Writer implements WriteLinks.Listener {
         return isOverdue(batch, batch.oldestNanos(), now);
     }
 
+    /** Credit is not left unused. A client whose own thread is late would else drop all, which takes longer than to send it. */
+    private boolean maySend(Batch batch, long now) {
+        return now - batch.oldestNanos() < (batch.failures > 0 ? retryNanos : firstAttemptNanos);
+    }
+
     /** A wait in overload is an attempt, which the gateway would have refused. */
     private boolean isOverdue(Batch batch, long sinceNanos, long now) {
         boolean tried = batch.failures > 0 || overload.givesUp(heldNanos(sinceNanos, now), now);
@@ -336,12 +353,10 @@ public final class Writer implements WriteLinks.Listener {
             excuseWait(ready.element());
             if (stopped != null) {
                 onDenied(stopped);
-            } else if (isOverdue(ready.element(), now)) {
-                // Writes that waited behind an earlier one to their object can be overdue before any tick has seen
-                // them.
-                giveUp(ready.remove(), now);
-            } else if (links.send(ready.element(), heldNanos(ready.element(), now))) {
+            } else if (maySend(ready.element(), now) && links.send(ready.element(), heldNanos(ready.element(), now))) {
                 noteWait(heldNanos(ready.remove(), now), now);
+            } else if (isOverdue(ready.element(), now)) {
+                giveUp(ready.remove(), now);
             } else {
                 return;
             }
@@ -452,9 +467,10 @@ public final class Writer implements WriteLinks.Listener {
         Batch rest = batch.successor(batch.failures, batch.reason);
         rest.failedByReply = batch.failedByReply;
         WriteDetail cause = error(reason);
+        long droppedNanos = loop.now();
         batch.forEach((submission, index) -> {
             if (isOverdue(batch, batch.sinceNanos(submission), now)) {
-                drop(submission, index, cause);
+                drop(submission, index, cause, droppedNanos);
             } else {
                 rest.add(submission, index);
             }
@@ -479,18 +495,17 @@ public final class Writer implements WriteLinks.Listener {
     /** In overload most are overdue, and would only hold their objects against newer writes. */
     private void admit(Batch waiting) {
         long now = loop.now();
-        WriteDetail cause = !stopsAtFailure && overload.lasts(now) ? error(OVERLOADED) : null;
+        WriteDetail cause = !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(OVERLOADED) : null;
         waiting.forEach((submission, index) -> {
             if (cause != null && isOverdue(waiting, submission.submittedNanos, now)) {
-                drop(submission, index, cause);
+                drop(submission, index, cause, now);
             } else {
                 admit(submission, index);
             }
         });
     }
 
-    private void drop(Submission submission, int index, WriteDetail cause) {
-        long now = loop.now();
+    private void drop(Submission submission, int index, WriteDetail cause, long now) {
         if (live && overload.lasts(now)) {
             dropped.add(submission, index, now);
         }
