@@ -100,11 +100,16 @@ final class HeapSizer {
         if (!tight && !roomy && !grown) {
             return OptionalLong.empty();
         }
+        // What has gathered slowly is most likely garbage. To grow for that would take a second marking to undo.
+        boolean stays = !roomy
+                && secondsSinceMarking > SECONDS_AHEAD
+                && growthBytes < LEAST_SLACK_BYTES / 3
+                && heapBytes > leastOldBytes + youngBytes + slackBytes / 4;
         leastOldBytes = oldBytes;
         markedOldBytes = oldBytes;
         markedHeapBytes = heapBytes;
         secondsSinceMarking = 0;
-        return OptionalLong.of(Math.max(leastHeapBytes, wantedBytes));
+        return OptionalLong.of(stays ? heapBytes : Math.max(leastHeapBytes, wantedBytes));
     }
 
     /**
@@ -122,6 +127,10 @@ final class HeapSizer {
 
     /** The shares are in force for this marking only, so that no other changes the size. */
     private static void resize(HotSpotDiagnosticMXBean flags, long oldBytes, long heapBytes) {
+        if (heapBytes == Runtime.getRuntime().totalMemory()) {
+            System.gc();
+            return;
+        }
         long freePercent = 100 - 100 * oldBytes / heapBytes;
         flags.setVMOption("MinHeapFreeRatio", "0"); // It must never exceed the other.
         flags.setVMOption("MaxHeapFreeRatio", Long.toString(freePercent));

@@ -41,6 +41,27 @@ class HeapSizerTest {
     }
 
     @Test
+    void garbageThatGathersSlowlyDoesNotResizeTheHeap() {
+        run(10, 100 * MB);
+        run(100, 0);
+        long data = old;
+        long settled = heap;
+        for (int second = 0; second < 300; second++) {
+            old = run(1, 5 * MB) > 0 ? data : old;
+            assertThat(heap).isEqualTo(settled);
+        }
+    }
+
+    @Test
+    void dataThatGrowsSlowlyDoes() {
+        run(10, 100 * MB);
+        for (int second = 0; second < 300; second++) {
+            run(1, 5 * MB);
+            assertThat(heap - old).isGreaterThan(YOUNG * 3 / 4);
+        }
+    }
+
+    @Test
     void aFullHeapIsMarkedOnlyWhenThereIsMoreToFind() {
         limit = heap;
         old = 300 * MB;
