@@ -5,6 +5,8 @@ import pathlib
 import re
 import urllib.request
 
+HAS_SCHEDSTAT = os.path.exists("/proc/self/schedstat")
+
 
 def field(path: pathlib.Path, name: str) -> int:
     return int(re.search(rf"^{name}:\s*(\d+)", path.read_text(), re.M)[1])
@@ -15,28 +17,30 @@ def nodes_in(folder: pathlib.Path) -> list[int]:
 
 
 def of_threads(pids: list[int]) -> collections.Counter[tuple[str, str]]:
-    """Seconds of CPU and wake-ups, by the kind of thread and the measure."""
+    """Seconds of CPU, seconds of waiting for a core, and wake-ups, by the kind of thread and the measure."""
     used: collections.Counter[tuple[str, str]] = collections.Counter()
     for task in (task for pid in pids for task in pathlib.Path(f"/proc/{pid}/task").iterdir()):
         try:
             name, rest = re.match(r"\d+ \((.*)\) (.*)", (task / "stat").read_text()).groups()
             wakes = field(task / "status", "voluntary_ctxt_switches")
+            queued = int((task / "schedstat").read_text().split()[1]) / 1e9 if HAS_SCHEDSTAT else 0
         except OSError:
             continue  # The thread has ended.
         user, system = (int(ticks) / os.sysconf("SC_CLK_TCK") for ticks in rest.split()[11:13])
         for kind in ("all", re.sub(r"[-#\d ]+", "", name)[:12]):
-            used.update({(kind, "user"): user, (kind, "system"): system, (kind, "wakes"): wakes})
+            used.update({(kind, "user"): user, (kind, "system"): system, (kind, "wakes"): wakes,
+                         (kind, "queued"): queued})
     return used
 
 
 def print_threads(used: collections.Counter[tuple[str, str]], seconds: float) -> None:
     """Leaves out the kinds that take under a hundredth."""
     cores = {kind: (used[kind, "user"] + used[kind, "system"]) / seconds for kind, _ in used}
-    print("threads       user system wakes/s")
+    print("threads       user system queued wakes/s")
     for kind in sorted(cores, key=cores.get, reverse=True):
         if cores[kind] > cores["all"] / 100:
             user, system, wakes = (used[kind, measure] / seconds for measure in ("user", "system", "wakes"))
-            print(f"{kind:12} {user:5.2f} {system:6.2f} {wakes:7.0f}")
+            print(f"{kind:12} {user:5.2f} {system:6.2f} {used[kind, 'queued'] / seconds:6.2f} {wakes:7.0f}")
 
 
 def resident_mb(pids: list[int]) -> list[int]:
