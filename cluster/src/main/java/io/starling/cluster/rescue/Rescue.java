@@ -82,7 +82,7 @@ public final class Rescue {
                 Envelope.newBuilder().setRescue(message).build());
     }
 
-    /** @param named the only cluster that may be recovered, or 0 */
+    /** Takes the plan that the operator has confirmed, if any, and the only cluster that may be recovered, or 0. */
     public void recover(String confirmed, long named, Reply<RecoverReply> reply) {
         calls.removeIf(RescueCall::isOver);
         if (origin.hasReport() && confirmed.equals(origin.getReport().getPlan())) {
@@ -141,7 +141,7 @@ public final class Rescue {
         return true;
     }
 
-    /** @param led whether a leader polls this node */
+    /** Takes whether a leader polls this node. */
     public void tick(boolean led) {
         if (end != null && held == 0) {
             tellAll(remains.get().getVotersList(), end);

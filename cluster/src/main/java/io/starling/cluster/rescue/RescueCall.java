@@ -2,7 +2,6 @@ package io.starling.cluster.rescue;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Iterables;
 import io.starling.api.v1.RecoverReply;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -129,7 +128,7 @@ final class RescueCall {
         });
         return survivors.isEmpty() || survivors.size() < agents.size()
                 ? Optional.empty()
-                : Optional.of(new Survey(Iterables.getLast(lineage), survivors));
+                : Optional.of(new Survey(lineage.get(lineage.size() - 1), survivors));
     }
 
     private boolean isStageDone(Survey survey) {

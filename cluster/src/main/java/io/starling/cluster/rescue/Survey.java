@@ -67,9 +67,9 @@ final class Survey {
 
     /** The same for as long as the cluster and its survivors are. It is never 0. */
     long plan() {
-        return UUID.nameUUIDFromBytes((cluster + " " + names()).getBytes(UTF_8)).getLeastSignificantBits()
-                        & 0xFFFF_FFFFL
-                | 1L << 31;
+        long hash = UUID.nameUUIDFromBytes((cluster + " " + names()).getBytes(UTF_8))
+                .getLeastSignificantBits();
+        return Integer.toUnsignedLong((int) hash | Integer.MIN_VALUE);
     }
 
     List<String> names() {

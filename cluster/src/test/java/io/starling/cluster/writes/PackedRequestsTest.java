@@ -68,8 +68,8 @@ class PackedRequestsTest {
     @ValueSource(ints = {2, 20})
     void soAreItsFields(int oneIn) {
         var random = new Random(oneIn);
-        List<String> names =
-                List.of("\n\1a\n\1b", "\n\1b\n\1a", "\n\1a\n\1a", "\n\0\n\1a", "\n\1a\n\1é", "\n\1a", "\n\1a\22\1b", "");
+        List<String> names = List.of(
+                "\n\1a\n\1b", "\n\1b\n\1a", "\n\1a\n\1a", "\n\0\n\1a", "\n\1a\n\1é", "\n\1a", "\n\1a\22\1b", "");
         long[] cells = {
             FieldSet.cellOf(1), Double.doubleToLongBits(1), Double.doubleToLongBits(Double.NaN), -1L << 52, Sheet.ABSENT
         };

@@ -144,6 +144,7 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     }
 
     /** Follows {@link #close}, and returns once nothing writes to the disk any more. */
+    @SuppressWarnings("LockNotBeforeTry") // Nothing runs under the lock.
     public void awaitLanes() {
         diskWork.writeLock().lock();
         diskWork.writeLock().unlock();

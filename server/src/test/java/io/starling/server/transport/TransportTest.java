@@ -213,7 +213,7 @@ class TransportTest {
             write(socket, new Preface(version, false, Address.AGENT).encode());
             assertClosed(socket);
         }
-        awaitLog("wire version " + (version));
+        awaitLog("wire version " + version);
     }
 
     @Test
