@@ -40,6 +40,10 @@ which alone can keep results stale for 10 s. It now retries. So part of the gain
 | | | | Squeezes of 4 and 10 s | 36%, 35% | 2.9, 4.9 |
 | 13e28f98; 1 s | Links | 0.2 | Pause, 5 s | 100% | 2.0 |
 | | | | Squeezes of 3, 10 and 26 s | 57%, 42%, 35% | 2.4, 3.1, 4.0 |
+| Just before 2b2972bf, on cores shared with builds; 85 s | Disks | 0.12 | Squeeze; pause; 8 s each | 60%, 100% | 2.1, 0 |
+
+Three more runs with capped disks are left out, since other work starved their cores so that the bench itself was a second late. Next to nothing applied while their need was measured, in two of them with the change to the client.
+Whether a better build could do more there is not known. The last then held each node still for 20 to 180 ms at a time, an eighth of 25 s in all. 98% applied, but results were mostly stale, and were so for 7 s more.
 
 The killed node was still reading its disk when that run ended, so four nodes carried the load and the repair.
 
