@@ -54,6 +54,9 @@ The host withheld 79, 4 and 4 s. The first column is an earlier run, and did not
 None of 42,000 checked answers was wrong. A node in reserve takes about 2.1 ms of CPU a second, nearly all of it for the leader's polls and its own timer, and 88 MB.
 The leader's manager takes 0.4 cores.
 
+Among 100 processes under `mixed` 5201, a relay and the leader were frozen for 4 s each, and a host was killed. 32 nodes had regions throughout, no write failed, and none of 40,325 answers was wrong.
+The host withheld 319 s, so that run says nothing of the waits: it was 24% stale.
+
 ## The round
 
 It now follows from the replicated state alone. A new leader used to run rounds of 8 ms until it had heard every member, which is six times too many among

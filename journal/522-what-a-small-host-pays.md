@@ -1,7 +1,7 @@
 # What a small host pays
 
 At the full load every region node has work, so the [reserve](520-a-reserve-of-hosts.md) does not help. Hosts took 12 of 23 cores on 200 machines and 26 of 43 among 1,000 nodes
-([260](260-the-floor-on-many-machines.md)). The aims are 14 and 25 cores in all. **The changes here take perhaps a fifth off the hosts, which does not get there.**
+([260](260-the-floor-on-many-machines.md)). The aims are 14 and 25 cores in all. **The changes here take about an eighth off a one-core host and a fifth off a small one, which does not get there.**
 
 ## Messages
 
@@ -11,7 +11,7 @@ One calm second of `drill 1000 --trace`, in rounds of 47 ms. Receipts are not me
 |---|---|---|
 | Relay to host; host to relay | 22,500; 17,000 | One each for a host and round |
 | To and from relays | 5,800 | |
-| Reminders of feed sessions | 3,900 | None. They are now a third as many. |
+| Reminders of feed sessions | 3,900 | None. They now go a third as often. |
 | Polls and heartbeats | 5,400 | |
 | Gateways' pings and their answers | 3,200 | |
 
@@ -43,14 +43,14 @@ In a round, the index and the encoding of results now take 52%, protobuf 11%, Ne
 
 Four variants ran side by side on three hosts each, three times. The agents all do the same work, so they are the better measure. Times are relative, after a minute or more.
 
-| Flags | Agent | Compiling, in the first 45 s | Memory | Kept |
+| Flags | Agent | Compiling, as the load joins | Memory | Kept |
 |---|---|---|---|---|
 | A small node's | 100 | | | |
 | With huge pages | 86 | | 4 MB more | Yes, but not in a local crowd |
 | And inlining of up to 90 bytes | 81 | Twice as much | 20 MB more | On one core. Small nodes share theirs, and would start slower. |
-| Inlining of up to 200 | 87 | Five times | 50 MB more | No |
+| Inlining of up to 200 | 87 | Three to seven times | 50 MB more | No |
 | Netty's older allocator, without its checks | 78 | | | No: within the noise |
-| Only the optimizing compiler | 66 | Five times, and its work is half as slow again meanwhile | | No: a failover would run in the interpreter |
+| Only the optimizing compiler | 66 | Four times, and its work takes half as long again meanwhile | | No: a failover would run in the interpreter |
 | The serial collector in place of G1 | The same | | | No |
 
 260 had found no gain from huge pages. It compared whole sets of flags, on other machines.
