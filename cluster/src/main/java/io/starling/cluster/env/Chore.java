@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class Chore {
     /** Longer than the rounds of the largest cluster. */
-    public static final long MOST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+    private static final long MOST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private final Env env;
     private final long periodNanos;

@@ -1,10 +1,7 @@
 package io.starling.cluster.feed;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Chore;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
@@ -20,7 +17,6 @@ import org.slf4j.LoggerFactory;
 /** Takes in the rows of all shards for one host's regions, and says which snapshot these should reach next. */
 public final class FeedReader {
     private static final Logger LOG = LoggerFactory.getLogger(FeedReader.class);
-    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(125) - Chore.MOST_DELAY_NANOS;
 
     /** Merging any sooner would often leave two hosts with no snapshot in common until the next anchor. */
     private static final int BACKLOG_TO_MERGE = 4;
@@ -41,7 +37,6 @@ public final class FeedReader {
     private final long[] through = new long[Shards.COUNT];
 
     private final Inflow inflow;
-    private final Chore reviewing;
     private final SnapshotSet known = new SnapshotSet();
     private long position;
 
@@ -66,7 +61,6 @@ public final class FeedReader {
         this.mostQueuedBytes = mostQueuedBytes;
         this.onLost = onLost;
         windowBytes = (int) Math.min(MOST_WINDOW_BYTES, mostQueuedBytes / WINDOWS_QUEUED);
-        reviewing = new Chore(env, REVIEW_NANOS, this::review);
         inflow = new Inflow(env, regions, through, windowBytes);
     }
 
@@ -105,7 +99,7 @@ public final class FeedReader {
     public RegionFeed open(long region, Box box) {
         var feed = new RegionFeed(box, inflow.onRegionsChanged(), through);
         regions.put(region, feed);
-        reviewing.runIfDue();
+        env.execute(() -> {}); // The sessions follow the regions when a turn ends.
         return feed;
     }
 
@@ -128,8 +122,8 @@ public final class FeedReader {
      * Of a backlog it gives only the end and two or three anchors, so a host that is later does less for each update.
      */
     public long next() {
-        if (!regions.isEmpty()) {
-            reviewing.runIfDue();
+        if (queuedBytes() > mostQueuedBytes || known.isFull()) {
+            shedRows();
         }
         boolean whole = true;
         for (RegionFeed region : regions.values()) {
@@ -233,12 +227,5 @@ public final class FeedReader {
         }
         long limit = Math.max(Math.max(position, skipTo), region.ahead());
         return region.lacksAnyOf(Masks.ALL) ? Math.min(limit, Math.max(shedTo, inflow.contentsFrom())) : limit;
-    }
-
-    /** It also gives the host a turn when all its sources are silent. */
-    private void review() {
-        if (queuedBytes() > mostQueuedBytes || known.isFull()) {
-            shedRows();
-        }
     }
 }

@@ -113,7 +113,7 @@ public final class RegionHost implements Actor {
         }
     }
 
-    /** A host without any wakes for nothing, and its last report stands. */
+    /** A host without work wakes for nothing, and its last report stands. */
     private boolean hasWork() {
         return !regions.isEmpty() || !server.sessions.all().isEmpty();
     }
