@@ -32,7 +32,8 @@ A fifth to a third of that was the kernel, and the rest was spread over hundreds
 That is one run each, in turn, with 2 s withheld by the host. The changes were not measured apart, and receipts were also rarer in the second.
 
 - The host's report is made in a round, and left for the agent without waking it. The feed's own timer is gone.
-- A host without regions has no timer at all, and a roomy heap is looked at once a second.
+- A host without regions has no timer at all, and a roomy heap is looked at once a second. At first that lost its only report, which it sent before its agent ran,
+  so a node that joined got no regions. The simulation starts all actors at once, and missed it.
 - `equals` and `hashCode` of three records went through method handles, which the first compiler does not inline: 4% of a host.
 - Each turn compared the names of 64 shards' sources, which was a sixth of a host with next to no rows.
 - A gateway's view comes as changes, and only its query actor gets the map. That matters only while regions move.
