@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,12 +62,18 @@ class NoNeedlessWaitTest {
             }
             return message;
         });
-        status.getNodesList().stream()
+        List<String> gateways = status.getNodesList().stream()
                 .filter(node -> !node.getStandby() && !node.getName().equals(status.getLeader()))
-                .limit(1)
-                .forEach(busy -> world.node(busy.getName()).stall(Address.WRITES, millis(300)));
-        world.node(status.getLeader()).pause();
-        world.runFor(millis(500));
+                .map(NodeStatus::getName)
+                .toList();
+        for (int seq = 1; seq <= 100; seq++) {
+            if (seq == 50) {
+                world.node(gateways.get(0)).stall(Address.WRITES, millis(300));
+                world.node(status.getLeader()).pause();
+            }
+            nodes.send(gateways.get(1), seq, Arrival.Kind.LIVE, outcome -> {});
+            world.runFor(millis(10));
+        }
 
         assertThat(sealed).isSubsetOf(status.getLeader());
     }
