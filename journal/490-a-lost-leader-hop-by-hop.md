@@ -45,6 +45,9 @@ Over half of the time for starting went on the fifth of the queries that are are
 | A host that alone is silent is left, however late its twin is. | A lost node stops the twin's feed too. That lateness counted double as doubt, so parts moved after 0.3 s. |
 | A host that has been left is judged without the memory of the rush that followed. | A slow host kept a tenth of all queries stale for 4 s, presumably just under the raised limit. |
 
+Three small runs on ten cores followed, from which the host withheld 402 s in all. A slow node of five cost 0.001 city-seconds, a frozen leader of three 2.6, and one of five 5.3. That last cluster was stale before the fault.
+It shows a weakness that is left: while results are stale anyway, neither the cutter nor the client leaves a dead gateway for over 2 s.
+
 Letting both twins run every query would need no starts for a lost host. It was not built: it doubles the index's cores all the time, and does nothing for a lost gateway.
 
 ## The outside checker's ten seconds

@@ -24,8 +24,8 @@ These are simulated, with `cluster/simulate drill N FAULT --seconds 4 --stands-f
 | 200 | A zone is cut off, three times | 120 to 331 | 0.06 to 0.09 | 281 to 409 |
 | 200 | All lose power; from their start | 5,817 | 5.8 | 9,490, outage included |
 | 1,000 | The leader is lost; it returns | 14; 33 | Under 0.01 | 216 |
-| 1,000 | A zone is cut off for 3 s | 869 | 0.27 | 386 |
-| 1,000 | It returns, which **misses the target** | 2,182 | 1.4 | 612 |
+| 1,000 | A zone is cut off for 3 s, on two builds | 869, 824 | 0.27, 0.15 | 386, 393 |
+| 1,000 | It returns, which **misses the target** | 2,182, 316 | 1.4, 0.01 | 612, 299 |
 | 45 | A zone returns, twice, before the fix below | 517, 513 | 0.5, 0.5 | 155, 170 |
 | 45 | The same after it | 0 | 0 | 166, 104 |
 
