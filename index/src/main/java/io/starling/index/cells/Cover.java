@@ -1,5 +1,6 @@
 package io.starling.index.cells;
 
+import io.starling.index.labels.Thresholds;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Trig;
 
@@ -24,8 +25,8 @@ public final class Cover {
     static final double TRACK_ROUNDING_METERS = 0.1;
 
     // A shape holds, from its lowest bits: the length of a unit of longitude in 256ths, the rim, the core or the
-    // seconds or a strip, the ticket, and whether it has a strip. A rim or core is a reach with 6 bits of exponent and
-    // 10 of digits.
+    // seconds or a strip, the ticket, and whether it has a strip. A rim is a reach with 6 bits of exponent and
+    // 10 of digits. A core shares that exponent, and has an area's Thresholds in its place.
     private static final int LENGTH_BITS = 8;
     private static final int LENGTH_MASK = (1 << LENGTH_BITS) - 1;
     private static final int RIM = 8;
@@ -34,8 +35,6 @@ public final class Cover {
     private static final int EXPONENT_BITS = 6;
     private static final int DIGIT_BITS = 10;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
-    /** An area's core gives up its last digit, to say that the area has ranges. */
-    private static final long RANGES = 1L << (CORE_OR_SECONDS + EXPONENT_BITS);
 
     private static final int SECONDS_SCALE = 1 << 9;
     private static final int TRACK_SHIFT = 16;
@@ -64,24 +63,22 @@ public final class Cover {
     static long shape(double lonLength, double rimE7, double coreE7, double aheadSeconds, int ticket) {
         long rim = Math.min(EVERYWHERE, (long) ((rimE7 + ROUNDING) * (rimE7 + ROUNDING)));
         long core = (long) (Math.max(0, coreE7 - ROUNDING) * Math.max(0, coreE7 - ROUNDING));
-        long coreOrSeconds = aheadSeconds > 0 ? Math.round(aheadSeconds * SECONDS_SCALE) : shortened(core);
+        long shortRim = shortened(rim + (rim >> (DIGIT_BITS - 1)) + 1);
+        long coreOrSeconds = aheadSeconds > 0
+                ? Math.round(aheadSeconds * SECONDS_SCALE)
+                : Math.min(DIGIT_MASK, core >> shortRim) << EXPONENT_BITS;
         return (long) ticket << TICKET
                 | coreOrSeconds << CORE_OR_SECONDS
-                | shortened(rim + (rim >> (DIGIT_BITS - 1)) + 1) << RIM
+                | shortRim << RIM
                 | Math.round(lonLength / LON_UNITS * (1 << LENGTH_BITS));
     }
 
-    /** Returns the shape of an area about the present, with a core that may be a little smaller. */
-    static long ofArea(long shape, boolean hasRanges) {
-        return hasRanges && core(shape) > 0 ? (shape - RANGES) | RANGES : shape & ~RANGES;
+    /** Returns {@link Thresholds} where the shape of an area about the present has them. */
+    public static long ofThresholds(int thresholds) {
+        return (long) thresholds << CORE_OR_SECONDS;
     }
 
-    /** For {@link #coreUnless}. Each argument is 0 or 1, as a change log gives them. */
-    public static long concerned(int relabeled, int onlyFields) {
-        return -relabeled & (RANGES | (onlyFields - 1L) >>> 1);
-    }
-
-    /** An area's core, or none if the object's new labels concern that area. */
+    /** An area's core, or none if its shape has one of these bits. */
     public static long coreUnless(long concerned, long shape) {
         return core(shape) & ((shape & concerned) - 1) >> 63;
     }
@@ -114,7 +111,7 @@ public final class Cover {
 
     /** For a query about the present: every place with a lower reach is in its zone. */
     public static long core(long shape) {
-        return (shape >>> (CORE_OR_SECONDS + EXPONENT_BITS) & DIGIT_MASK) << (shape >>> CORE_OR_SECONDS);
+        return (shape >>> (CORE_OR_SECONDS + EXPONENT_BITS) & DIGIT_MASK) << (shape >>> RIM);
     }
 
     public static long reach(long centre, long shape, long point) {

@@ -3,6 +3,7 @@ package io.starling.index.cells;
 import static io.starling.model.geo.Sphere.METERS_PER_E7;
 import static io.starling.model.geo.Sphere.RADIUS_METERS;
 
+import io.starling.index.labels.Thresholds;
 import io.starling.model.geo.Place;
 import io.starling.model.geo.Polygons;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +36,8 @@ public final class Zone {
     /** Whether an object that moves about inside, and keeps its labels, changes nothing. */
     public boolean ignoresMoves;
 
-    /** For an area: whether its filter tests fields. */
-    public boolean hasRanges;
+    /** For an area: the {@link Thresholds} of its filter. */
+    public int thresholds;
 
     /** Returns the shape of the disc's cover, once it is widened by this much. */
     public long shape(double marginMeters) {
@@ -54,7 +55,7 @@ public final class Zone {
             coreE7 = area && !ignoresMoves ? 0 : lonLength * 0.9999 * coreMeters / METERS_PER_E7 / (cosLat + radians);
         }
         long shape = Cover.shape(lonLength, rimE7, coreE7, aheadSeconds, ticket);
-        return area && aheadSeconds == 0 ? Cover.ofArea(shape, hasRanges) : shape;
+        return area && aheadSeconds == 0 ? shape | Cover.ofThresholds(thresholds) : shape;
     }
 
     /** Returns a {@link Strip} for polygons about the present. */
@@ -68,6 +69,6 @@ public final class Zone {
     long innerShape(long side) {
         double radiusE7 = 1.5 * (double) side - 1;
         double coreE7 = ignoresMoves ? Cover.rounded(1) * radiusE7 : 0;
-        return Cover.ofArea(Cover.shape(Cover.rounded(1), radiusE7, coreE7, 0, ticket), hasRanges);
+        return Cover.shape(Cover.rounded(1), radiusE7, coreE7, 0, ticket) | Cover.ofThresholds(thresholds);
     }
 }

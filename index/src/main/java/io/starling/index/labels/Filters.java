@@ -47,6 +47,10 @@ public final class Filters {
         return retain(filter);
     }
 
+    public int thresholds(LabelFilter filter) {
+        return Thresholds.of(filter, sets.ranges);
+    }
+
     public LabelFilter get(int number) {
         return Objects.requireNonNull(byNumber[number]);
     }

@@ -12,7 +12,7 @@ public final class LabelFetcher {
     }
 
     public void add(int labelsOfObject) {
-        sets.add(Math.max(0, table.setOf(labelsOfObject)));
+        sets.add(Math.max(0, labelsOfObject));
     }
 
     public void fetch() {

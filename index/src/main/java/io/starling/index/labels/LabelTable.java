@@ -281,6 +281,9 @@ public final class LabelTable {
     }
 
     void fetch(int[] noted, int count) {
+        for (int i = records.size() == 0 ? count : 0; i < count; i++) {
+            noted[i] = setOf(noted[i]);
+        }
         sets.fetch(noted, areManySets() ? count : 0);
     }
 

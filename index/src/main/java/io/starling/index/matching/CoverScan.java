@@ -8,8 +8,11 @@ import static io.starling.index.matching.Visits.TO;
 import io.starling.index.cells.Cells;
 import io.starling.index.cells.Cover;
 import io.starling.index.cells.CoverLists;
+import io.starling.index.labels.LabelTable;
+import io.starling.index.labels.Thresholds;
 import io.starling.index.objects.ChangeLog;
 import io.starling.index.objects.Motion;
+import io.starling.index.objects.RegionObjects;
 import io.starling.index.store.Bits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -38,6 +41,7 @@ final class CoverScan {
     private final CoverLists covers;
     private final PileVisits piles;
     private final ChangeLog log;
+    private final LabelTable sets;
     private final Bits onlyFields;
     private final Hits nearestHits;
     private final Hits areaHits;
@@ -62,7 +66,7 @@ final class CoverScan {
 
     CoverScan(
             Cells cells,
-            ChangeLog log,
+            RegionObjects fleet,
             Bits onlyFields,
             Tracks tracks,
             Hits nearestHits,
@@ -72,7 +76,8 @@ final class CoverScan {
         this.piles = piles;
         this.cells = cells;
         this.sieve = sieve;
-        this.log = log;
+        log = fleet.log;
+        sets = fleet.labels;
         this.onlyFields = onlyFields;
         this.tracks = tracks;
         this.nearestHits = nearestHits;
@@ -221,7 +226,9 @@ final class CoverScan {
         long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM);
         long hasTo = -(subject & TO);
-        long concerned = Cover.concerned(log.relabeled(change), onlyFields.count(change));
+        long concerned = onlyFields.has(change)
+                ? Cover.ofThresholds(Thresholds.crossed(log.oldLabels(change), log.labels(change), sets))
+                : Long.MAX_VALUE * log.relabeled(change);
         long[] words = covers.words();
         int end = covers.areasEnd(leaf);
         long[] found = areaHits.reserve(end - covers.start(leaf));

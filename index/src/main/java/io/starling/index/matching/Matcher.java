@@ -53,7 +53,7 @@ public final class Matcher {
         log = fleet.log;
         frame = GridFrame.of(fleet.box);
         tracks = new Tracks(log);
-        scan = new CoverScan(cells, log, onlyFields, tracks, nearestHits, areaHits, sieve, piles);
+        scan = new CoverScan(cells, fleet, onlyFields, tracks, nearestHits, areaHits, sieve, piles);
         present = new Visits(cells);
         ahead = new Visits(cells);
     }

@@ -171,7 +171,7 @@ final class AreaQuery extends RegionQuery {
         into.strip = strip;
         into.coreMeters = innerMeters;
         into.ignoresMoves = !reportsMoves();
-        into.hasRanges = filter.hasRanges;
+        into.thresholds = table.filters.thresholds(filter);
     }
 
     @Override

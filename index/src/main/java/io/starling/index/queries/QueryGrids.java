@@ -109,9 +109,9 @@ final class QueryGrids {
         return grids.count();
     }
 
-    /** Whether any query's plan has objects whose tags fail its filter. */
+    /** Whether more than a few queries' plans have objects whose tags fail their filters. */
     boolean areInexact() {
-        return testingTags > 0;
+        return testingTags > table.subscribers() / QUERIES_PER_INEXACT_ONE;
     }
 
     boolean hasRoomForCovers(int covers) {
@@ -140,7 +140,7 @@ final class QueryGrids {
             piles.sift(nearestHits);
             ranges.sift(nearestHits, 0);
             reshaper.reshape();
-            if (testingTags > table.subscribers() / QUERIES_PER_INEXACT_ONE && settlement.fleet.labels.areManySets()) {
+            if (areInexact() && settlement.fleet.labels.areManySets()) {
                 settlement.fleet.log.fetchTags(labelFetcher);
             }
         }

@@ -58,17 +58,13 @@ final class Bands {
         return numbered ? key : NO_KEY;
     }
 
-    /** How many of some sorted numbers are no higher than the value. */
+    /** How many of some sorted, finite numbers are no higher than the value. No branch depends on that. */
     static int countUpTo(double[] sorted, double value) {
-        int low = 0;
-        for (int high = sorted.length; low < high; ) {
-            int middle = (low + high) >>> 1;
-            if (sorted[middle] <= value) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
+        int count = 0;
+        for (int left = sorted.length; left != 0; left /= 2) {
+            long below = Double.doubleToRawLongBits(value - sorted[count + left / 2] + 0.0) >> 63;
+            count += (left - left / 2) & ~(int) below;
         }
-        return low;
+        return count;
     }
 }

@@ -21,6 +21,7 @@ public final class Grids {
     static final int SLOTS_PER_STEP = 1 << 16;
 
     private static final int NANOS_PER_SLOT = 8;
+    private static final int NANOS_PER_SLOT_WITH_RANGES = 40;
     private static final int NANOS_PER_OBJECT = 50;
     private static final int NANOS_PER_GRID = 1_000;
 
@@ -197,7 +198,8 @@ public final class Grids {
                 slots.add(slot);
             }
         }
-        budget.spend(NANOS_PER_GRID + (long) NANOS_PER_SLOT * (to - from));
+        budget.spend(NANOS_PER_GRID
+                + (long) (selection.hasRanges() ? NANOS_PER_SLOT_WITH_RANGES : NANOS_PER_SLOT) * (to - from));
         forgetRoutes(selection, slots);
         boolean done = to == fleet.table.slots();
         for (Grid grid : filling) {
