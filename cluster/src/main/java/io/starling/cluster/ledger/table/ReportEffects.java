@@ -163,7 +163,7 @@ final class ReportEffects {
                 left = left.withoutTags();
             }
             var draft = new LabelDraft(left);
-            if (draft.eraseBefore(removal, table.versions.of(Part.MARKS, slot))) {
+            if (draft.eraseBefore(removal, table.versions.of(Part.MARKS, slot)) || endsFields) {
                 draft.keepFrom(table.isPresent(slot) ? 0 : table.snapshot);
                 left = draft.build();
             }

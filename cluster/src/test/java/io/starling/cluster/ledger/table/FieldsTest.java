@@ -143,6 +143,20 @@ class FieldsTest {
     }
 
     @Test
+    void aLateRemovalThatEndsAMarksFieldKeepsTheIdForAWhile() {
+        one.write(CAR + "seq:1", RATING, CAR + "seq:3 ttl_seconds:1");
+        one.snapshot += 1000 * TestTable.SECOND;
+        List<Write> backup = one.objects().stream()
+                .map(object -> TestTable.restoring(object.toBuilder().setExported(one.snapshot).build()))
+                .toList();
+
+        one.write("id:'car' op:REMOVE seq:2", "op:FORGET forget{gone_seconds:60}");
+        one.apply(backup);
+
+        assertThat(fields(one, "car")).isEmpty();
+    }
+
+    @Test
     void marksCanSetOnlySoMany() {
         String mark = "id:'car' op:MARK mark{key:'%1$d' set_fields{key:'%1$d'}}";
         assertThat(one.write(IntStream.rangeClosed(0, Limits.FIELDS)
