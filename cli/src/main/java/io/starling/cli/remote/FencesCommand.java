@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "fences", description = "Loads, lists and deletes the fences that the cluster stores.")
 public final class FencesCommand {
     /** What a GeoJSON file does not say of its fences. */
-    static final class ForFeatures {
+    static final class ForFeatures extends FilterOptions {
         @Option(names = "--channel", paramLabel = "NAME", required = true, description = "Where their events are read.")
         String channel = "";
 
@@ -50,9 +50,6 @@ public final class FencesCommand {
         @Nullable
         Double meters;
 
-        @Mixin
-        FilterOptions filter = new FilterOptions();
-
         @Option(
                 names = "--leave-after",
                 paramLabel = "SECONDS",
@@ -72,8 +69,8 @@ public final class FencesCommand {
                     .setVersion(version == null ? 0 : version)
                     .setLeaveAfterSeconds(leaveAfter)
                     .setCross(cross);
-            if (filter.filter().getSerializedSize() > 0) {
-                fence.setFilter(filter.filter());
+            if (filter().getSerializedSize() > 0) {
+                fence.setFilter(filter());
             }
             Optional.ofNullable(meters)
                     .ifPresent(radius -> fence.getCircleBuilder().setMeters(radius));

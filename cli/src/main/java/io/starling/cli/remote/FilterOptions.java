@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The filter of a query or a fence, given as options. */
-final class FilterOptions {
+class FilterOptions {
     @Option(names = "--all", paramLabel = "TAG", split = ",", description = "Only objects with each of these.")
     List<String> all = new ArrayList<>();
 
