@@ -109,10 +109,13 @@ public final class Questions {
         Filter.Builder filter =
                 Filter.newBuilder().addAllAll(wish.all()).addAllAny(wish.any()).addAllNone(wish.none());
         long roll = Dice.roll(character, -1);
-        switch (wish.own()) {
-            case NOTHING -> {}
+        switch (wish.where()) {
+            case NONE -> {}
             case RANGES -> Gauges.addRanges(roll, filter);
             case RARE_RANGE -> Gauges.addRareRange(roll, filter);
+        }
+        switch (wish.own()) {
+            case NOTHING -> {}
             case FLEET -> filter.addAll(Labels.fleetTag(fleet.labels().fleetOf(traveller)));
             case OBJECT -> filter.addAll(Labels.ownTag(anyObject(roll)));
             case OTHER_FLEETS -> {

@@ -174,8 +174,8 @@ public final class Scenarios {
     private static Stream<Askers> halfWithRanges(Askers kind) {
         return Stream.of(
                 part(kind, 0.5),
-                part(kind, 0.45).wishing(kind.wish().and(Wish.Own.RANGES)),
-                part(kind, 0.05).wishing(kind.wish().and(Wish.Own.RARE_RANGE)));
+                part(kind, 0.45).wishing(kind.wish().and(Wish.Where.RANGES)),
+                part(kind, 0.05).wishing(kind.wish().and(Wish.Where.RARE_RANGE)));
     }
 
     /** Returns how many of a crowd of the full size take part. Only very small cities get fewer. */
