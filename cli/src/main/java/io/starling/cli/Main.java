@@ -70,7 +70,7 @@ public final class Main {
     }
 
     /** In the order of the help text. */
-    private static List<Class<?>> commands() {
+    static List<Class<?>> commands() {
         return List.of(
                 // One to a line.
                 DemoCommand.class,

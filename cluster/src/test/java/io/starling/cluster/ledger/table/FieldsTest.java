@@ -147,7 +147,8 @@ class FieldsTest {
         one.write(CAR + "seq:1", RATING, CAR + "seq:3 ttl_seconds:1");
         one.snapshot += 1000 * TestTable.SECOND;
         List<Write> backup = one.objects().stream()
-                .map(object -> TestTable.restoring(object.toBuilder().setExported(one.snapshot).build()))
+                .map(object -> TestTable.restoring(
+                        object.toBuilder().setExported(one.snapshot).build()))
                 .toList();
 
         one.write("id:'car' op:REMOVE seq:2", "op:FORGET forget{gone_seconds:60}");
