@@ -2,11 +2,10 @@ package io.starling.index;
 
 import io.starling.api.v1.Query;
 import io.starling.index.objects.RegionObjects;
-import io.starling.index.queries.QueryGroups;
-import io.starling.index.queries.QueryTable;
 import io.starling.index.queries.RegionQueries;
 import io.starling.index.queries.RegionQuery;
 import io.starling.index.results.PartialSink;
+import io.starling.index.store.Allowance;
 import io.starling.index.store.Room;
 import io.starling.model.IndexBytes;
 import io.starling.model.Invariant;
@@ -18,11 +17,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects whose reported place is in one box, and the standing queries over them. One thread uses it.
@@ -39,7 +37,8 @@ public final class RegionIndex {
     public final TagWatches tagWatches;
 
     private final RegionObjects fleet;
-    private final QueryGroups groups;
+    private final Allowance allowance;
+    private @Nullable RegionQueries queries;
     private long snapshot;
 
     public RegionIndex(Box box) {
@@ -49,13 +48,14 @@ public final class RegionIndex {
     /** @param room is charged for what queries come to take among the objects, which their caller cannot know */
     public RegionIndex(Box box, Room room) {
         fleet = new RegionObjects(box);
-        groups = new QueryGroups(fleet, room);
+        allowance = new Allowance(room);
         tagWatches = new TagWatches(fleet, room.limitBytes());
     }
 
     /** Forgets all queries, and gives back their room. */
     public void dropQueries() {
-        groups.clear();
+        queries = null;
+        allowance.giveBackAll();
     }
 
     /** Adds or replaces an object. One that comes with an id may or may not be held already. */
@@ -92,26 +92,26 @@ public final class RegionIndex {
      */
     public int watch(Query query, double reachMeters, boolean moves, long tag) {
         Polygons area = query.hasWithin() ? Polygons.of(query.getWithin()) : null;
-        return groups.watch(query, area, reachMeters, moves, tag);
+        return active().watch(query, area, reachMeters, moves, tag);
     }
 
     /** Starts a query whose shape, which it need not have, is given as prepared polygons or this region's piece of them. */
     public int watch(Query query, Polygons area, boolean moves, long tag) {
-        return groups.watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
+        return active().watch(query, area, Double.POSITIVE_INFINITY, moves, tag);
     }
 
     /** Gives a nearest query a new centre, reach and tag. Its next change is a reset, for which a short move needs no search. */
     public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
-        groups.of(handle).move(groups.inner(handle), lonE7, latE7, reachMeters, tag);
+        active().move(handle, lonE7, latE7, reachMeters, tag);
     }
 
     public void unwatch(int handle) {
-        groups.unwatch(handle);
+        active().unwatch(handle);
     }
 
     /** Leaves the members out of all of a new circle's or area's changes. They come only when the count changes. */
     public void countOnly(int handle) {
-        groups.of(handle).countOnly(groups.inner(handle));
+        active().countOnly(handle);
     }
 
     /**
@@ -122,13 +122,13 @@ public final class RegionIndex {
      * @return whether the region remembers the snapshot now
      */
     public boolean startFrom(int handle, long earlierSnapshot) {
-        groups.of(handle).startFrom(groups.inner(handle), earlierSnapshot);
+        active().startFrom(handle, earlierSnapshot);
         return fleet.remembers(earlierSnapshot);
     }
 
     /** Asks for the next piece of a large first result, after {@link PartialSink#pieceEnded}. */
     public void gatherMore(int handle) {
-        groups.of(handle).gatherMore(groups.inner(handle));
+        active().gatherMore(handle);
     }
 
     /**
@@ -144,47 +144,33 @@ public final class RegionIndex {
 
     /** Whether another {@link #settle} would bring a result, or more of one. */
     public boolean gathering() {
-        return groups.sum(group -> group.hasWork() ? 1 : 0) > 0 || tagWatches.hasWork();
-    }
-
-    /** The share of a thread that the upkeep of its nearest queries has just taken, counted as in their costs. */
-    public double nearestLoad() {
-        return groups.load();
-    }
-
-    /** Lets settles use up to so many threads, once one thread's {@link #nearestLoad} is above this. */
-    public void allowThreads(QueryGroups.Threads threads, int most, double loadPerThread) {
-        groups.allow(threads, most, loadPerThread);
+        return (queries != null && queries.hasWork()) || tagWatches.hasWork();
     }
 
     /** Queries that share their work have equal shares of its cost. */
     public QueryCost cost(int handle) {
-        RegionQueries group = groups.of(handle);
-        int inner = groups.inner(handle);
-        RegionQuery query = group.table.of(inner);
-        return new QueryCost(handle, group.table.tag(inner), query.nanosPerSecond(snapshot), group.bytesOf(query));
+        RegionQuery query = active().table.of(handle);
+        return new QueryCost(
+                handle, active().table.tag(handle), query.nanosPerSecond(snapshot), active().bytesOf(query));
     }
 
     /** The time that all its queries have lately taken, counted as in their costs. */
     public long queryNanosPerSecond() {
-        return groups.sum(group -> group.table.nanosPerSecond(snapshot));
+        return queries == null ? 0 : queries.table.nanosPerSecond(snapshot);
     }
 
     /** Returns its dear queries, dearest first. It reads hardly any others. */
     public List<QueryCost> dearest(int most) {
-        return top(
-                        table -> table.perhapsDear(snapshot),
-                        most,
-                        (group, query) -> query.nanosPerSecond(snapshot),
-                        QueryCost::nanosPerSecond)
-                .stream()
+        IntStream numbers = queries == null ? IntStream.empty() : queries.table.perhapsDear(snapshot);
+        return top(numbers, most, query -> query.nanosPerSecond(snapshot), QueryCost::nanosPerSecond).stream()
                 .filter(cost -> cost.nanosPerSecond() >= QueryCost.DEAR_NANOS_PER_SECOND)
                 .toList();
     }
 
     /** Returns the queries that take the most memory, largest first. It reads them all. */
     public List<QueryCost> largest(int most) {
-        return top(table -> IntStream.range(0, table.limit()), most, RegionQueries::bytesOf, QueryCost::bytes);
+        IntStream numbers = IntStream.range(0, queries == null ? 0 : queries.table.limit());
+        return top(numbers, most, query -> active().bytesOf(query), QueryCost::bytes);
     }
 
     public int objects() {
@@ -202,12 +188,12 @@ public final class RegionIndex {
     }
 
     public int queries() {
-        return (int) groups.sum(group -> group.table.subscribers()) + tagWatches.size();
+        return (queries == null ? 0 : queries.table.subscribers()) + tagWatches.size();
     }
 
     /** Those of its queries whose centre lies outside its box. */
     public int guestQueries() {
-        return (int) groups.sum(RegionQueries::guests);
+        return queries == null ? 0 : queries.guests();
     }
 
     /** Gives about {@code most} of its objects, and as many of the queries that are centred in it. */
@@ -220,19 +206,16 @@ public final class RegionIndex {
             }
         }
         step = (queries() - guestQueries()) / most + 1;
-        for (int group = 0; group < groups.size(); group++) {
-            RegionQueries queries = groups.get(group);
-            for (int number = 0; number < queries.table.limit(); number += step) {
-                RegionQuery query = queries.table.find(number);
-                if (query != null && query.isLive() && !queries.isGuest(query)) {
-                    sink.query(query.lonE7(), query.latE7(), query.reachMeters(), query.weight());
-                }
+        for (int number = 0; queries != null && number < queries.table.limit(); number += step) {
+            RegionQuery query = queries.table.find(number);
+            if (query != null && query.isLive() && !queries.isGuest(query)) {
+                sink.query(query.lonE7(), query.latE7(), query.reachMeters(), query.weight());
             }
         }
     }
 
     int grids() {
-        return (int) groups.sum(RegionQueries::grids);
+        return queries == null ? 0 : queries.grids();
     }
 
     /** The distinct tags and label sets that it keeps. */
@@ -247,33 +230,39 @@ public final class RegionIndex {
         snapshot = next;
         fleet.advance(next);
         tagWatches.settle(next, sink);
-        groups.settle(next, upkeepNanos, startingNanos, sink);
+        if (queries != null) {
+            queries.settle(next, upkeepNanos, startingNanos, sink);
+            if (queries.isIdle()) {
+                dropQueries();
+            }
+        }
         fleet.onSettled(next);
     }
 
-    /** The last two functions give the same measure, and the first of them makes no garbage. */
+    /** The two functions give the same measure, and the first makes no garbage. */
     private List<QueryCost> top(
-            Function<QueryTable, IntStream> numbers,
-            int most,
-            ToLongBiFunction<RegionQueries, RegionQuery> ofQuery,
-            ToLongFunction<QueryCost> ofCost) {
+            IntStream numbers, int most, ToLongFunction<RegionQuery> ofQuery, ToLongFunction<QueryCost> ofCost) {
         Comparator<QueryCost> order = Comparator.comparingLong(ofCost);
         var top = new PriorityQueue<>(order);
-        for (int group = 0; most > 0 && group < groups.size(); group++) {
-            RegionQueries queries = groups.get(group);
-            for (PrimitiveIterator.OfInt number = numbers.apply(queries.table).iterator(); number.hasNext(); ) {
-                RegionQuery query = queries.table.find(number.nextInt());
-                for (int i = 0; query != null && i < query.subscribers(); i++) {
-                    if (top.size() == most) {
-                        if (ofQuery.applyAsLong(queries, query) <= ofCost.applyAsLong(top.element())) {
-                            break;
-                        }
-                        top.remove();
+        for (PrimitiveIterator.OfInt number = numbers.iterator(); most > 0 && number.hasNext(); ) {
+            RegionQuery query = active().table.find(number.nextInt());
+            for (int i = 0; query != null && i < query.subscribers(); i++) {
+                if (top.size() == most) {
+                    if (ofQuery.applyAsLong(query) <= ofCost.applyAsLong(top.element())) {
+                        break;
                     }
-                    top.add(cost(groups.outer(group, query.handle(i))));
+                    top.remove();
                 }
+                top.add(cost(query.handle(i)));
             }
         }
         return top.stream().sorted(order.reversed()).toList();
+    }
+
+    private RegionQueries active() {
+        if (queries == null) {
+            queries = new RegionQueries(fleet, allowance);
+        }
+        return queries;
     }
 }

@@ -13,7 +13,6 @@ import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,34 +57,10 @@ class RandomRegionTest {
         assertThat(room.usedBytes).isZero();
     }
 
-    @ParameterizedTest(name = "seed {0}")
-    @MethodSource("seeds")
-    void theyDoSoWhileQueriesChangeTheirThreads(long seed) {
-        play(seed, Room.UNLIMITED, seed % 2 == 0 ? new RandomFields(seed) : null, seed % 3 == 0 ? 3 : 1, 4);
-    }
-
     private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces) {
-        play(seed, room, fields, spaces, 1);
-    }
-
-    private static void useThreads(RegionIndex index, int threads) {
-        index.allowThreads(
-                (jobs, job) -> {
-                    long before = SharedState.hashOf(index);
-                    IntStream.range(0, jobs).parallel().forEach(job);
-                    assertThat(SharedState.hashOf(index))
-                            .as("what the threads share")
-                            .isEqualTo(before);
-                },
-                threads,
-                0);
-    }
-
-    private static void play(long seed, Room room, @Nullable RandomFields fields, int spaces, int threads) {
         RandomWorld world = new RandomWorld(seed);
         Random random = world.random;
         CheckedRegion region = new CheckedRegion(world.box, room);
-        useThreads(region.index, threads);
         int keys = List.of(10, 150, 600, 1_500).get(random.nextInt(4));
         int queries = keys < 200 ? 200 : 40 + random.nextInt(3) / 2 * 60;
         long stepMicros = random.nextBoolean() ? 1_000_000 : 100_000;

@@ -355,34 +355,6 @@ class RegionIndexTest {
     }
 
     @Test
-    void aStormsQueriesAreSharedAmongThreadsAndGatheredAfterIt() {
-        int[] threads = {1};
-        region.index.allowThreads(
-                (jobs, job) -> {
-                    threads[0] = jobs;
-                    IntStream.range(0, jobs).forEach(job);
-                },
-                3,
-                0.001);
-        for (int i = 0; i < 60; i++) {
-            Query.Builder query = nearest(5).toBuilder();
-            query.getNearestBuilder().setLat(52.5 + i * 1e-6);
-            region.watch(query.build(), ANYWHERE, false);
-        }
-        for (int round = 0; round < 60; round++) {
-            IntStream.range(0, 30).forEach(key -> putWithin(key, 1000));
-            region.settle(8000L * round);
-        }
-        assertThat(threads[0]).isEqualTo(3);
-        assertThat(region.index.grids()).isEqualTo(3);
-
-        for (int second = 1; second < 40; second++) {
-            region.settle(1_000_000L * second);
-        }
-        assertThat(region.index.grids()).isEqualTo(1);
-    }
-
-    @Test
     void whenATagTurnsCommonTheRidersThatFindNoTimeArePutOff() {
         for (int key = 0; key < 10; key++) {
             put(key, LON + 900_000 + key, LAT, "free");

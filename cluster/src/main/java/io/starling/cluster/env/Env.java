@@ -92,7 +92,7 @@ public interface Env {
 
     /**
      * Runs the jobs numbered from 0, on up to so many threads at once, and returns when all are done. The actor's own
-     * thread is number 0. Jobs may call this again, but use nothing else of this {@code Env}, nor anything that another job changes.
+     * thread is number 0. Jobs must not use this {@code Env}, nor anything that another job changes.
      */
     default void inParallel(int jobs, int threads, Job job) {
         for (int number = 0; number < jobs; number++) {

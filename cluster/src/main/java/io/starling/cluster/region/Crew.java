@@ -3,9 +3,7 @@ package io.starling.cluster.region;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
 import io.starling.index.results.PartialSink;
-import io.starling.index.results.RecordedResults;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,9 +12,6 @@ import java.util.concurrent.TimeUnit;
 final class Crew {
     /** A helper costs a wake-up, which is small beside this much work. */
     private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
-
-    /** At the index's prices. Such a region takes over a third of a thread. */
-    private static final double LEAST_SHARED_LOAD = 0.1;
 
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -51,17 +46,6 @@ final class Crew {
 
     int size() {
         return ownThreads;
-    }
-
-    /** Lets a region use several threads while it has so much more to do than the others that those would idle. */
-    void lendThreads(Collection<HostedRegion> regions) {
-        double load = 0;
-        for (HostedRegion region : regions) {
-            load += region.index.nearestLoad();
-        }
-        for (HostedRegion region : regions) {
-            region.index.allowThreads(region, hands.length, Math.max(LEAST_SHARED_LOAD, 1.5 * load / hands.length));
-        }
     }
 
     /** The results go to the sink on the host's own thread, each region's in their order. */

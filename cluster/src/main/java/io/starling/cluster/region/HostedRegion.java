@@ -7,17 +7,14 @@ import io.starling.cluster.memory.QueryRoom;
 import io.starling.cluster.placement.RegionMeter;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.index.RegionIndex;
-import io.starling.index.queries.QueryGroups;
 import io.starling.index.results.PartialSink;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
-import java.util.Arrays;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One region's index, with its feed and what it costs. It shares nothing with other regions. */
-final class HostedRegion implements RegionSink, QueryGroups.Threads {
+final class HostedRegion implements RegionSink {
     private static final int BARE_MEMBER_BYTES = 90;
 
     final long id;
@@ -154,19 +151,6 @@ final class HostedRegion implements RegionSink, QueryGroups.Threads {
         begin();
         index.settle(snapshot, searchNanos, sink);
         endQueryWork();
-    }
-
-    /** Its cost is the time of all threads, and the caller counts only its own. */
-    @Override
-    public void run(int jobs, IntConsumer job) {
-        long[] nanos = new long[jobs];
-        long forkedNanos = env.nanos();
-        env.inParallel(jobs, jobs, (number, thread) -> {
-            long startedNanos = env.nanos();
-            job.accept(number);
-            nanos[number] = env.nanos() - startedNanos;
-        });
-        meter.onQueries(Arrays.stream(nanos).sum() - (env.nanos() - forkedNanos));
     }
 
     RegionReport report() {

@@ -54,7 +54,7 @@ final class PartServer {
     private final Crew.Shift searching;
     private final Crew.Shift loading;
     private final Strain strain;
-    private final Crew crew;
+    private final int threads;
     private final DoubleConsumer evictions;
     private final LongConsumer fed;
     private final LongConsumer indexed;
@@ -76,7 +76,7 @@ final class PartServer {
         searching = crew.newShift(sessions, (region, sink) -> region.settle(snapshot, searchNanos, sink));
         loading = crew.newShift(
                 sessions, (region, sink) -> region.load(LEAST_LOADED_BYTES + upkeepNanos / NANOS_PER_LOADED_BYTE));
-        this.crew = crew;
+        threads = crew.size();
         strain = new Strain(env.nanos());
         evictions = env.meters().counter("host_evictions_total", "Queries that a host ended for lack of time.");
         fed = Stage.FED.meter(env);
@@ -138,7 +138,6 @@ final class PartServer {
                 (region.index.queries() > 0 ? answering : standingBy).add(region);
             }
         }
-        crew.lendThreads(regions.values());
         long searchedNanos = settle(answering);
         load = Math.max(strain.load(), env.busy());
         for (GatewaySession session : sessions.all()) {
@@ -263,7 +262,7 @@ final class PartServer {
         double total = regions.values().stream()
                 .mapToDouble(region -> region.index.queryNanosPerSecond() / 1e9)
                 .sum();
-        List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / crew.size(), total / crew.size());
+        List<QueryCost> evicted = strain.toShed(costs, cost -> loadOf(cost) / threads, total / threads);
         evicted.forEach(cost -> sessions.of(cost.tag()).evict(cost.tag(), PartialEntries.Kind.EVICTED, loadOf(cost)));
         if (!evicted.isEmpty()) {
             evictions.accept(evicted.size());

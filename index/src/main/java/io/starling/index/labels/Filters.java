@@ -30,19 +30,12 @@ public final class Filters {
         ByteString key = source.toByteString();
         LabelFilter filter = bySource.get(key);
         if (filter == null) {
-            filter = keep(compile(key, source));
-        }
-        return retain(filter);
-    }
-
-    /** Takes a filter of another group of the region's queries. */
-    public LabelFilter acquireLike(LabelFilter other) {
-        LabelFilter filter = bySource.get(other.source);
-        if (filter == null) {
-            Arrays.stream(other.required).forEach(sets::retainCondition);
-            Arrays.stream(other.alternatives).forEach(sets::retainCondition);
-            filter = keep(new LabelFilter(
-                    numbers.take(), other.source, other.hasSpaceTag, other.required, other.alternatives));
+            filter = compile(key, source);
+            bySource.put(key, filter);
+            if (filter.number == byNumber.length) {
+                byNumber = Arrays.copyOf(byNumber, 2 * filter.number + 1);
+            }
+            byNumber[filter.number] = filter;
         }
         return retain(filter);
     }
@@ -77,15 +70,6 @@ public final class Filters {
                 sets.releaseCondition(condition);
             }
         }
-    }
-
-    private LabelFilter keep(LabelFilter filter) {
-        bySource.put(filter.source, filter);
-        if (filter.number == byNumber.length) {
-            byNumber = Arrays.copyOf(byNumber, 2 * filter.number + 1);
-        }
-        byNumber[filter.number] = filter;
-        return filter;
     }
 
     private LabelFilter compile(ByteString key, Filter source) {

@@ -2,7 +2,7 @@ package io.starling.index.labels;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 
-/** Brings the label sets of a batch into the cache together. Each user has its own, since several threads read one table. */
+/** Brings the label sets of a batch into the cache together. */
 public final class LabelFetcher {
     private final LabelTable table;
     private final IntArrayList sets = new IntArrayList();

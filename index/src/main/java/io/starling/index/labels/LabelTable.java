@@ -171,13 +171,8 @@ public final class LabelTable {
         return condition;
     }
 
-    /** The same for a field that is known. Groups of queries call this and the next two at once. */
-    public synchronized int acquireRange(int field, double min, double max) {
-        return ranges.acquire(field, min, max);
-    }
-
     /** Adds a user to a {@link Condition}'s tag or range. */
-    public synchronized void retainCondition(int condition) {
+    public void retainCondition(int condition) {
         if (Condition.isRange(condition)) {
             ranges.retain(condition);
         } else {
@@ -185,7 +180,7 @@ public final class LabelTable {
         }
     }
 
-    public synchronized void releaseCondition(int condition) {
+    public void releaseCondition(int condition) {
         if (Condition.isRange(condition)) {
             ranges.release(condition);
         } else {

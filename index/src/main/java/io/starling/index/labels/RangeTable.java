@@ -19,15 +19,14 @@ public final class RangeTable {
     private final ByteStrings names;
     private final Map<Key, Integer> conditions = new HashMap<>();
     private final Numbers numbers = new Numbers();
-    /** One group of queries may make it longer while others read it. */
-    private volatile long[] words = {};
+    private long[] words = {};
 
     RangeTable(ByteStrings names) {
         this.names = names;
     }
 
     /** Adds a user, and returns the condition. Both bounds are inclusive, and may be infinite. */
-    int acquire(int field, double min, double max) {
+    public int acquire(int field, double min, double max) {
         int condition = conditions.computeIfAbsent(new Key(field, min, max), this::add);
         retain(condition);
         return condition;

@@ -52,7 +52,7 @@ public final class TagLists {
     }
 
     /** Replaces the contents of {@code slots} with the objects of a listed tag, each once. */
-    public synchronized void collect(int tag, IntArrayList slots) {
+    public void collect(int tag, IntArrayList slots) {
         slots.clear();
         if (count(tag) > 0) {
             int[] list = lists[tag];

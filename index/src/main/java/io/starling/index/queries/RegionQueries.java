@@ -11,22 +11,17 @@ import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Polygons;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and ends one group of a region's standing queries, and orders their work in a settle. */
+/** Starts and ends a region's standing queries, and orders their work in a settle. */
 public final class RegionQueries {
     /** Buffers that large results have grown are kept this long, since more are likely to come. */
     private static final long TRIM_MICROS = 10_000_000;
 
     /** The set never shrinks below this, so an ordinary round does not make it anew. */
     private static final int USUALLY_WAITING = 300;
-
-    private static final int LOOKS_PER_MOVABLE = 8;
-    private static final byte[] NO_CHANGE = {};
 
     private static final int USUAL_K = 100;
     private static final int USUAL_ALTERNATIVES = 32;
@@ -55,8 +50,6 @@ public final class RegionQueries {
 
     private int guests;
     private long trimmedAt;
-    private long takenUpkeepNanos;
-    private int lastLookedAt;
 
     public RegionQueries(RegionObjects fleet, Room room) {
         this.fleet = fleet;
@@ -105,7 +98,11 @@ public final class RegionQueries {
         RegionQuery query = polygons == null && source.hasNearest()
                 ? nearestQuery(source, filter, reachMeters)
                 : new AreaQuery(table, source, polygons, filter, moves);
-        return add(query, Includes.of(source), tag);
+        query.include(Includes.of(source));
+        table.add(query);
+        int handle = table.newHandle();
+        subscribe(query, handle, tag);
+        return handle;
     }
 
     public void move(int handle, int lonE7, int latE7, double reachMeters, long tag) {
@@ -159,7 +156,7 @@ public final class RegionQueries {
         settlement.begin(snapshot);
         plans.matchChanges();
         settlement.budget.renew(upkeepNanos);
-        takenUpkeepNanos += turns.takeAll(sink);
+        turns.takeAll(sink);
         plans.improveSome();
         sleepers.wake(waker);
         settlement.budget.renew(startingNanos);
@@ -171,6 +168,7 @@ public final class RegionQueries {
         }
         gatherPieces(sink);
         settlement.writer.flush(sink);
+        fleet.logChanges(grids() > 0);
         if (!hasWork()) {
             catchUp.dropForgotten();
         }
@@ -179,51 +177,6 @@ public final class RegionQueries {
             settlement.writer.trim();
             areaSearch.trim();
         }
-    }
-
-    /** The price of its nearest queries' turns since the last call. */
-    long takeUpkeepNanos() {
-        long nanos = takenUpkeepNanos;
-        takenUpkeepNanos = 0;
-        return nanos;
-    }
-
-    /** Up to so many more nearest queries that another group could take. Dear ones cost at least half of the mean. */
-    List<NearestQuery> nextMovable(int most, boolean onlyDear) {
-        List<NearestQuery> found = new ArrayList<>();
-        long least = table.nanosPerSecond(settlement.snapshot) / (2L * table.subscribers() + 1);
-        for (int looks = Math.min(table.limit(), LOOKS_PER_MOVABLE * most); looks > 0 && found.size() < most; looks--) {
-            lastLookedAt = (lastLookedAt + 1) % table.limit();
-            if (table.find(lastLookedAt) instanceof NearestQuery query
-                    && (query.live || waiting.contains(query.number))
-                    && (!onlyDear || (query.followers == null && query.nanosPerSecond(settlement.snapshot) >= least))) {
-                found.add(query);
-            }
-        }
-        return found;
-    }
-
-    /** Puts off a subscriber's nearest query, has it start again in another group, and returns its handle there. */
-    int handOver(int handle, RegionQueries to, PartialSink sink) {
-        NearestQuery query = (NearestQuery) table.of(handle);
-        long tag = table.tag(handle);
-        if (query.live && !table.rows.is(query.row, QueryRows.LEAVING)) {
-            sink.partial(tag, table.ranking.members(query.row), 0, false, NO_CHANGE, 0, 0);
-            sink.putOff(tag);
-        }
-        LabelFilter filter = to.table.filters.acquireLike(query.filter);
-        var copy = new NearestQuery(to.table, filter, query.aheadSeconds, query.exclusions, query.k, query.maxMeters);
-        copy.aim(query.lonE7, query.latE7, query.limitMeters);
-        unwatch(handle);
-        return to.add(copy, query.includes, tag);
-    }
-
-    private int add(RegionQuery query, int includes, long tag) {
-        query.include(includes);
-        table.add(query);
-        int handle = table.newHandle();
-        subscribe(query, handle, tag);
-        return handle;
     }
 
     private void putOff(RegionQuery query) {

@@ -41,12 +41,9 @@ final class Turns {
         rows = table.rows;
     }
 
-    /** Returns the price of the nearest queries' turns. */
-    long takeAll(PartialSink sink) {
+    void takeAll(PartialSink sink) {
         takeAll(plans.areaHits, sink);
-        long before = spentNanos();
         takeAll(plans.nearestHits, sink);
-        return spentNanos() - before;
     }
 
     private void takeAll(Hits hits, PartialSink sink) {

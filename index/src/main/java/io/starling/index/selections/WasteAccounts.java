@@ -155,7 +155,7 @@ public final class WasteAccounts {
         if ((value >= wider.min() && value <= wider.max()) || !pays(rangeAccounts, account, amount, price)) {
             return false;
         }
-        int condition = fleet.labels.acquireRange(field, wider.min(), wider.max());
+        int condition = ranges.acquire(field, wider.min(), wider.max());
         tree.add(selection, condition, snapshot).share = wider.share();
         fleet.labels.releaseCondition(condition);
         return true;

@@ -1,10 +1,11 @@
-package io.starling.index.results;
+package io.starling.cluster.region;
 
+import io.starling.index.results.PartialSink;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
-/** Keeps what is reported on a helper's thread, until the sink's own thread can pass it on. */
-public final class RecordedResults implements PartialSink {
+/** Keeps what regions report on a helper's thread, until the host's own thread can pass it on. */
+final class RecordedResults implements PartialSink {
     private static final byte PIECE_ENDED = 0;
     private static final byte UNFINISHED = 1;
     private static final byte COMPLETE = 2;
@@ -36,7 +37,7 @@ public final class RecordedResults implements PartialSink {
         reserve(0).put(REFUSED).putLong(tag);
     }
 
-    public void moveTo(PartialSink sink) {
+    void moveTo(PartialSink sink) {
         ByteBuffer in = records.flip();
         while (in.hasRemaining()) {
             byte kind = in.get();
