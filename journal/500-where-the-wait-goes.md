@@ -44,3 +44,8 @@ Threads of their own were a wrong guess: a shared thread seldom makes a message 
 
 The nodes' threads were ready but not running for 4.5 s of every second, beside 10.5 of running, on a machine that was half idle. That is 130 µs for each wake-up. `benchmarks/stages` now prints it.
 Not built: applying a cut before its commit, which needs an undo for 0.9 ms; and feeds from two copies at once, which would hide a node's pause for twice the bytes.
+
+## TLS and JSON
+
+One run each at 0.15 of the load on ten cores, with 16 s withheld over both: 5.4 cores with the library in plain, and 5.5 with TLS and a token. None of 47,000 checked answers was wrong. At that load the rounds' own cost
+hides most of the cipher's, so this says little about the full load. `benchmarks/json` on two busy cores was within its allowance in all four rows, with 52%, 18%, 87% and 79% of it.

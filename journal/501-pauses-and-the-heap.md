@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every result waits for every node's feeds, so a pause of any of six processes is in everybody's wait. Pauses add about 8 ms to the p99 ([500](500-where-the-wait-goes.md)), and added about 20.
+Every result waits for every node's feeds, so a pause of any of six processes is in everybody's wait. Even with the changes below, pauses add about 8 ms to the p99 ([500](500-where-the-wait-goes.md)).
 
 ## Options
 

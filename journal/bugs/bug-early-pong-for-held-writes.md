@@ -2,7 +2,7 @@
 
 **Found** by reading. The Java client said how old its held writes were only every 100 ms, and only once they were 100 ms old. The gateway
 kept that age as a constant until the next word. Writes that waited behind an earlier report of their object showed only once they
-were sent, so it was worse than 100 ms: after a stall of 170 ms, `HeldWritesTest` got a pong 184 ms too early.
+were sent.
 
 **Cause.** The gateway took silence for good news.
 
@@ -13,5 +13,8 @@ holds pongs back until it has its outcome.
 **Cost.** Two empty requests to each gateway for a spell without credit. Pongs no longer stay late for 200 ms after a spell. If a client dies
 in one, they wait for up to 400 ms more.
 
-**A second hole.** A gateway counts held writes only once it has found itself slow, and it looks only every 100 ms. A stall of 70 ms slipped through.
-Until it knows, a held write now counts for as long as the gateway's own oldest write has waited.
+A gateway counts held writes only once it has found itself slow. Until then, one counts for as long as the gateway's own oldest write has waited.
+That part rests on reasoning: no scenario that was tried fails without it.
+
+**The test was wrong at first.** It compared pongs with acks, and what it caught were acks that came late. `HeldWritesTest` now compares snapshots, and has replies take
+60 ms. Three of its six cases fail if the gateway ignores the client's word.

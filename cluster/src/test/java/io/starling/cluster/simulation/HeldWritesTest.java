@@ -19,6 +19,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The cluster stands still for a moment, so that a Java client holds writes back, and then catches up at once. */
 class HeldWritesTest {
+    /** So the held writes come well after the cluster has caught up with all others. */
+    private static final int REPLY_MILLIS = 60;
+
     private final World world = new World(1);
     private final Cluster cluster = new Cluster(world, 3, 1);
 
@@ -35,11 +38,12 @@ class HeldWritesTest {
         "100000, 6000, 80",
         "100000, 3000, 90",
         "100000, 1500, 170",
-        "400, 200, 90",
-        "400, 200, 170"
+        "2000, 200, 130",
+        "2000, 200, 170"
     })
     void noPongOvertakesAWriteThatIsHeldBack(int cars, int burst, int stallMillis) {
         world.runFor(millis(15_000));
+        cluster.names().forEach(node -> world.network().lengthen(node, Cluster.CLIENTS, millis(REPLY_MILLIS)));
         StarlingClient client = cluster.connect(ClientOptions::servers);
         var session = new WatchSession(cluster.gatewayAt("n0"), world, new History(world, List.of()));
         session.watch(Watch.newBuilder()
@@ -57,7 +61,11 @@ class HeldWritesTest {
             if (ms % 20 == 0) {
                 session.ping();
             } else if (ms % 10 == 5) {
-                write(client, cars, ms > 1000 && ms < 1000 + stallMillis ? burst : 200, ms > 900);
+                write(
+                        client,
+                        cars,
+                        ms > 1000 && ms < 1000 + stallMillis ? burst : 200,
+                        ms > 900 && ms < 1000 + stallMillis);
             }
             world.runFor(millis(1));
             open.replaceAll((dueNanos, claimed) ->
@@ -69,7 +77,7 @@ class HeldWritesTest {
             }
         }
         assertThat(overtaken).isEmpty();
-        assertThat(open).hasSizeLessThan(5);
+        assertThat(open).hasSizeLessThan(5 + REPLY_MILLIS / 10);
         assertThat(session.staleMarks).isZero();
     }
 
