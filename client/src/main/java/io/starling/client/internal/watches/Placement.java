@@ -56,7 +56,7 @@ final class Placement {
         // An equal share for each, so that an empty stream does not get all of a lost one's.
         boolean many = homeless.size() > MOST_WAITING;
         // Streams that ended together come back one after another, and the first must leave the others their share.
-        int share = many && streams.stream().allMatch(stream -> stream.isNew(now))
+        int share = streams.stream().allMatch(stream -> stream.isNew(now))
                 ? MOST_WAITING + openQueries / Math.max(1, wanted.size())
                 : Integer.MAX_VALUE;
         for (int turn = 0; !homeless.isEmpty() && !targets.isEmpty(); turn++) {
