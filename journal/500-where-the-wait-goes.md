@@ -40,6 +40,10 @@ With rounds of 8 ms, the median report waited 4.9 ms for its round. The cut came
 
 Threads of their own were a wrong guess: a shared thread seldom makes a message wait for longer than a wake-up does.
 
+## All together
+
+One run of 50 s at half the load on 20 cores, with rounds of 6 ms, tracing on and 2 s withheld: p50 13.8 ms, p99 27.4 and p99.9 38.4, on 9.2 + 1.4 cores and 5.6 GB. None of 42,506 checked answers was wrong.
+
 ## What is left
 
 The nodes' threads were ready but not running for 4.5 s of every second, beside 10.5 of running, on a machine that was half idle. That is 130 µs for each wake-up. `benchmarks/stages` now prints it.

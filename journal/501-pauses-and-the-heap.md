@@ -29,6 +29,7 @@ None of these was timed alone.
 | A shard's history grew by a quarter at a time, leaving five times its size as garbage. | Chunks. |
 | Looking for unused classes took most of a marking's pause of 8 to 10 ms. | It is off. That pause is now 3 to 7 ms. |
 | Garbage made the heap grow by 150 MB, and a second marking shrank it again. | Slow growth first gets a marking at the same size. |
+| Rounding kept a heap just too large, so it was marked every 9 s to shrink by 4 MB. | A heap that has hardly changed is left alone. |
 | A pause that touches fresh pages of a virtual machine takes 20 to 60 ms. The bench outgrew what it had touched. | It touches more, and copies its survivors once. This changes the instrument and not the product, so part of the gain is the bench's own. |
 
 ## Memory and cores are still missed

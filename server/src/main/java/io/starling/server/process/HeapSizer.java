@@ -89,10 +89,10 @@ final class HeapSizer {
         // A heap at its limit stays tight, and is not marked again for next to nothing.
         boolean tight =
                 heapBytes < oldBytes + youngBytes + growthBytes && oldBytes - leastOldBytes > LEAST_SLACK_BYTES / 2;
-        // The share is in whole percent, so a heap that is nearly empty may stay as it is. It is then left alone.
+        // The share is in whole percent, so a heap may stay nearly as it is. It is then left alone.
         boolean roomy = heapBytes > Math.max(leastHeapBytes, wantedBytes) + slackBytes / 2
                 && secondsSinceMarking > SECONDS_AHEAD
-                && (heapBytes != markedHeapBytes || oldBytes < markedOldBytes / 2);
+                && (Math.abs(heapBytes - markedHeapBytes) > LEAST_SLACK_BYTES / 2 || oldBytes < markedOldBytes / 2);
         // What has grown may be garbage, which would stay for good in a heap that happens to fit it.
         boolean grown = oldBytes - leastOldBytes > slackBytes
                 && heapBytes > leastHeapBytes

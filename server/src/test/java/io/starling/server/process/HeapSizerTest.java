@@ -78,6 +78,15 @@ class HeapSizerTest {
         assertThat(markings).isEqualTo(1);
     }
 
+    @Test
+    void norIsOneThatHardlyShrinksMarkedAgain() {
+        int markings = 0;
+        for (int second = 0; second < 100; second++) {
+            markings += sizer.review(600 * MB, 960 * MB - markings * 4 * MB).isPresent() ? 1 : 0;
+        }
+        assertThat(markings).isEqualTo(1);
+    }
+
     /** Returns the markings. */
     private int run(int seconds, long growth) {
         int markings = 0;
