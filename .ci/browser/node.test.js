@@ -316,6 +316,7 @@ test('shows an admin the space that it chooses, and a token of one space only th
 
   await reopenWith(ADMIN);
   await page.selectOption('#space', 'bikes');
+  await page.waitForURL(/space=bikes/);
   await shows(page, '#total-objects', /^1$/);
   await shows(page, '#sample', /^1 in view/);
   await photograph(page, 'space');
