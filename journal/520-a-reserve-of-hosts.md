@@ -57,6 +57,17 @@ The leader's manager takes 0.4 cores.
 Among 100 processes under `mixed` 5201, a relay and the leader were frozen for 4 s each, and a host was killed. 32 nodes had regions throughout, no write failed, and none of 40,325 answers was wrong.
 The host withheld 319 s, so that run says nothing of the waits: it was 24% stale.
 
+## What it costs
+
+Hosts that are called up start on cold code, while the load is already there.
+
+| Run | Seen |
+|---|---|
+| 200 machines, as the full load joined | About 185 branches were drawn anew in the first minute, against 28 with 0.5.0. The cores were 90 at 11 s, against 47. About one city-second was stale at 48 s, while the map still changed. The maps ended alike: 502 and 494 regions, with 35,000 queries on borders. |
+| 84 processes on ten cores, `--scale 0.03`, with no time withheld | At 34 s, 32 hosts became 73. Their compilers filled the machine: some writes failed, and results were stale for about ten seconds. After that the p99 was 171 ms, and none of 32,052 answers was wrong. |
+
+Two cures were not tried: to call hosts up a few at a time, and to take larger and so fewer steps.
+
 ## The round
 
 It now follows from the replicated state alone. A new leader used to run rounds of 8 ms until it had heard every member, which is six times too many among

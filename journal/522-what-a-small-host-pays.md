@@ -1,7 +1,7 @@
 # What a small host pays
 
 At the full load every region node has work, so the [reserve](520-a-reserve-of-hosts.md) does not help. Hosts took 12 of 23 cores on 200 machines and 26 of 43 among 1,000 nodes
-([260](260-the-floor-on-many-machines.md)). The aims are 14 and 25 cores in all. **The changes here take about an eighth off a one-core host and a fifth off a small one, which does not get there.**
+([260](260-the-floor-on-many-machines.md)). The aims are 14 and 25 cores in all. **The changes here took about an eighth off a host on one machine, but showed no gain on 200 machines.**
 
 ## Messages
 
@@ -55,6 +55,21 @@ Four variants ran side by side on three hosts each, three times. The agents all 
 | The serial collector in place of G1 | The same | | | No |
 
 260 had found no gain from huge pages. It compared whole sets of flags, on other machines.
+
+## On 200 machines
+
+One run each at the full load, in turn. The new build had the changes here, and many others since 0.5.0, such as the packed rows.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| Freshness p99, ms | 138 | About 130 |
+| Cores of the 176 small hosts | 18.0 | 18.8 |
+| Of those, the rounds; the agents; the compiler | 15.2; 1.2; 0.3 | 16.2; 1.2; 0.8 |
+| Cores of the 24 large nodes | 14.8 | 19.8 |
+| All relays | 2.0 | 2.0 |
+
+So the cluster is dearer than it was. Either the gains do not carry over, or unpacking small pieces has taken them. Nothing was run apart to tell. The compiler's half core
+is about what the inlining was to save, so that flag has yet to prove itself. The ledger's threads grew from 2.1 to 3.4 cores, and packing a piece for each of 500 regions is the suspect.
 
 ## Designs that were reckoned and not built
 
