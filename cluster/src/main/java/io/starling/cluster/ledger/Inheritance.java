@@ -12,14 +12,17 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.Succession;
+import java.util.List;
 import java.util.Optional;
 
 /**
- * Rewrites a ledger's folder for a recovered cluster, while no actor runs. The shards ended at different steps, so each
- * copy that is kept leaps to the new cluster's first, as through one outage. All other copies go, and so does the log.
+ * Rewrites a ledger's folder for a recovered cluster, while no actor runs. The shards ended at different steps, so the
+ * newest copies of each leap to the new cluster's first, as through one outage. The log goes. An older copy can thus take
+ * no step, and stays as it is until an image replaces it, in case the newest is lost first.
  */
 public final class Inheritance {
     private final Disk disk;
+    private final String node;
     private final Succession succession;
     private final StateEntry first;
     private final ShardCopies copies = new ShardCopies();
@@ -29,6 +32,7 @@ public final class Inheritance {
     public Inheritance(Disk disk, NodeSettings settings, Succession succession) {
         this.disk = disk;
         this.succession = succession;
+        node = settings.name();
         first = succession.getState().getEntry();
         fences = new FenceStore(disk, settings.events(), copies);
         // With any other catalog, its copies would differ from their peers.
@@ -50,7 +54,10 @@ public final class Inheritance {
                         .forEach(disk::delete);
                 fences.events.log(shard).clear();
             } else if (copy.get().step < first.getNumber()) {
-                leap(copy.get());
+                fences.events.log(shard).endAt(copy.get().table.fences.lastEvent());
+                if (copy.get().step >= succession.getSteps(shard)) {
+                    leap(copy.get());
+                }
             }
         }
         disk.list().stream()
@@ -58,21 +65,20 @@ public final class Inheritance {
                 .forEach(disk::delete);
     }
 
-    /** A copy that has changed since it was surveyed is of use only if no other keeper has the surveyed one. */
+    /** A copy that has passed the newest since the survey is of use only if no other node has that one. */
     private Optional<ShardCopy> planned(int shard) {
         long step = succession.getSteps(shard);
         long hashSeed = succession.getGroup().getGroup();
-        boolean alone = first.getReconfiguration().getShards(shard).getShard().getReplicasCount() == 1;
+        boolean alone = succession.getReport().getShards(shard).getNodesList().equals(List.of(node));
         return step < 0
                 ? Optional.of(new ShardCopy(shard, new Table(shard, hashSeed), 0, first.getSnapshot() - 1))
                 : LedgerRecovery.readCheckpoint(disk, shard, hashSeed)
-                        .filter(copy -> copy.step == step
+                        .filter(copy -> copy.step <= step
                                 || copy.snapshot == first.getSnapshot()
                                 || (alone && copy.step > step));
     }
 
     private void leap(ShardCopy copy) {
-        fences.events.log(copy.shard).endAt(copy.table.fences.lastEvent());
         copy.table.fences.leapTo(fences.catalog, succession.getCatalogFloor(), first.getSnapshot());
         copy.step = first.getNumber() - 1;
         var outage = Step.newBuilder()

@@ -120,7 +120,7 @@ final class Successions {
                 .setSolo(able.size() == 1)
                 .addAllJoined(members().toList());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            List<String> keepers = survey.keepers(shard);
+            List<String> keepers = survey.holdersNewestFirst(shard);
             all.addShardsBuilder()
                     .setNumber(shard)
                     .getShardBuilder()

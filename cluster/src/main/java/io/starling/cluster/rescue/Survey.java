@@ -129,6 +129,13 @@ final class Survey {
                 .toList();
     }
 
+    /** The nodes that have any copy of the shard. */
+    List<String> holdersNewestFirst(int shard) {
+        Stream<String> all =
+                survivors.stream().filter(node -> node.copy(shard).isPresent()).map(Survivor::name);
+        return Stream.concat(keepers(shard).stream(), all).distinct().toList();
+    }
+
     /** The holder whose catalog is furthest. */
     Optional<Survivor> cataloguer() {
         return holders().stream()

@@ -181,6 +181,54 @@ class RecoverTest {
         assertThat(cluster.events("d")).containsEntry("LEAVE new", cars).containsEntry("LEAVE kept", cars);
     }
 
+    /** After many rounds, the newer survivor has dropped editions of fences that the older one never met. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 250})
+    void copiesThatWereBehindAreStillThereIfTheNewestAreLostRightAfterwards(int rounds) {
+        var cluster = new Disaster(2, 5);
+        cluster.putFence("a", "kept", 10);
+        cluster.putFence("a", "deleted", 10);
+        cluster.move("a", 10);
+        cluster.world.node("e").crash();
+        cluster.world.runFor(millis(1_000));
+        cluster.change(
+                "a",
+                FenceOp.newBuilder()
+                        .setDelete(FenceDelete.newBuilder().setName("deleted").setVersion(2)));
+        for (int round = 0; round < rounds; round++) {
+            cluster.report("a", 10);
+            cluster.world.runFor(millis(20));
+        }
+        cluster.leaveOnly("d");
+        cluster.start("e");
+        cluster.world.network().isolate(List.of("e"));
+        List<ShardFate> alone = cluster.look("e").getShardsList();
+        cluster.world.network().heal();
+        // The older copies can catch up neither before the recovery nor right after it.
+        cluster.world
+                .network()
+                .tap((from, to, message) -> from.slot() == Address.LEDGER
+                                && (message.getLedger().hasBatches()
+                                        || message.getLedger().hasImageChunk())
+                        ? null
+                        : message);
+        cluster.confirm("e", cluster.look("e").getPlan());
+        cluster.world.runFor(millis(3_000));
+        cluster.world.node("d").wipe();
+        cluster.world.runFor(millis(3_000));
+
+        RecoverReply done = cluster.recover("e");
+
+        assertThat(done.getShardsList())
+                .extracting(ShardFate::getIds)
+                .isEqualTo(alone.stream().map(ShardFate::getIds).toList());
+        Map<String, Long> seqs = cluster.seqs("e");
+        assertThat(seqs.values()).containsOnly(1L);
+        assertThat(cluster.events("e")).containsEntry("ENTER kept", seqs.size());
+        cluster.move("e", 11);
+        assertThat(cluster.events("e")).containsEntry("LEAVE kept", seqs.size());
+    }
+
     @Test
     void theOldMajorityNeitherServesNorHarmsWhenItStartsAgainTogether() {
         var cluster = new Disaster(3, 5);
