@@ -48,6 +48,9 @@ final class Pace {
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
+    /** Among many boxes some are always late, for reasons that fewer writes would not mend. Their feeds merge instead. */
+    private static final int BOXES_PER_LATE_ONE = 10;
+
     private static final Comparator<HostLag> BY_LAG = Comparator.comparingLong(HostLag::getMicros);
 
     private long version = -1;
@@ -141,7 +144,7 @@ final class Pace {
                 lagByBox.merge(record.getPath(), lag, BinaryOperator.minBy(BY_LAG));
             }
         }
-        latest = lagByBox.values().stream().max(BY_LAG).orElse(HostLag.getDefaultInstance());
+        latest = lagByBox.values().stream().sorted(BY_LAG.reversed()).skip(lagByBox.size() / BOXES_PER_LATE_ONE).findFirst().orElse(HostLag.getDefaultInstance());
         long late = lagByHost.values().stream()
                 .filter(lag -> lag.getMicros() > USUAL_LAG_MICROS)
                 .count();
