@@ -38,6 +38,9 @@ changes to failover from the same hour, and the two changes were not run apart.
 
 A lost gateway or ledger node may now take two groups' hosts with it until their relay is replaced. Their twins are in other zones. Without zones such a node relays for one group only, and counts as part of it.
 
+At first a relay passed on what came late every 4 ms, which is up to twelve bundles in a round of 47. A collapsed cluster of 1,000 nodes sent 208,000 messages a second, and that
+may have been part of it. Now a round has one bundle for late senders, and the rest go with the next round.
+
 ## Not done
 
 - **Smaller groups for small relays.** It would help a cluster that has no large nodes, but every group costs each gateway two messages a round.

@@ -17,7 +17,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
  * nothing more to say, and the rest would else look late to their receivers.
  */
 final class Gathering {
-    /** Late senders wait this long for each other, so that lateness makes few more messages. */
+    /** A round's first late senders wait this long for each other, and the rest for the next round. So lateness makes few more messages. */
     private static final long LEAST_WAIT_NANOS = MILLISECONDS.toNanos(4);
 
     private static final long MOST_WAIT_NANOS = MILLISECONDS.toNanos(50);
@@ -36,6 +36,7 @@ final class Gathering {
     private boolean open;
     private long waitNanos = LEAST_WAIT_NANOS;
     private long deadlineNanos;
+    private long lingerNanos = LEAST_WAIT_NANOS;
 
     /** Takes for what share of the time between snapshots a sender may hold the others' parcels. */
     Gathering(Env env, double patienceShare) {
@@ -55,7 +56,7 @@ final class Gathering {
             missing -= before != 0 && before < target ? 1 : 0;
         }
         if (!open) {
-            patience.setBy(env.nanos() + LEAST_WAIT_NANOS);
+            patience.setBy(env.nanos() + lingerNanos);
         }
     }
 
@@ -75,6 +76,7 @@ final class Gathering {
         deadlineNanos = env.nanos() + waitNanos;
         patience.setAt(deadlineNanos);
         open = true;
+        lingerNanos = LEAST_WAIT_NANOS;
         target = newest;
         missing = 0;
         for (long reached : punctual.values()) {
@@ -85,6 +87,7 @@ final class Gathering {
     private void send() {
         patience.cancel();
         bundles.send();
+        lingerNanos = open ? lingerNanos : Math.min(MOST_WAIT_NANOS, 2 * waitNanos);
         open = false;
         if (missing > 0) {
             punctual.values().removeIf((long reached) -> reached < target);

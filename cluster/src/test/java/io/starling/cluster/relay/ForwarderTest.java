@@ -71,6 +71,14 @@ class ForwarderTest {
         assertThat(bundles).isLessThanOrEqualTo(ROUNDS + 4);
     }
 
+    @Test
+    void hostsThatAreLateOneAfterAnotherMakeFewMoreMessages() {
+        run((round, host) -> host == 0 ? 0 : 25 + host);
+
+        assertThat(waitedMillis.values()).hasSize(HOSTS).allMatch(waits -> waits.size() == ROUNDS);
+        assertThat(bundles).isLessThanOrEqualTo(2 * ROUNDS + 5);
+    }
+
     /** Takes, for a round and a host, how many milliseconds after the round's start the host sends. */
     private void run(IntBinaryOperator delayMillis) {
         world.node(RELAY.node()).boot().spawn(RELAY.slot(), Forwarder::new);
