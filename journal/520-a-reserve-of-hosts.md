@@ -65,8 +65,10 @@ Hosts that are called up start on cold code, while the load is already there.
 |---|---|
 | 200 machines, as the full load joined | About 185 branches were drawn anew in the first minute, against 28 with 0.5.0. The cores were 90 at 11 s, against 47. About one city-second was stale at 48 s, while the map still changed. The maps ended alike: 502 and 494 regions, with 35,000 queries on borders. |
 | 84 processes on ten cores, `--scale 0.03`, with no time withheld | At 34 s, 32 hosts became 73. Their compilers filled the machine: some writes failed, and results were stale for about ten seconds. After that the p99 was 171 ms, and none of 32,052 answers was wrong. |
+| 1,000 nodes on 200 machines | **The cluster collapsed during the warm-up**, which 0.4.0 had held. It began when about 900 cold JVMs, five or six to a core, were called up at 40% of the fleet. |
 
-Two cures were not tried: to call hosts up a few at a time, and to take larger and so fewer steps.
+So a load that outgrows its hosts now calls up sixteen times what it needs, not twice. All 1,000 nodes then start at a twentieth of the full load, in one step, and those
+left over go back after five minutes. The rows above are from before that, and it has run only in the placement's model. To call hosts up a few at a time was not tried.
 
 ## The round
 

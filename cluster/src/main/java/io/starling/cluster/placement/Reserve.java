@@ -26,6 +26,9 @@ final class Reserve {
     /** Without zones, each group of a relay counts as one. A group with any work costs all gateways and ledger nodes messages. */
     private static final int ZONES_AT_ONCE = 4;
 
+    /** Hosts start on cold code, which only a light load leaves them time for. So a growing one calls up far more than it needs. */
+    private static final double GROWTH = 16;
+
     /** A fleet that an outage has let expire comes back all at once. */
     private static final double SURPLUS_SECONDS = 300;
 
@@ -52,7 +55,8 @@ final class Reserve {
         double working = threadsOf(Worker::works);
         surplusSeconds = known && working > 2 * wanted ? surplusSeconds + seconds : 0;
         if (working < Math.max(least, needed)) {
-            resize(working, threadsOf(Worker::stays) < 2 * wanted ? Double.POSITIVE_INFINITY : wanted);
+            double called = needed > least ? GROWTH * needed : wanted;
+            resize(working, threadsOf(Worker::stays) < 2 * called ? Double.POSITIVE_INFINITY : called);
         } else if (surplusSeconds > SURPLUS_SECONDS) {
             resize(working, wanted);
         }

@@ -115,6 +115,14 @@ class PlacementTest {
     }
 
     @Test
+    void aGrowingFleetGetsItsHostsWhileItIsStillLight() {
+        var cluster = new ModelCluster(SEED, 300, 1);
+        cluster.run(2);
+        cluster.traffic.city(0, 250_000, 0);
+        cluster.await(15, () -> loadedMembers(cluster).size() == 300);
+    }
+
+    @Test
     void aFewDearQueriesCallUpTheReserve() {
         var cluster = new ModelCluster(SEED, 100, 1);
         cluster.traffic.city(0, 8e4, 0);
