@@ -21,7 +21,20 @@ The seed of `mixed` is 26106. Seed 26014, on a build half an hour older, filled 
 
 ## Faults
 
-[Sizing](../docs/sizing.md#faults) has each one. Over all four clients:
+One machine at a time was frozen for 5 s at the full load. The figures are the longest stale spell of any query, and in brackets the mean over all queries, in seconds.
+
+| Fault | 200 nodes | 1,000 nodes |
+|---|---|---|
+| A machine with regions | None | 0.6 (0.03) |
+| A relay | 0.1 (0.003) | 0.7 (0.04) |
+| A gateway | 0.3 (0.02) | 0.9 (0.2) |
+| A ledger node | 0.25 (0.02) | Hidden by the next row |
+| The leader | 1.2 (0.7) | 3.6 (17, over 24 s) |
+| A link between a gateway and a ledger node is cut | None | Not tried |
+| One zone of three is cut off for 20 to 25 s | 0.65 (0.2) | 2.1 (1.7) |
+| Its repair and return | 0.3 (0.02) | 13 (22, not over after 30 s) |
+
+Over all four clients:
 
 | | 200 nodes | 1,000 nodes |
 |---|---|---|

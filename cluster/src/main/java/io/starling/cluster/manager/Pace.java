@@ -144,7 +144,11 @@ final class Pace {
                 lagByBox.merge(record.getPath(), lag, BinaryOperator.minBy(BY_LAG));
             }
         }
-        latest = lagByBox.values().stream().sorted(BY_LAG.reversed()).skip(lagByBox.size() / BOXES_PER_LATE_ONE).findFirst().orElse(HostLag.getDefaultInstance());
+        latest = lagByBox.values().stream()
+                .sorted(BY_LAG.reversed())
+                .skip(lagByBox.size() / BOXES_PER_LATE_ONE)
+                .findFirst()
+                .orElse(HostLag.getDefaultInstance());
         long late = lagByHost.values().stream()
                 .filter(lag -> lag.getMicros() > USUAL_LAG_MICROS)
                 .count();

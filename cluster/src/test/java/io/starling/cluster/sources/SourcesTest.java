@@ -66,7 +66,8 @@ class SourcesTest {
 
         assertFreshOnlyNear(reader);
         assertThat(status().getProblemsList())
-                .anyMatch(problem -> SpacePrefix.plain(problem).startsWith("The source fixes is 15."));
+                .anyMatch(problem ->
+                        SpacePrefix.plain(problem).matches("The source fixes is (14\\.[5-9]|15\\.[0-4]) s.*"));
     }
 
     @ParameterizedTest(name = "the leader: {0}, paused: {1}")

@@ -82,7 +82,7 @@ class HeapSizerTest {
     void norIsOneThatHardlyShrinksMarkedAgain() {
         int markings = 0;
         for (int second = 0; second < 100; second++) {
-            markings += sizer.review(600 * MB, 960 * MB - markings * 4 * MB).isPresent() ? 1 : 0;
+            markings += sizer.review(600 * MB, 960 * MB - 4 * MB * markings).isPresent() ? 1 : 0;
         }
         assertThat(markings).isEqualTo(1);
     }

@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * How many nodes should be gateways, or keep copies. Each of them costs every cut more messages, so their number follows
- * the load and not the size of the cluster. Under enough load, every large node has every role.
+ * the load and not the size of the cluster. Under enough load, equal nodes all have every role.
  */
 final class Headcount {
     private static final double SHRINK_BELOW = 0.25;
@@ -18,8 +18,11 @@ final class Headcount {
     private static final long GROW_NANOS = SECONDS.toNanos(12);
 
     private static final long SHRINK_NANOS = SECONDS.toNanos(30);
-    /** Among smaller nodes, this part of the large ones is left to replace those that are lost. */
-    private static final int SPARE_PARTS = 3;
+    /**
+     * Among many smaller nodes a role keeps to this part of the large ones. The others relay for the small ones, each of
+     * which pays for every further gateway in every round.
+     */
+    private static final int ROLES = 3;
 
     private final int least;
     private double load;
@@ -77,6 +80,6 @@ final class Headcount {
         int asLarge = (int) able.stream()
                 .filter(node -> Spread.LARGEST.compare(node, smallest) <= 0)
                 .count();
-        return asLarge - Math.min(able.size() - asLarge, asLarge / SPARE_PARTS);
+        return Math.max(asLarge / ROLES, asLarge - (able.size() - asLarge));
     }
 }
