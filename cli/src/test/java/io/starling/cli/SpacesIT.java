@@ -35,8 +35,10 @@ class SpacesIT extends EndToEnd {
         starling.run("spaces delete rides" + server);
         starling.run("spaces delete couriers" + server);
         starling.run("spaces delete couriers" + server, 1);
+        assertThat(starling.run("restore one" + server, 1)).contains("there is no space 'rides'");
         assertThat(starling.run("restore all" + server))
                 .contains("Restored rides: 300 applied", "Restored couriers: 300 applied");
+        starling.run("restore one" + server);
         starling.run("spaces put copy" + server);
         starling.run("restore one --space copy" + server);
 

@@ -34,8 +34,8 @@ public final class BackupFile {
     private static final int MAX_PART_BYTES = 128 << 20;
     private static final int BUFFER_BYTES = 1 << 16;
 
-    /** What a whole backup holds. Removed and expired ids count as objects. */
-    public record Summary(long snapshot, long clockGapMicros, long objects) {}
+    /** What a whole backup holds. Removed and expired ids count as objects. It names a space if it has only that, and not {@code default}. */
+    public record Summary(long snapshot, long clockGapMicros, long objects, String space) {}
 
     /** Takes a part, with its bytes and where those lie in the file. */
     interface RecordReader {
@@ -47,6 +47,7 @@ public final class BackupFile {
     private long snapshot;
     private long clockGapMicros;
     private long objects;
+    private String space = "";
 
     /** Starts a backup on this stream. */
     BackupFile(OutputStream target) throws IOException {
@@ -63,7 +64,9 @@ public final class BackupFile {
         snapshot = part.getSnapshot();
         clockGapMicros = part.getClockGapMicros();
         objects += part.getObjectsCount();
-        if (!Exports.isLast(part)) {
+        if (Exports.isLast(part)) {
+            space = part.getSpace();
+        } else {
             write(part);
         }
         return objects;
@@ -77,9 +80,10 @@ public final class BackupFile {
         write(ExportPart.newBuilder()
                 .setSnapshot(snapshot)
                 .setClockGapMicros(clockGapMicros)
+                .setSpace(space)
                 .build());
         out.flush();
-        return new Summary(snapshot, clockGapMicros, objects);
+        return new Summary(snapshot, clockGapMicros, objects, space);
     }
 
     /** Passes on each part once its checksum holds. Only a return shows that the file is whole. */
@@ -116,7 +120,7 @@ public final class BackupFile {
                     if (in.read() >= 0) {
                         throw broken(file, "longer than its end mark says", objects);
                     }
-                    return new Summary(part.getSnapshot(), part.getClockGapMicros(), objects);
+                    return new Summary(part.getSnapshot(), part.getClockGapMicros(), objects, part.getSpace());
                 }
                 objects += part.getObjectsCount();
                 records.read(offset + Integer.BYTES, encoded, part);

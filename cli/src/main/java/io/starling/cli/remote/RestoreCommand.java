@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
         description = {
             "Checks a backup, and then writes it into a cluster of any size.",
             "A backup of several spaces makes them all again. With --space, only that one is restored.",
+            "A backup of one space goes back into that, unless --space names another.",
             "It undoes no newer report, release or removal, so it is safe to run again.",
             "If it cannot tell whether an object or mark has ended, it leaves that out, names it and exits with 1."
         })
@@ -64,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (chosen == null) {
             throw BadInput.of("%s has no space %s, but only %s", file, server.space, String.join(", ", saved.keySet()));
         }
-        return restore(server, "Restored: ", chosen, summary);
+        return restore(server.space.isEmpty() ? server.in(summary.space()) : server, "Restored: ", chosen, summary);
     }
 
     /** The limits come last, so that they hold nothing up. A space that has limits keeps them. */

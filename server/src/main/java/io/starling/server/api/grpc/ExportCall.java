@@ -4,6 +4,7 @@ import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.cluster.port.WritePort;
+import io.starling.model.SpaceRules;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +44,14 @@ final class ExportCall extends SingleCall<ExportRequest> {
     }
 
     private void sendPart(ExportPart part) {
-        send(part);
         if (Exports.isLast(part)) {
+            send(
+                    scope.space.equals(SpaceRules.DEFAULT)
+                            ? part
+                            : part.toBuilder().setSpace(scope.space).build());
             finish();
         } else {
+            send(part);
             wantsPart.set(true);
             drained();
         }
