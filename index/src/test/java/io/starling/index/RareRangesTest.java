@@ -28,6 +28,18 @@ class RareRangesTest {
         assertThat(ranged.queryNanosPerSecond()).isLessThan(3 * tagged.queryNanosPerSecond() / 2);
     }
 
+    @Test
+    void theRoomThatFormerFieldsLeaveBehindIsCounted() {
+        var index = new RegionIndex(Box.GLOBE);
+        for (int key = 0; key < OBJECTS; key++) {
+            index.put(Report.still(key, 0, 0, 1).withFields(Map.of("a", 1.0)).toState(true, true));
+        }
+        index.removeIf(key -> true);
+        index.settle(1, 0, (tag, count, meters, complete, change, offset, length) -> {});
+
+        assertThat(index.bytes()).isGreaterThan(2L * Long.BYTES * OBJECTS);
+    }
+
     private static RegionIndex play(IntFunction<Filter.Builder> filters) {
         var random = new Random(1);
         var index = new RegionIndex(Box.GLOBE);

@@ -29,7 +29,6 @@ public final class FieldRecords {
     private final List<IntArrayList> free = new ArrayList<>(0);
 
     private int size;
-    private long words;
 
     /** Whether an object's labels are a record, and not just a set. */
     public static boolean isRecord(int labels) {
@@ -52,7 +51,7 @@ public final class FieldRecords {
             page[at(record) + 1 + index] = bits[from + index];
         }
         size++;
-        words += 1 + count;
+
         return record;
     }
 
@@ -72,7 +71,6 @@ public final class FieldRecords {
     public void free(int record) {
         free.get(count(record)).add(record);
         size--;
-        words -= 1 + count(record);
     }
 
     /** Brings those of some labels that are records into the cache, and the ones that will take their places. */
@@ -103,8 +101,9 @@ public final class FieldRecords {
         return Double.longBitsToDouble(page(record)[at(record) + 1 + index]);
     }
 
+    /** A page is never given back, so free ones count too. */
     long bytes() {
-        return Long.BYTES * (words + size);
+        return Long.BYTES * ((long) pageCount * PAGE_WORDS + size);
     }
 
     private long touch(int record) {
