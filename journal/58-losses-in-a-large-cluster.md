@@ -27,7 +27,7 @@ One lost machine of 200 cost under a second. But a zone that was cut off for 15 
 | It returns | Stale for 22 s, with half of the writes refused for 12 | 0.4% stale in one second, and no refusal |
 | A gateway, a ledger node, the leader has a tenth of its CPU | Stale in 5, 3 and 3 seconds | In 4, 3 and 2 |
 
-[Sizing](../docs/sizing.md#faults) has the final code's figures.
+[265](265-the-check-on-200-machines.md#faults) has the final code's figures.
 
 ## A restart of all
 
