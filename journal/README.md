@@ -13,6 +13,7 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Bytes | [Reports](421-compact-reports.md), [feeds](402-feeds-in-columns.md), [results](412-packed-results.md) |
 | Hard traffic | [The bench's limit](430-the-benchs-own-limit.md), [rare filters](431-scouts-and-sleepers.md), [tags that turn](432-when-a-tag-turns.md), [labels](433-labels-in-pages.md), [dear queries](434-which-queries-are-dear.md), [grids](435-grids-that-nobody-needs.md), [cold starts](463-what-a-cold-start-costs.md), [why hard loads stalled](510-why-hard-loads-stalled.md), [a scout for all tags](511-a-scout-for-all-tags.md), [piles](512-piles.md), [storms](513-storms-again.md) |
 | Fences | [In the ledger](441-fences-in-the-ledger.md), [reading events](450-reading-events-at-the-gateway.md), [the order of reports](451-each-objects-reports-in-order.md), [refusals and backups](452-fences-in-refusals-and-backups.md) |
+| Fields | [In rows and tables](530-fields-in-rows-and-tables.md), [ranges in the index](531-ranges-in-the-index.md) |
 | Spaces | [Hidden prefixes](540-spaces-as-hidden-prefixes.md), [limits](541-limits-of-a-space.md), [cost and checks](542-what-spaces-cost.md) |
 | Deployment | [The launcher](460-a-launcher-that-asks-the-jvm.md), [stopping many nodes](461-stopping-many-at-once.md), [levels](550-levels-and-rolling-upgrades.md), [a rolling restart](552-a-rolling-restart-under-load.md) |
 | The plan for format 5. Where entries from 530 on differ, they hold. | [Measurements and budget](360-layouts-compared.md), [requests and batches](361-requests-batches-and-handles.md), [tables, spaces and fences](362-tables-fences-and-events.md), [feeds and results](363-feeds-and-results.md), [levels and the order of work](364-levels-traps-and-plan.md) |
