@@ -43,6 +43,8 @@ Threads of their own were a wrong guess: a shared thread seldom makes a message 
 ## All together
 
 One run of 50 s at half the load on 20 cores, with rounds of 6 ms, tracing on and 2 s withheld: p50 13.8 ms, p99 27.4 and p99.9 38.4, on 9.2 + 1.4 cores and 5.6 GB. None of 42,506 checked answers was wrong.
+Three runs at the full load, in turn with 2b4bb6ea, gave no figures: the host withheld 570 to 990 s from each, and both builds timed out. In three others, with 91 to 223 s withheld,
+the p50 was 18 to 20 ms and the p99 90 to 282, on 11.9 to 12.8 server cores and 8.6 to 10.3 GB. So the goal of 30 ms is not shown at the full load.
 
 ## What is left
 
