@@ -141,8 +141,10 @@ public final class Audit {
         for (Debt debt : debts) {
             if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
                 var added = new Open(debtor, debt, state.snapshot(), env.nanos());
-                // It may have waited behind debts that have just been paid, or wait for a rest to end.
-                added.unpaid = rests() || (debt.getBelated() && debtors.containsKey(debtor.node()));
+                // It may wait for a rest to end. Or it has waited behind paid debts, and then unpaid ones may follow.
+                if (rests() || (debt.getBelated() && debtors.containsKey(debtor.node()))) {
+                    onUnpaid(added);
+                }
                 open.put(debt.getToken(), added);
                 if (debt.getRow().isEmpty()) {
                     onUnpaid(added);

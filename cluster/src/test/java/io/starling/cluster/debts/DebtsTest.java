@@ -110,6 +110,23 @@ class DebtsTest {
     }
 
     @Test
+    void resultsStayStaleWhileAMissingWriteWaitsBehindManyThatAreFoundPaidAtOnce() {
+        var senders = new Senders(3);
+        Write[] writes = fleet("car", 2000, 1);
+        Tags.Builder tags = Tags.newBuilder();
+        List.of("a", "b", "c", "d").forEach(letter -> tags.addValues(letter.repeat(120)));
+        Arrays.setAll(writes, car -> writes[car].toBuilder().setTags(tags).build());
+        senders.send(senders.leader, Kind.OVERDUE, 0, request(writes));
+        senders.run(500);
+        senders.send(senders.leader, Kind.OVERDUE, 0, request(report("van", 1)));
+        senders.run(1500);
+
+        senders.apply(writes);
+
+        assertThat(senders.run(2000)).containsOnly(true);
+    }
+
+    @Test
     void theLeaderRepeatsFewQuestionsThatAreStillOnTheirWay() {
         var senders = new Senders(5);
         int[] questions = {0};
