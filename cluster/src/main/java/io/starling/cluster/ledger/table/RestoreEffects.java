@@ -12,6 +12,7 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.model.ObjectState;
+import io.starling.model.SpacePrefix;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -152,8 +153,10 @@ final class RestoreEffects {
 
     private static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
         long exported = BackupTimes.exported(stored);
+        // The releases that kept no trace had no spaces either.
+        boolean untraced = exported < table.horizon.untracedUntil() && SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength) == SpacePrefix.DEFAULT;
         return row.follows(RowRule.HORIZON)
-                && (exported < table.horizon.untracedUntil()
+                && (untraced
                         || table.horizon.hides(row, bytes, Horizon.Of.BACKUP, exported, version));
     }
 

@@ -10,6 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.WriteDetail;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import io.starling.api.rows.Columns;
+import io.starling.api.rows.Sheet;
+import io.starling.api.v1.Write;
+import io.starling.model.SpacePrefix;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -164,6 +169,19 @@ class HorizonTest {
         forget();
 
         assertThat(table.write(restore.formatted("marks:'banned'"))).containsExactly(APPLIED);
+    }
+
+    @Test
+    void anEarlierReleaseCanHaveForgottenNothingOfASpace() {
+        table.format = 4;
+        table.write(REPORT + 1);
+        table.format = 5;
+        List<Write> writes = List.of(TestTable.parse(restore.formatted("marks:'banned'")));
+        Sheet rows = TestTable.rows(writes);
+        byte[] id = SpacePrefix.id(1, "car").toByteArray();
+        rows.setText(Columns.ID, 0, id, 0, id.length);
+
+        assertThat(table.apply(writes, TestEntries.encode(rows, 0))).extracting(Result::outcome).containsExactly(APPLIED);
     }
 
     @Test
