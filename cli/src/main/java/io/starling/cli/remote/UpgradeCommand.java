@@ -17,6 +17,9 @@ public final class UpgradeCommand implements Callable<Integer> {
     public Integer call() {
         try (var client = server.connect()) {
             ClusterStatus before = ServerOptions.await(client.status());
+            if (before.getOneSpace()) {
+                throw new IllegalStateException("An upgrade concerns all spaces. Use an admin token without a space.");
+            }
             int level = before.getNodesList().stream()
                     .mapToInt(NodeStatus::getNewestLevel)
                     .reduce(before.getLevel(), Math::max);

@@ -154,10 +154,10 @@ final class RestoreEffects {
     private static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
         long exported = BackupTimes.exported(stored);
         // The releases that kept no trace had no spaces either.
-        boolean untraced = exported < table.horizon.untracedUntil() && SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength) == SpacePrefix.DEFAULT;
+        boolean untraced = exported < table.horizon.untracedUntil()
+                && SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength) == SpacePrefix.DEFAULT;
         return row.follows(RowRule.HORIZON)
-                && (untraced
-                        || table.horizon.hides(row, bytes, Horizon.Of.BACKUP, exported, version));
+                && (untraced || table.horizon.hides(row, bytes, Horizon.Of.BACKUP, exported, version));
     }
 
     void restoreReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {

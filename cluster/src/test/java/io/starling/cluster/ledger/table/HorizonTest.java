@@ -7,14 +7,14 @@ import static io.starling.api.v1.Outcome.SUPERSEDED;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.api.v1.WriteDetail;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteDetail;
 import io.starling.model.SpacePrefix;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -181,7 +181,9 @@ class HorizonTest {
         byte[] id = SpacePrefix.id(1, "car").toByteArray();
         rows.setText(Columns.ID, 0, id, 0, id.length);
 
-        assertThat(table.apply(writes, TestEntries.encode(rows, 0))).extracting(Result::outcome).containsExactly(APPLIED);
+        assertThat(table.apply(writes, TestEntries.encode(rows, 0)))
+                .extracting(Result::outcome)
+                .containsExactly(APPLIED);
     }
 
     @Test
