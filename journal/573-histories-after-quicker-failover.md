@@ -11,7 +11,6 @@ In a *staged restart* all nodes lose power, some start late, and others are paus
 | With the fix below | 5 | Short pauses and outages, a killed and a cut leader, a staged restart, a power cut with a wiped disk | 541,555 | 86,755 | 0 | 170 s |
 
 The checker skipped further answers for lack of time. In the second run it flagged 13 writes that a minority did not refuse. They were lines of three streamed requests that ended without a reply to them, which the promise allows when a node hangs up.
-In the last run a Java write took 10.4 s after the leader was killed, against 0.5 s in the first. The host starved that run, and there was no control.
 
 ## Fresh too early
 
