@@ -22,17 +22,16 @@ class HeadcountTest {
         cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
 
         ClusterStatus status = cluster.await(s -> gateways(s).size() >= 12);
-        int most = gateways(status).size();
 
         assertThat(gateways(status))
-                .hasSizeLessThanOrEqualTo(15)
+                .hasSize(15)
                 .doesNotContainAnyElementsOf(ledgerNodes(status))
                 .doesNotContainAnyElementsOf(status.getNodesList().stream()
                         .filter(NodeStatus::getVoter)
                         .map(NodeStatus::getName)
                         .toList());
         cluster.world.nodes().forEach(node -> node.busy(slot -> 0));
-        cluster.await(s -> gateways(s).size() == most - 1);
+        cluster.await(s -> gateways(s).size() == 14);
     }
 
     @Test

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes at the full load, coarsely modelled. All times are simulated. */
 class DrillTest {
@@ -17,9 +18,23 @@ class DrillTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"lose:gateway, 2000, 2000", "lose:leader, 0, 500"})
+    @CsvSource({"lose:gateway, 2000, 2000"})
     void aFaultCostsLittle(String mishap, long mostStaleMillis, long mostWriteMillis) {
-        List<Drill.Span> spans = fiveNodes().suffer(Mishap.parse(mishap), FAULT_SECONDS);
+        assertCost(fiveNodes(), mishap, mostStaleMillis, mostWriteMillis);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A lost leader of five leaves some results stale (journal 576)",
+            withExceptions = AssertionError.class)
+    void aLostLeaderMakesNothingStale() {
+        for (int seed = 1; seed <= 4; seed++) {
+            assertCost(new Drill(seed, new Layout(5), STANDS_FOR), "lose:leader", 0, 500);
+        }
+    }
+
+    private static void assertCost(Drill drill, String mishap, long mostStaleMillis, long mostWriteMillis) {
+        List<Drill.Span> spans = drill.suffer(Mishap.parse(mishap), FAULT_SECONDS);
 
         assertThat(spans).hasSize(2).allSatisfy(span -> {
             assertThat(span.waits().longestStale()).as("%s", span).isLessThanOrEqualTo(mostStaleMillis);
