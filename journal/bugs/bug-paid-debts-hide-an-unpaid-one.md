@@ -10,3 +10,6 @@ The real run kept no trace of the audit, so this cause is inferred for it.
 **Fix.** Such a debt counts against its node when it arrives.
 
 **Cost.** Results stay stale until a node's whole backlog has been checked, as was always meant.
+
+That fix made two cases of `ReadinessTest` fail. Over a slow link a node repeats debts that have been found paid, and each repeat kept results stale. The audit now remembers what it has settled.
+By reading, that leaves the gap open where a receipt takes long to reach a node with a backlog. A debtor that said whether more debts wait would close it.

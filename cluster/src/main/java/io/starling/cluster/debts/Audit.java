@@ -12,6 +12,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Unpaid;
 import io.starling.cluster.wire.WriterRecord;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,6 +74,9 @@ public final class Audit {
 
     /** By token, in the order in which they were last asked about. */
     private final Map<Long, Open> open = new LinkedHashMap<>();
+
+    /** The newest tokens that were found paid. Over a slow way, repeats of them keep coming. */
+    private final LongLinkedOpenHashSet settled = new LongLinkedOpenHashSet();
 
     /** When each node last had an unpaid debt. */
     private final Map<String, Long> debtors = new TreeMap<>();
@@ -142,7 +146,10 @@ public final class Audit {
             if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
                 var added = new Open(debtor, debt, state.snapshot(), env.nanos());
                 // It may wait for a rest to end. Or it has waited behind paid debts, and then unpaid ones may follow.
-                if (rests() || (debt.getBelated() && debtors.containsKey(debtor.node()))) {
+                if (rests()
+                        || (debt.getBelated()
+                                && !settled.contains(debt.getToken())
+                                && debtors.containsKey(debtor.node()))) {
                     onUnpaid(added);
                 }
                 open.put(debt.getToken(), added);
@@ -183,6 +190,9 @@ public final class Audit {
         for (long token : tokens) {
             Open paid = open.remove(token);
             if (paid != null) {
+                if (settled.add(token) && settled.size() > MOST_OPEN) {
+                    settled.removeFirstLong();
+                }
                 withdrawn |= paid.debt.getRow().isEmpty();
                 receipts.computeIfAbsent(paid.debtor, debtor -> DebtMessage.newBuilder())
                         .addPaid(token);
