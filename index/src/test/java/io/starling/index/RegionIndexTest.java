@@ -355,29 +355,6 @@ class RegionIndexTest {
     }
 
     @Test
-    void aNewQueryDoesNotWaitBehindThoseThatWerePutOff() {
-        for (int key = 0; key < 40; key++) {
-            put(key, LON + 1000 * key, LAT);
-        }
-        for (int i = 0; i < 50; i++) {
-            Query.Builder query = nearest(2).toBuilder();
-            query.getNearestBuilder().setLat(52.5 + i * 1e-6);
-            region.watch(query.build(), ANYWHERE, false);
-        }
-        region.settle(0);
-        for (int key = 0; key < 20; key++) {
-            region.remove(key);
-        }
-        region.settle(1, 0, 0);
-        assertThat(region.putOffs).isGreaterThan(40);
-
-        long late = region.watch(nearest(3), ANYWHERE, false);
-        region.settle(2, 0, 0);
-
-        assertThat(region.subscribers.get(late).complete).isTrue();
-    }
-
-    @Test
     void whenATagTurnsCommonTheRidersThatFindNoTimeArePutOff() {
         for (int key = 0; key < 10; key++) {
             put(key, LON + 900_000 + key, LAT, "free");

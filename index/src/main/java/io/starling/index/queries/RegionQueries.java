@@ -40,9 +40,6 @@ public final class RegionQueries {
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
-    /** Those that found no time. A storm makes thousands, and a query that its gateway has to place again would wait behind them each time. */
-    private final IntLinkedOpenHashSet postponed = new IntLinkedOpenHashSet(0);
-
     private final IntLinkedOpenHashSet gathering = new IntLinkedOpenHashSet(0);
 
     /** Dear nearest queries, and areas over many leaves or that a crowd has put off. Each may take long to start, so they wait behind all others. */
@@ -78,7 +75,7 @@ public final class RegionQueries {
     }
 
     public boolean hasWork() {
-        return !waiting.isEmpty() || !postponed.isEmpty() || !wide.isEmpty() || !gathering.isEmpty();
+        return !waiting.isEmpty() || !wide.isEmpty() || !gathering.isEmpty();
     }
 
     /** Each subscriber's share of what the query takes. */
@@ -162,12 +159,10 @@ public final class RegionQueries {
         turns.takeAll(sink);
         plans.improveSome();
         sleepers.wake(waker);
-        long leftNanos = settlement.budget.nanosLeft();
-        settlement.budget.renew(Math.min(leftNanos, startingNanos));
-        startAll(postponed, sink);
         settlement.budget.renew(startingNanos);
-        startAll(waiting, sink);
-        startAll(postponed, sink);
+        while (!waiting.isEmpty() && !settlement.isSpent()) {
+            startNext(waiting, true, sink);
+        }
         for (boolean first = true; !wide.isEmpty() && (first || !settlement.isSpent()); first = false) {
             startNext(wide, false, sink);
         }
@@ -184,18 +179,10 @@ public final class RegionQueries {
         }
     }
 
-    private void startAll(IntLinkedOpenHashSet queue, PartialSink sink) {
-        while (!queue.isEmpty() && !settlement.isSpent()) {
-            startNext(queue, true, sink);
-        }
-    }
-
     private void putOff(RegionQuery query) {
         boolean byCrowd = plans.areaHits.isFlooded(query.ticket);
         stop(query);
-        if (byCrowd || !waiting.contains(query.number)) {
-            (byCrowd ? wide : postponed).add(query.number);
-        }
+        (byCrowd ? wide : waiting).add(query.number);
     }
 
     /** One that has moved is about to start anyway. */
@@ -217,7 +204,7 @@ public final class RegionQueries {
     /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
     private void startNext(IntLinkedOpenHashSet queue, boolean mayYield, PartialSink sink) {
         RegionQuery query = table.get(queue.removeFirstInt());
-        if (mayYield && othersWait() && !query.live && query instanceof NearestQuery near && isDear(near)) {
+        if (mayYield && !waiting.isEmpty() && !query.live && query instanceof NearestQuery near && isDear(near)) {
             wide.add(query.number);
             return;
         }
@@ -227,10 +214,6 @@ public final class RegionQueries {
             queue.add(query.number);
         }
         endStep(query, before, left, sink);
-    }
-
-    private boolean othersWait() {
-        return !waiting.isEmpty() || !postponed.isEmpty();
     }
 
     private static boolean isDear(NearestQuery query) {
@@ -289,7 +272,7 @@ public final class RegionQueries {
         if (catchUp.send(query, since)) {
             return true;
         }
-        switch (areaSearch.start(query, mayYield && othersWait())) {
+        switch (areaSearch.start(query, mayYield && !waiting.isEmpty())) {
             case STARTED -> noteIfGathering(query);
             case NO_ROOM -> refuse(query);
             case WIDE -> {
@@ -322,9 +305,6 @@ public final class RegionQueries {
         if (!wide.isEmpty()) {
             wide.remove(query.number);
         }
-        if (!postponed.isEmpty()) {
-            postponed.remove(query.number);
-        }
         waiting.add(query.number);
     }
 
@@ -345,7 +325,6 @@ public final class RegionQueries {
         plans.release(query);
         waiting.remove(query.number);
         wide.remove(query.number);
-        postponed.remove(query.number);
         table.remove(query);
     }
 }

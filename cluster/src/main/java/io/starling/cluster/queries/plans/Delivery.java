@@ -53,9 +53,6 @@ final class Delivery {
             deliver(plan, snapshot, bytes, offset, length, !whole);
         } else if (whole) {
             concludeNearest(plan, snapshot, usual, bytes, offset, length);
-        } else if (plan.parts > 1 && Reach.narrowByWholeParts(plan, table)) {
-            plan.wastefulChanges++;
-            placer.interrupt(plan, snapshot, Upset.NARROWED);
         }
     }
 

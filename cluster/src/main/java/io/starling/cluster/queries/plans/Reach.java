@@ -24,9 +24,6 @@ final class Reach {
     /** A reach this many times the ideal is worth a new placing. */
     private static final double WASTEFUL = 3;
 
-    /** Parts that have been put off each cost a search, and hold up the result. */
-    private static final double WASTEFUL_WHILE_WAITING = 2;
-
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
     private static final int[] CELL_SHIFTS = {15, 20, 25};
 
@@ -170,21 +167,6 @@ final class Reach {
         return merge != null && (overfull || alone || plan.reachMeters > WASTEFUL * plan.idealMeters)
                 ? Verdict.EXACT_BUT_WASTEFUL
                 : Verdict.EXACT;
-    }
-
-    /** Narrows the ideal reach of a plan that waits for some parts, if the others already show that it reaches far too wide. */
-    static boolean narrowByWholeParts(Plan plan, PartTable table) {
-        int k = plan.search.k;
-        double lastMeters = Double.POSITIVE_INFINITY;
-        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
-            if (table.isWhole(part) && !table.isDisplaced(part) && table.count(part) >= k) {
-                lastMeters = Math.min(lastMeters, table.lastMeters(part));
-            }
-        }
-        double idealMeters = lastMeters * (1 + 1 / Math.sqrt(k)) + SLACK_METERS;
-        boolean wasteful = plan.reachMeters > WASTEFUL_WHILE_WAITING * idealMeters;
-        plan.idealMeters = wasteful ? idealMeters : plan.idealMeters;
-        return wasteful;
     }
 
     /** No object that the parts have not reported is among the k nearest within this. NaN if a displaced part has some. */
