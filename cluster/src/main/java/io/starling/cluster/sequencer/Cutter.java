@@ -239,7 +239,7 @@ final class Cutter {
                 .setMajorityAgeNanos(own.majorityAgeNanos)
                 .setSettled(state.commit().getSettled())
                 .setRefusing(audit.isAnyUnpaid())
-                .setDoubtNanos(logs.doubtNanos())
+                .setDoubtNanos(logs.doubtNanos(now))
                 .setNewCutter(now - firstPublishedNanos < NEW_NANOS)
                 .setAbsorbed(state.snapshot() - disks.lagMicros())
                 .setHostLag(advice.getHostLag())

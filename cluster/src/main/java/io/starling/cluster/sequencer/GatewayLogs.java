@@ -119,12 +119,12 @@ final class GatewayLogs {
         return false;
     }
 
-    long doubtNanos() {
+    /** The age of the oldest write that a gateway has told of as missing. Pongs wait for it. */
+    long doubtNanos(long nowNanos) {
         long most = 0;
         for (WriterRecord log : state.commit().getWritersList()) {
             Gateway gateway = gateways.get(log.getNode());
-            Beat beat = gateway == null || log.getSealed() ? null : gateway.beat();
-            most = beat == null ? most : Math.max(most, beat.getDoubtNanos());
+            most = gateway == null ? most : Math.max(most, gateway.doubtNanos(log, nowNanos));
         }
         return most;
     }

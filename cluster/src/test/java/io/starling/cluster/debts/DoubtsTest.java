@@ -6,6 +6,7 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,6 +40,37 @@ class DoubtsTest {
             run(Senders.STEP_MS);
             assertThat(senders.pongAgeNanos()).isLessThan(millis(380));
         }
+    }
+
+    @Test
+    void norDoesOnePassAWriteThatASealedGatewayHasToldOf() {
+        keepTheVictimSealed();
+        senders.refuse(report("car", 1));
+        run(2 * Senders.STEP_MS);
+
+        for (int ms = 2 * Senders.STEP_MS; !senders.stale; ms += Senders.STEP_MS) {
+            assertThat(senders.pongAgeNanos()).isGreaterThanOrEqualTo(millis(ms));
+            run(Senders.STEP_MS);
+        }
+    }
+
+    @Test
+    void theDoubtsOfASealedGatewayEndWhenItFallsSilent() {
+        keepTheVictimSealed();
+        senders.refuse(report("car", 1));
+        run(200);
+        senders.apply(report("car", 1));
+        senders.world.node(senders.victim).pause();
+        run(400);
+
+        assertThat(senders.pongAgeNanos()).isLessThan(millis(100));
+    }
+
+    private void keepTheVictimSealed() {
+        senders.world.network().lengthen(senders.leader, senders.victim, millis(450));
+        run(1000);
+        assertThat(senders.stale).isFalse();
+        assertThat(senders.pongAgeNanos()).isLessThan(millis(100));
     }
 
     private void run(int ms) {
