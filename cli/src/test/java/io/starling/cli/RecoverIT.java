@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.Mark;
+import io.starling.api.v1.MarkField;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
@@ -21,6 +25,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -81,6 +86,48 @@ class RecoverIT extends EndToEnd {
         try (var client = connect(0, id)) {
             assertThat(client.query(ALL).join().getMembersList()).hasSize(CARS).allMatch(car -> car.getSeq() == 2);
         }
+    }
+
+    @Test
+    void aRestoreRepeatsTheChangesOfMarksThatTheSurvivorMissed() throws Exception {
+        starling.environment.put("STARLING_NODE_SIZE", "small");
+        String server = " --timeout 60 --server " + api(2);
+        start(0, 3, "");
+        try (var client = connect(0, find("(?m)^([0-9a-f]+)$", starling.run("init" + server)))) {
+            awaitWhole(client, 3);
+            mark(
+                    client,
+                    Mark.newBuilder().addAdd("banned").putSetFields("score", 1).setKey("1"));
+            report(client, 1);
+            awaitWhole(client, 3);
+            nodes.get(2).destroyForcibly().waitFor();
+            mark(
+                    client,
+                    Mark.newBuilder().addDrop("banned").putSetFields("score", 2).setKey("2"));
+        }
+        starling.run("backup fleet.backup --timeout 60 --server " + api(0));
+        nodes.get(0).destroyForcibly().waitFor();
+        nodes.get(1).destroyForcibly().waitFor();
+        start(2, 3, "");
+        String plan = find("--confirm (\\w+)", starling.run("recover" + server));
+        String id = find("new id is (\\w+)", starling.run("recover --confirm " + plan + server));
+
+        starling.run("restore fleet.backup" + server);
+
+        try (var client = connect(2, id)) {
+            StoredObject car = client.get("car-0").join().getObject();
+            assertThat(car.getMarksList()).isEmpty();
+            assertThat(car.getMarkFieldsList()).extracting(MarkField::getValue).containsExactly(2.0);
+        }
+    }
+
+    private static void mark(StarlingClient client, Mark.Builder mark) {
+        Write write = Write.newBuilder()
+                .setOp(Write.Op.MARK)
+                .setId("car-0")
+                .setMark(mark)
+                .build();
+        assertThat(client.write(write).join().isApplied()).isTrue();
     }
 
     private void start(int from, int to, String flags) throws IOException {

@@ -35,7 +35,7 @@ public final class BackupFile {
     private static final int BUFFER_BYTES = 1 << 16;
 
     /** What a whole backup holds. Removed and expired ids count as objects. It names a space if it has only that, and not {@code default}. */
-    public record Summary(long snapshot, long clockGapMicros, long objects, String space) {}
+    public record Summary(long cluster, long snapshot, long clockGapMicros, long objects, String space) {}
 
     /** Takes a part, with its bytes and where those lie in the file. */
     interface RecordReader {
@@ -44,6 +44,7 @@ public final class BackupFile {
 
     private final CRC32C checksum = new CRC32C();
     private final DataOutputStream out;
+    private long cluster;
     private long snapshot;
     private long clockGapMicros;
     private long objects;
@@ -61,6 +62,7 @@ public final class BackupFile {
         if (snapshot != 0 && part.getSnapshot() != snapshot) {
             throw new IOException("The export went from snapshot " + snapshot + " to " + part.getSnapshot());
         }
+        cluster = part.getCluster();
         snapshot = part.getSnapshot();
         clockGapMicros = part.getClockGapMicros();
         objects += part.getObjectsCount();
@@ -78,12 +80,13 @@ public final class BackupFile {
 
     Summary finish() throws IOException {
         write(ExportPart.newBuilder()
+                .setCluster(cluster)
                 .setSnapshot(snapshot)
                 .setClockGapMicros(clockGapMicros)
                 .setSpace(space)
                 .build());
         out.flush();
-        return new Summary(snapshot, clockGapMicros, objects, space);
+        return new Summary(cluster, snapshot, clockGapMicros, objects, space);
     }
 
     /** Passes on each part once its checksum holds. Only a return shows that the file is whole. */
@@ -120,7 +123,8 @@ public final class BackupFile {
                     if (in.read() >= 0) {
                         throw broken(file, "longer than its end mark says", objects);
                     }
-                    return new Summary(part.getSnapshot(), part.getClockGapMicros(), objects, part.getSpace());
+                    return new Summary(
+                            part.getCluster(), part.getSnapshot(), part.getClockGapMicros(), objects, part.getSpace());
                 }
                 objects += part.getObjectsCount();
                 records.read(offset + Integer.BYTES, encoded, part);

@@ -96,6 +96,7 @@ public final class Restore {
                     objects,
                     part.getObjectsList().stream()
                             .map(object -> dated(object, checked)
+                                    .setCluster(checked.cluster())
                                     .setRevive(overruled.contains(Cause.FORGOTTEN))
                                     .build())
                             .toList());

@@ -26,7 +26,7 @@ class BackupFileTest {
     void givesBackWhatWasSaved() throws IOException {
         List<ExportPart> read = new ArrayList<>();
 
-        assertThat(BackupFile.read(file(saved()), read::add)).isEqualTo(new BackupFile.Summary(99, 0, 2, ""));
+        assertThat(BackupFile.read(file(saved()), read::add)).isEqualTo(new BackupFile.Summary(0, 99, 0, 2, ""));
         assertThat(read).isEqualTo(PARTS);
     }
 

@@ -118,7 +118,7 @@ class BackupsTest {
             assertThat(saved.snapshot()).isEqualTo(6);
             assertThat(saved.objects()).isEqualTo(1);
             assertThat(BackupFile.read(folder.resolve("fleet.backup"), part -> {}))
-                    .isEqualTo(new BackupFile.Summary(6, -7, 1, ""));
+                    .isEqualTo(new BackupFile.Summary(0, 6, -7, 1, ""));
         } finally {
             server.shutdownNow();
         }

@@ -80,6 +80,10 @@ public final class Inheritance {
 
     private void leap(ShardCopy copy) {
         copy.table.fences.leapTo(fences.catalog, succession.getCatalogFloor(), first.getSnapshot());
+        copy.table.noteLoss(
+                succession.getFormerList(),
+                succession.getSteps(copy.shard) < 0 ? 0 : copy.snapshot,
+                first.getSnapshot());
         copy.step = first.getNumber() - 1;
         var outage = Step.newBuilder()
                 .setNumber(first.getNumber())

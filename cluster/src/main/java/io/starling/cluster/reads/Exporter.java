@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class Exporter {
     private final ShardMap shardMap;
     private final ReadBarrier barrier;
     private final ExportParts parts;
+    private final LongSupplier cluster;
     private final long startNanos;
     private final Map<String, List<Integer>> shardsByNode = new TreeMap<>();
     private final BitSet held = new BitSet();
@@ -59,7 +61,8 @@ final class Exporter {
     private @Nullable Reply<ExportPart> reader;
     private @Nullable String failure;
 
-    Exporter(Env env, ShardMap shardMap, ReadBarrier barrier, ExportParts parts) {
+    Exporter(Env env, ShardMap shardMap, ReadBarrier barrier, ExportParts parts, LongSupplier cluster) {
+        this.cluster = cluster;
         this.parts = parts;
         this.env = env;
         this.shardMap = shardMap;
@@ -219,7 +222,10 @@ final class Exporter {
     }
 
     private ExportPart dated(ExportPart.Builder part) {
-        return part.setSnapshot(snapshot).setClockGapMicros(clockGapMicros).build();
+        return part.setSnapshot(snapshot)
+                .setClockGapMicros(clockGapMicros)
+                .setCluster(cluster.getAsLong())
+                .build();
     }
 
     private void tell(ExportAsk.Action action) {

@@ -12,6 +12,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.LedgerMessage;
+import io.starling.cluster.wire.View;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class LedgerReads {
     private final List<Exporter> exporters = new ArrayList<>();
 
     private Cut newest = Cut.getDefaultInstance();
+    private long cluster;
     private boolean ticking;
 
     public LedgerReads(Env env, ShardMap shardMap, Lease lease) {
@@ -77,13 +79,17 @@ public final class LedgerReads {
 
             private Exporter started() {
                 if (exporter == null) {
-                    exporter = new Exporter(env, shardMap, barrier, parts);
+                    exporter = new Exporter(env, shardMap, barrier, parts, () -> cluster);
                     exporters.add(exporter);
                     keepTicking();
                 }
                 return exporter;
             }
         };
+    }
+
+    public void onView(View view) {
+        cluster = view.getCluster();
     }
 
     public void onCut(Cut cut) {

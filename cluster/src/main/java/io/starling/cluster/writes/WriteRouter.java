@@ -211,6 +211,7 @@ public final class WriteRouter implements Actor, WritePort {
         beats.onView(view);
         lease.onView(view);
         spaces.onView(view);
+        reads.onView(view);
         boolean moved = shardMap.onShards(view.getShardsList());
         links.onView(view, shardMap);
         if (moved) {

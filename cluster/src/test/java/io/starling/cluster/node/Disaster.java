@@ -7,6 +7,7 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceOp;
@@ -16,10 +17,13 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -181,6 +185,26 @@ final class Disaster {
 
     Map<String, Integer> events(String gateway) {
         return events(gateway, "", cursor -> {});
+    }
+
+    /** Exports all, and gives the write by which {@code restore} would put one object back. */
+    Write backupOf(String gateway, String id) {
+        WritePort.Export export = nodes.ports(gateway).writes().export();
+        while (true) {
+            ExportPart part = nodes.<ExportPart>ask(export::next).orElseThrow();
+            for (StoredObject object : part.getObjectsList()) {
+                if (object.getId().equals(id)) {
+                    export.close();
+                    return Write.newBuilder()
+                            .setOp(Write.Op.RESTORE)
+                            .setId(id)
+                            .setStored(object.toBuilder()
+                                    .setExported(part.getSnapshot())
+                                    .setCluster(part.getCluster()))
+                            .build();
+                }
+            }
+        }
     }
 
     /** All other nodes lose power. */

@@ -352,6 +352,35 @@ class RecoverTest {
     }
 
     @Test
+    void aBackupThatIsNewerThanTheSurvivorRepeatsALostRelease() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        Write claim = claim("ride-1");
+        cluster.nodes.write("a", claim);
+        cluster.world.runFor(millis(1_000));
+        cluster.leaveOnly("a", "b");
+        cluster.world.runFor(millis(2_000));
+        Mark release = Mark.newBuilder()
+                .addDrop("claimed")
+                .setHolder("ride-1")
+                .setKey("end")
+                .build();
+        assertThat(cluster.nodes.write(
+                        "a",
+                        claim.toBuilder().clearTtlSeconds().setMark(release).build()))
+                .isEqualTo(Outcome.APPLIED);
+        Write restore = cluster.backupOf("a", claim.getId());
+        cluster.leaveOnly("c");
+        cluster.start("c");
+        cluster.recover("c");
+        assertThat(cluster.nodes.write("c", claim("ride-2"))).isEqualTo(Outcome.CONFLICT);
+
+        cluster.nodes.write("c", restore);
+
+        assertThat(cluster.nodes.write("c", claim("ride-3"))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     void aRecoveredClusterCanBeRecoveredAgainAndStopsTheNodesOfBoth() {
         var cluster = new Disaster(7, 5);
         cluster.leaveOnly("a", "b");

@@ -126,7 +126,7 @@ public final class Format1Table {
             restores.restoreKey(table, row, bytes, stored.getKey());
         } else if (isNewer(found, stored.hasSeq() ? stored.getEpoch() : -1, stored.getSeq())) {
             var labels = new LabelDraft(LabelSet.EMPTY);
-            labels.addMarksOf(stored, table, false);
+            labels.addMarksOf(stored, table.losses.rank(stored, table.markClock), table, false);
             labels.setTags(stored.getTagsList());
             int slot = table.slotFor(found, row, bytes);
             restores.restoreReport(table, slot, row, stored, table.setLabels(slot, labels.build()));

@@ -1,7 +1,9 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.rows.Malformed;
@@ -30,6 +32,7 @@ final class LabelDraft {
 
     private final TreeSet<String> dropped;
     private final TreeSet<String> droppedFields;
+    private final ChangeTimes changed;
     private Collection<String> tags;
     private Drops drops;
     private long keptFrom;
@@ -55,6 +58,7 @@ final class LabelDraft {
         }
         dropped = new TreeSet<>(record.getDroppedList());
         droppedFields = new TreeSet<>(record.getDroppedFieldsList());
+        changed = new ChangeTimes(record);
         drops = record.getDrops();
         keptFrom = record.getKeptFrom();
     }
@@ -91,6 +95,9 @@ final class LabelDraft {
                 }
             }
         }
+        changed.marks.retain(marks.keySet());
+        changed.drops.retain(dropped);
+        changed.addTo(record);
         return LabelSet.of(record.build().toByteString());
     }
 
@@ -201,13 +208,38 @@ final class LabelDraft {
         }
     }
 
-    boolean hasDroppedField(String name) {
-        return drops == Drops.ALL || droppedFields.contains(name);
+    /** Takes the marks that it has added or renewed. */
+    void noteChanges(Mark mark, List<String> granted, long changeTime) {
+        changed.marks.raise(granted, changeTime);
+        changed.drops.raise(granted, changeTime);
+        changed.drops.raise(mark.getDropList(), changeTime);
+        changed.fields.raise(mark.getSetFieldsMap().keySet(), changeTime);
+        changed.fields.raise(mark.getDropFieldsList(), changeTime);
+    }
+
+    /** Forgets when fields changed that are neither among these nor known to be dropped. */
+    void keepTimesOf(Set<String> fields) {
+        changed.fields.retain(Sets.union(fields, droppedFields));
+    }
+
+    boolean isFieldOutdated(String name, Losses.Rank backup) {
+        return changed.fields.isBefore(name, backup.outdates());
+    }
+
+    boolean hasDroppedField(String name, Losses.Rank backup) {
+        return (drops == Drops.ALL || droppedFields.contains(name)) && !isFieldOutdated(name, backup);
+    }
+
+    /** After a restore, all fields are as new as its backup, but for missing ones that it could not add. */
+    void noteFieldTimes(Set<String> fields, Set<String> missing, boolean added, Losses.Rank backup) {
+        changed.fields.raise(Sets.difference(Sets.union(fields, droppedFields), missing), backup.outdates());
+        changed.fields.raise(added ? missing : Set.of(), backup.changeTime());
+        keepTimesOf(fields);
     }
 
     /** Whether a backup's marks must be left out, since some may have been dropped without a trace. */
     boolean doubts(StoredObject stored, boolean dropsForgotten) {
-        return (dropsForgotten || drops == Drops.UNKNOWN) && !stored.getInsist();
+        return (dropsForgotten || drops != Drops.LISTED) && !stored.getInsist();
     }
 
     void noteRestoredFields(StoredObject stored) {
@@ -222,26 +254,57 @@ final class LabelDraft {
     }
 
     /**
-     * Adds a backup's marks, but for those that were dropped. Returns false, and adds none, if it cannot.
+     * Replaces or ends the marks that a backup outdates. Then it adds the backup's others, but for those that were dropped.
+     * Returns false, and adds none, if it cannot.
      *
      * @param dropsForgotten whether marks may have been dropped since the backup that this set knows nothing of
      */
-    boolean addMarksOf(StoredObject stored, Table table, boolean dropsForgotten) {
+    boolean addMarksOf(StoredObject stored, Losses.Rank rank, Table table, boolean dropsForgotten) {
         long now = table.markClock.timeAt(table.snapshot);
         boolean doubtful = doubts(stored, dropsForgotten);
+        replaceOutdated(stored, rank, table);
         Map<String, Tenure> missing = new TreeMap<>();
         for (String mark : stored.getMarksList()) {
             long expires = table.markClock.timeAt(stored.getMarkExpiresOrDefault(mark, ObjectState.NEVER));
-            if (expires > now && drops != Drops.ALL && !dropped.contains(mark) && !marks.containsKey(mark)) {
+            boolean ended =
+                    (drops == Drops.ALL || dropped.contains(mark)) && !changed.drops.isBefore(mark, rank.outdates());
+            if (expires > now && !ended && !marks.containsKey(mark)) {
                 missing.put(mark, new Tenure(expires, stored.getMarkHoldersOrDefault(mark, "")));
             }
         }
+        changed.drops.raise(Sets.difference(dropped, missing.keySet()), rank.outdates());
         if (!missing.isEmpty() && (doubtful || marks.size() + missing.size() > Limits.TAGS)) {
             return false;
         }
         marks.putAll(missing);
         noteInsisted(stored, stored.getMarksList().stream(), dropped);
+        changed.marks.raise(missing.keySet(), rank.changeTime());
+        changed.drops.raise(missing.keySet(), rank.changeTime());
         return true;
+    }
+
+    /** A mark stays if the backup has it with the same holder. It has survived then, so the outage does not age it. */
+    private void replaceOutdated(StoredObject stored, Losses.Rank rank, Table table) {
+        List<String> outdated = marks.keySet().stream()
+                .filter(name -> changed.marks.isBefore(name, rank.outdates()))
+                .toList();
+        for (String name : outdated) {
+            Tenure own = Objects.requireNonNull(marks.remove(name));
+            long saved = stored.getMarkExpiresOrDefault(name, ObjectState.NEVER);
+            long expires = Math.max(
+                    table.markClock.timeAt(saved),
+                    Math.min(own.expires, rank.clock().timeAt(saved)));
+            boolean stays = stored.getMarksList().contains(name)
+                    && own.holder.equals(stored.getMarkHoldersOrDefault(name, ""))
+                    && expires > table.markClock.timeAt(table.snapshot);
+            if (stays) {
+                marks.put(name, new Tenure(expires, own.holder));
+            }
+            if (!stays || expires != ObjectState.NEVER) {
+                noteDrops(List.of(name));
+            }
+        }
+        changed.marks.raise(outdated, rank.outdates());
     }
 
     StoredObject addTo(StoredObject.Builder stored, MarkClock clock) {

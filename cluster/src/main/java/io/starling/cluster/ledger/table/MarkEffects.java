@@ -162,6 +162,10 @@ final class MarkEffects {
         MarkFields fields = table.fields.ofMarks(FieldRules.changesFields(mark) ? found : IdIndex.ABSENT);
         int fieldsBefore = fields.count();
         fields.apply(mark, ofReport);
+        labels.noteChanges(mark, granted, table.losses.changeTime());
+        if (FieldRules.changesFields(mark)) {
+            labels.keepTimesOf(fields.names());
+        }
         addsNothing |= mark.getAddCount() == 0 && fields.count() < fieldsBefore;
         if (labels.markCount() > Limits.TAGS || fields.count() > Limits.FIELDS) {
             return Verdict.of(Growth.allowsKey(table, row, keyRoom) ? Outcome.INVALID : Outcome.REFUSED);

@@ -9,7 +9,9 @@ import io.starling.model.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The fields that marks have given one object, taken apart to be read or changed. Like a mark, each has the version of the
@@ -48,19 +50,42 @@ final class MarkFields {
         return entries.values().removeIf(entry -> removal.isAfter(entry.version));
     }
 
-    /** Adds a backup's, but for those that have been set, dropped or removed. Returns false, and adds none, if it cannot. */
-    boolean addThoseOf(StoredObject stored, Version removal, LabelDraft labels, boolean dropsForgotten) {
-        List<MarkField> missing = stored.getMarkFieldsList().stream()
-                .filter(field -> !entries.containsKey(field.getName())
-                        && !labels.hasDroppedField(field.getName())
-                        && !removal.isAfter(Version.of(field.getVersion())))
+    /**
+     * Replaces or ends those that a backup outdates. Then it adds the backup's others, but for those that have been dropped or
+     * removed. Returns false, and adds none, if it cannot.
+     */
+    boolean addThoseOf(
+            StoredObject stored, Losses.Rank rank, Version removal, LabelDraft labels, boolean dropsForgotten) {
+        List<MarkField> saved = stored.getMarkFieldsList().stream()
+                .filter(field -> !removal.isAfter(Version.of(field.getVersion())))
                 .toList();
-        if (!missing.isEmpty() && (labels.doubts(stored, dropsForgotten) || count() + missing.size() > Limits.FIELDS)) {
-            return false;
+        List<String> outdated = entries.keySet().stream()
+                .filter(name -> labels.isFieldOutdated(name, rank))
+                .toList();
+        outdated.forEach(entries::remove);
+        addAll(saved.stream()
+                .filter(field -> outdated.contains(field.getName()))
+                .toList());
+        labels.noteFieldDrops(
+                outdated.stream().filter(name -> !entries.containsKey(name)).toList());
+
+        List<MarkField> missing = saved.stream()
+                .filter(field ->
+                        !entries.containsKey(field.getName()) && !labels.hasDroppedField(field.getName(), rank))
+                .toList();
+        boolean fits = missing.isEmpty()
+                || (!labels.doubts(stored, dropsForgotten) && count() + missing.size() <= Limits.FIELDS);
+        if (fits) {
+            addAll(missing);
+            labels.noteRestoredFields(stored);
         }
-        addAll(missing);
-        labels.noteRestoredFields(stored);
-        return true;
+        labels.noteFieldTimes(
+                names(), missing.stream().map(MarkField::getName).collect(Collectors.toSet()), fits, rank);
+        return fits;
+    }
+
+    Set<String> names() {
+        return entries.keySet();
     }
 
     void addAll(List<MarkField> fields) {

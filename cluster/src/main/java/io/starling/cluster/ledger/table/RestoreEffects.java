@@ -31,6 +31,7 @@ final class RestoreEffects {
     /** Takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
     void restore(Table table, int found, Row row, byte[] bytes) {
         StoredObject stored = EarlierRows.stored(row, bytes);
+        Losses.Rank rank = table.losses.rank(stored, table.markClock);
         if (row.follows(RowRule.TRANSLATED_BACKUPS)) {
             stored = BackupTimes.translate(stored, table);
         }
@@ -39,12 +40,12 @@ final class RestoreEffects {
         } else if (isForgotten(table, found, row, bytes, stored)) {
             exceptions.conflict(WriteDetail.Reason.FORGOTTEN, table.snapshot);
         } else {
-            merge(table, found, row, bytes, stored);
+            merge(table, found, row, bytes, stored, rank);
         }
     }
 
-    /** Of the report, its tags and its fields the newer stays. The file's marks and their fields join the object's own. */
-    private void merge(Table table, int found, Row row, byte[] bytes, StoredObject stored) {
+    /** Of the report, its tags and its fields the newer stays. The file's marks and their fields join those of the object's own that it does not outdate. */
+    private void merge(Table table, int found, Row row, byte[] bytes, StoredObject stored, Losses.Rank rank) {
         // An object that has never reported is older than any report.
         int order = found == IdIndex.ABSENT
                 ? 1
@@ -63,15 +64,11 @@ final class RestoreEffects {
             labels.spellOutVersions(table.versions.of(Part.MARKS, found));
             left.getMarksList().forEach(name -> labels.raiseVersion(name, Version.ofMark(stored, name)));
         }
-        boolean allMarks = left.getMarksCount() == 0
-                || labels.addMarksOf(left, table, isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        boolean dropsForgotten = stored.getMarksCount() + stored.getMarkFieldsCount() > 0
+                && isBehindHorizon(table, row, bytes, stored, Version.NONE);
+        boolean allMarks = labels.addMarksOf(left, rank, table, dropsForgotten);
         MarkFields markFields = table.fields.ofMarks(found);
-        allMarks &= stored.getMarkFieldsCount() == 0
-                || markFields.addThoseOf(
-                        stored,
-                        table.versions.ofLastRemoval(found),
-                        labels,
-                        isBehindHorizon(table, row, bytes, stored, Version.NONE));
+        allMarks &= markFields.addThoseOf(stored, rank, table.versions.ofLastRemoval(found), labels, dropsForgotten);
         boolean setsFields = Version.ofFields(stored).isAfter(table.versions.ofFields(found));
         FieldSet fields = setsFields ? FieldSet.of(stored.getFields()) : new FieldSet();
         Version ofMarks = labels.takeNewestVersion();

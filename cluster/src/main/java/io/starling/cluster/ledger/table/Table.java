@@ -6,12 +6,14 @@ import io.starling.cluster.ledger.fences.TableFences;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.LostTime;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.TableSize;
 import io.starling.model.IndexBytes;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,7 @@ public final class Table implements ShardWatcher.Contents {
     final Versions versions = new Versions(pages::record);
     final TableFields fields = new TableFields();
     final Horizon horizon = new Horizon();
+    final Losses losses = new Losses();
     final IdIndex index;
     final LabelSetPool labelSets;
     final MarkKeys keys;
@@ -149,6 +152,16 @@ public final class Table implements ShardWatcher.Contents {
         fences.onStep(last, next.getSnapshot(), markClock.timeAt(next.getSnapshot()), markClock.downMicros());
         keys.clock.onStep(last, next.getSnapshot());
         clockGapMicros = next.getClockGapMicros();
+    }
+
+    /** Comes before the step by which {@code recover} leaps from one snapshot to the other. Takes the cluster's former ids. */
+    public void noteLoss(List<Long> clusters, long after, long until) {
+        losses.all.add(LostTime.newBuilder()
+                .addAllClusters(clusters)
+                .setAfter(after)
+                .setUntil(until)
+                .setDownMicros(markClock.downMicros())
+                .build());
     }
 
     /** How many objects lose a mark when the table reaches this snapshot. */

@@ -66,6 +66,7 @@ public final class TableImage implements AutoCloseable {
                 .setSweepSlot(table.sweepSlot)
                 .setKeyTime(table.keys.clock.save())
                 .setParts(labelParts + pageParts + keys.size() + forgotten.size() + fences.pageCount())
+                .addAllLost(table.losses.all)
                 .setFences(fences.head)
                 .setFormat(DiskFormat.CURRENT)
                 .setUntracedUntil(table.horizon.untracedUntil())
@@ -189,6 +190,7 @@ public final class TableImage implements AutoCloseable {
             }
         }
         table.horizon.load(forgotten, head.getUntracedUntil());
+        table.losses.all.addAll(head.getLostList());
         table.keys.clock.load(head.getKeyTime());
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
