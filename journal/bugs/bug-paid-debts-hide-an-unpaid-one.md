@@ -12,4 +12,6 @@ The real run kept no trace of the audit, so this cause is inferred for it.
 **Cost.** Results stay stale until a node's whole backlog has been checked, as was always meant.
 
 That fix made two cases of `ReadinessTest` fail. Over a slow link a node repeats debts that have been found paid, and each repeat kept results stale. The audit now remembers what it has settled.
-By reading, that leaves the gap open where a receipt takes long to reach a node with a backlog. A debtor that said whether more debts wait would close it.
+That left the gap open where a receipt takes long to reach a node with a backlog. `DebtsTest` shows it with a way of 600 ms.
+Now a debtor says with each message whether more debts are due, and when the last of them lapses. It stays a debtor until those have been checked.
+If it dies with such a backlog, results stay stale until that has lapsed, for at most 10 s.

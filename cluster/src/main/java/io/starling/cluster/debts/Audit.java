@@ -53,6 +53,9 @@ public final class Audit {
 
         boolean unpaid;
 
+        /** Whether it came out of its debtor's backlog. */
+        boolean awaited;
+
         /** Whether any copy has answered since it was last asked about. */
         boolean answered;
 
@@ -80,6 +83,9 @@ public final class Audit {
 
     /** When each node last had an unpaid debt. */
     private final Map<String, Long> debtors = new TreeMap<>();
+
+    /** Until when each node has debts that are due, but that it has not sent yet. */
+    private final Map<String, Long> backlogs = new TreeMap<>();
 
     private List<WriterRecord> sealed = List.of();
     private long staleUntilNanos;
@@ -111,7 +117,13 @@ public final class Audit {
     }
 
     public void onMessage(Address from, DebtMessage message) {
-        take(new Debtor(from, message.getDebtor()), message.getDebtsList());
+        var debtor = new Debtor(from, message.getDebtor());
+        take(debtor, message.getDebtsList());
+        if (message.getBacklogNanos() > 0) {
+            backlogs.put(debtor.node(), env.nanos() + message.getBacklogNanos());
+        } else if (message.hasBacklogNanos()) {
+            backlogs.remove(debtor.node());
+        }
         if (from.slot() == Address.WRITES) {
             send(from, DebtMessage.newBuilder().setDebtor(message.getDebtor())); // It shows that this way works.
         }
@@ -152,6 +164,7 @@ public final class Audit {
                                 && debtors.containsKey(debtor.node()))) {
                     onUnpaid(added);
                 }
+                added.awaited = backlogs.containsKey(debtor.node());
                 open.put(debt.getToken(), added);
                 if (debt.getRow().isEmpty()) {
                     onUnpaid(added);
@@ -204,6 +217,20 @@ public final class Audit {
             open.values().forEach(this::restFor);
         }
         receipts.forEach((debtor, receipt) -> send(debtor.sender, receipt.setDebtor(debtor.behind)));
+        acquit();
+    }
+
+    /** A node hands its next debts over only when earlier ones are gone. Results must not turn fresh in between. */
+    private void acquit() {
+        debtors.entrySet()
+                .removeIf(
+                        debtor -> env.nanos() - debtor.getValue() >= Debts.AUDIT_NANOS && !hasBacklog(debtor.getKey()));
+    }
+
+    private boolean hasBacklog(String node) {
+        return backlogs.containsKey(node)
+                || open.values().stream()
+                        .anyMatch(debt -> debt.awaited && debt.debtor.node().equals(node));
     }
 
     private void onUnpaid(Open debt) {
@@ -221,8 +248,8 @@ public final class Audit {
                 .map(debt -> debt.debtor.node())
                 .distinct()
                 .forEach(node -> debtors.put(node, now));
-        // A node hands its next debts over only when earlier ones are gone. Results must not turn fresh in between.
-        debtors.values().removeIf(nanos -> now - nanos >= Debts.AUDIT_NANOS);
+        backlogs.values().removeIf(nanos -> now - nanos >= 0);
+        acquit();
         open.values().removeIf(debt -> now - debt.lapseNanos >= 0);
         unasked.removeIf(debt -> now - debt.lapseNanos >= 0);
         askAboutNewOnes();

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One node's debts. It hands those that are due to the leader, oldest first and a limited number at a time. */
 public final class Debts {
@@ -90,6 +91,9 @@ public final class Debts {
     private final Map<Long, Entry> handed = new LinkedHashMap<>();
     private final Set<Entry> unsent = new LinkedHashSet<>();
 
+    /** Those that have never been sent to the present leader. */
+    private final Set<Entry> untold = new LinkedHashSet<>();
+
     /** Those that the leader may have missed, newest last. */
     private final ArrayDeque<Entry> doubted = new ArrayDeque<>();
 
@@ -154,13 +158,14 @@ public final class Debts {
                 .map(Entry::token)
                 .toList();
         tokens.forEach(handed::remove);
-        way.send(DebtMessage.newBuilder().addAllPaid(tokens));
+        send(DebtMessage.newBuilder().addAllPaid(tokens));
     }
 
     /** That node leads now, or has been elected again. */
     public void onLeader(String node) {
         way.onLeader(node);
         unsent.addAll(handed.values());
+        untold.addAll(unsent);
         resendNanos = env.nanos();
         handOver();
     }
@@ -223,6 +228,7 @@ public final class Debts {
         int bytes = 0;
         for (Iterator<Entry> next = unsent.iterator(); next.hasNext() && bytes < PACKET_BYTES; next.remove()) {
             Entry entry = next.next();
+            untold.remove(entry);
             if (handed.containsKey(entry.token)) {
                 Debt debt = entry.at(now).build();
                 message.addDebts(debt);
@@ -230,9 +236,20 @@ public final class Debts {
             }
         }
         if (message.getDebtsCount() > 0) {
-            way.send(message);
+            send(message);
         }
         way.review(RESEND_NANOS);
+    }
+
+    private void send(DebtMessage.Builder message) {
+        way.send(message.setBacklogNanos(backlogNanos(env.nanos())));
+    }
+
+    private synchronized long backlogNanos(long nowNanos) {
+        return Stream.concat(untold.stream().filter(entry -> handed.containsKey(entry.token)), waiting.stream())
+                .filter(entry -> nowNanos - entry.dueNanos >= 0)
+                .mapToLong(entry -> entry.lapseNanos - nowNanos)
+                .reduce(0, Math::max);
     }
 
     private synchronized boolean takeDroppedAny() {
@@ -248,6 +265,7 @@ public final class Debts {
             if (nowNanos - entry.lapseNanos < 0) {
                 handed.put(entry.token, entry);
                 unsent.add(entry);
+                untold.add(entry);
                 bytes += entry.bytes();
             }
         }

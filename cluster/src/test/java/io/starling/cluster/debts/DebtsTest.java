@@ -4,6 +4,7 @@ import static io.starling.cluster.debts.Senders.fleet;
 import static io.starling.cluster.debts.Senders.mark;
 import static io.starling.cluster.debts.Senders.report;
 import static io.starling.cluster.debts.Senders.request;
+import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Mark;
@@ -124,6 +125,27 @@ class DebtsTest {
         senders.apply(writes);
 
         assertThat(senders.run(2000)).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {150, 600})
+    void theyStayStaleTooWhileReceiptsAreOnTheirWayToTheDebtor(int wayMs) {
+        var senders = new Senders(3);
+        Write[] writes = fleet("car", 1000, 1);
+        senders.refuse(writes);
+        senders.run(500);
+        senders.refuse(report("van", 1));
+        senders.all.stream()
+                .filter(node -> !node.equals(senders.victim))
+                .forEach(node -> senders.world.network().lengthen(node, senders.victim, millis(wayMs)));
+        senders.run(1500);
+
+        senders.apply(writes);
+        assertThat(senders.run(3000)).containsOnly(true);
+
+        senders.apply(report("van", 1));
+        senders.run(300);
+        assertThat(senders.run(2000)).containsOnly(false);
     }
 
     @Test
