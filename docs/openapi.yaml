@@ -3,9 +3,18 @@ info:
   title: Starling
   version: "1"
   description: >
-    The HTTP interface. api.md gives the meanings and the limits. For application/x-ndjson, a schema describes one line.
+    The HTTP interface. api.md explains how to use it. For application/x-ndjson, a schema describes one line.
     Lengths count UTF-8 bytes. Under /v1, a URL parameter that is not listed here gets status 400.
     Every path that needs a role also takes the URL parameter space or the header Starling-Space, as spaces.md describes.
+
+    An unknown or repeated field, a wrong type, NaN, bad UTF-8 and a lone surrogate are errors. So is a null that is not
+    allowed here, except in an update or a removal, where it counts as a field that is left out. Blank lines, CRLF, a byte
+    order mark, any Content-Type and 7.0 for 7 are accepted. JSON may nest 32 deep, with names of 1,024 bytes and numbers of
+    1,000 digits. A request's first line and its headers may have 32 KiB each.
+
+    In a reply, the header Starling-Cluster gives the cluster's id. In a request it names the cluster that is meant, and a
+    node of another answers 503. On loopback and without tokens, Host must be localhost or an IP address, which defeats
+    DNS rebinding.
 servers:
   - url: http://localhost:7000
 security:
@@ -16,6 +25,11 @@ paths:
     post:
       operationId: write
       summary: Updates, removes and marks objects. Needs the role write.
+      description: >-
+        If a node refuses a part of a body, it refuses the rest too, so that a retry keeps the order. Only a chunked body
+        without Starling-Sent or Starling-Deadline goes on. If a single report is refused, so are that object's later
+        reports in the request. A body with a Content-Length gets its reply at its end. If too much of the reply is unread,
+        the node takes no more lines, and a last line with only an error says how many it took.
       parameters:
         - name: live
           in: query
@@ -31,7 +45,8 @@ paths:
           in: header
           description: >-
             True from a proxy that repeats requests. The outcome is then unknown wherever it would be refused. False says
-            that no other copy exists. Without the header, a mark that this node did not apply is unknown.
+            that no other copy exists. Without the header, it counts as true for marks and fences, and for requests with Via,
+            Forwarded, X-Forwarded-For, X-Forwarded-Proto or X-Real-IP.
           schema: {type: boolean}
         - name: Starling-Sent
           in: header
@@ -90,6 +105,7 @@ paths:
     post:
       operationId: queryAll
       summary: Answers up to 10,000 queries at one snapshot. Needs the role read.
+      description: A bad line fails alone. If any query cannot be answered, the whole request gets 503.
       requestBody:
         required: true
         content:
@@ -120,6 +136,7 @@ paths:
     post:
       operationId: watch
       summary: Opens a stream of standing queries. Needs the role read.
+      description: The body may be empty, and a chunked one may stay open. Operations take effect in the order sent.
       requestBody: {$ref: "#/components/requestBodies/WatchLines"}
       responses:
         "200":
@@ -147,6 +164,10 @@ paths:
     get:
       operationId: getObject
       summary: Gives one object, or 404. Needs the role read.
+      description: >-
+        Percent-encode the id; a + stays a plus. An object that has expired, was removed or has only marks gets 404, with an
+        error that begins with "there is no object". expires is the first snapshot without the object, and markFields names
+        the fields that marks have set.
       parameters:
         - {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
         - {name: absent, in: query, description: Gives an expired object too., schema: {type: boolean, default: false}}
@@ -209,6 +230,9 @@ paths:
     get:
       operationId: members
       summary: Gives who is inside a fence, or 404. Needs the role read.
+      description: >-
+        It waits until a new fence has met all objects. After an outage, and during leaveAfterSeconds, it may list objects
+        that a query does not.
       parameters:
         - {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Tag"}}
       responses:
@@ -376,6 +400,9 @@ paths:
     post:
       operationId: drain
       summary: Starts or ends a node's drain. Needs the role admin.
+      description: >-
+        The node is empty when the status shows it as drained. One that the others cannot do without gets 400, or later a
+        drainObstacle in the status.
       requestBody:
         required: true
         content:
@@ -393,6 +420,7 @@ paths:
     get:
       operationId: ready
       summary: Tells whether this node can answer.
+      description: With status 503, the header Starling-Unready-Ms says for how long it has been unable to.
       security: []
       responses:
         "200": {description: It can.}
@@ -408,7 +436,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
-      summary: Prometheus metrics. Needs the role read.
+      summary: Prometheus metrics. Needs the role monitor or read.
       responses:
         "200":
           description: The text format.
@@ -428,7 +456,7 @@ components:
               - $ref: "#/components/schemas/Ping"
   responses:
     Error:
-      description: 400 bad input, 401 or 403 no access, 404 absent, 413 too large, 503 this node cannot answer.
+      description: 400 bad input, 401 or 403 no access, 404 absent, 413 or 431 too large, 415 compressed, 503 this node cannot answer.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Error"}
@@ -529,17 +557,34 @@ components:
         seq: {$ref: "#/components/schemas/Count"}
         lon: {$ref: "#/components/schemas/Lon"}
         lat: {$ref: "#/components/schemas/Lat"}
-        speed: {type: [number, "null"], minimum: -1, description: Null or -1 counts as absent.}
-        heading: {type: [number, "null"], minimum: -1, maximum: 360, description: Null or -1 counts as absent.}
-        tags: {$ref: "#/components/schemas/Tags"}
+        speed: {type: [number, "null"], minimum: -1, description: "Metres a second, stored as 2,000 at most. Null or -1 counts as absent."}
+        heading:
+          type: [number, "null"]
+          minimum: -1
+          maximum: 360
+          description: >-
+            Degrees clockwise from north. Null or -1 counts as absent.
+        tags: {$ref: "#/components/schemas/Tags", description: "Replaces the tags. Without it they stay."}
         fields:
           type: object
           description: Replaces the fields that reports have given. Without it they stay.
           maxProperties: 16
           propertyNames: {$ref: "#/components/schemas/FieldName"}
           additionalProperties: {type: number}
-        ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
-        fixTime: {type: number, minimum: 0, description: Milliseconds since 1970.}
+        ttlSeconds:
+          type: number
+          exclusiveMinimum: 0
+          maximum: 315360000
+          description: >-
+            The object is absent after this time, until it reports again. Its tags and marks stay. Like speed and heading,
+            this holds for this report only.
+        fixTime:
+          type: number
+          minimum: 0
+          description: >-
+            When the position was taken, in milliseconds since 1970. ageMs and ttlSeconds count from it, or from the write's
+            snapshot if that is earlier. A time that is over ten years off is invalid, though a write that is not live may
+            be older.
     Remove:
       type: object
       required: [op, id, seq]
@@ -549,7 +594,10 @@ components:
         at: {$ref: "#/components/schemas/At"}
         id: {$ref: "#/components/schemas/Id"}
         epoch: {$ref: "#/components/schemas/Count"}
-        seq: {$ref: "#/components/schemas/Count"}
+        seq:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            A removal that comes late is superseded, but still clears the tags, marks and fields that are older than it.
     Mark:
       type: object
       description: It needs a `key`, unless a `holder` only renews.
@@ -558,10 +606,28 @@ components:
       properties:
         op: {const: mark}
         at: {$ref: "#/components/schemas/At"}
-        id: {$ref: "#/components/schemas/Id"}
-        key: {type: string, minLength: 1, maxLength: 128}
-        holder: {type: string, minLength: 1, maxLength: 128}
-        renew: {type: boolean}
+        id:
+          $ref: "#/components/schemas/Id"
+          description: >-
+            A mark may come before the object's first report, and does not renew its expiry.
+        key:
+          type: string
+          minLength: 1
+          maxLength: 128
+          description: >-
+            For ten minutes, a retry with this key on this object gets the first outcome, and a different mark with it is
+            invalid. A holder's drop may reuse the key of its claim, unless it sets fields.
+        holder:
+          type: string
+          minLength: 1
+          maxLength: 128
+          description: >-
+            The added marks belong to this holder, and anyone else who adds them gets conflict. With a holder, drop removes
+            only that holder's marks.
+        renew:
+          type: boolean
+          description: >-
+            With a holder and ttlSeconds, extends the holder's marks (those in add, or else all). It adds and shortens none.
         fields:
           type: object
           description: Sets fields that no report touches. Null drops one.
@@ -570,21 +636,36 @@ components:
           additionalProperties: {type: [number, "null"]}
         add: {$ref: "#/components/schemas/Tags"}
         drop: {$ref: "#/components/schemas/Tags"}
-        if: {$ref: "#/components/schemas/Filter"}
-        ttlSeconds: {type: number, exclusiveMinimum: 0, maximum: 315360000}
+        if:
+          $ref: "#/components/schemas/Filter"
+          description: >-
+            The mark applies only if this filter matches. An absent object then gets no new mark.
+        ttlSeconds:
+          type: number
+          exclusiveMinimum: 0
+          maximum: 315360000
+          description: >-
+            The added marks expire after this time, not counting outages. Adding a mark again replaces its expiry.
     Outcome:
       type: object
       required: [id, outcome]
       properties:
-        id: {type: [string, "null"]}
+        id: {type: [string, "null"], description: "Null if it could not be read."}
         outcome: {enum: [applied, duplicate, superseded, conflict, invalid, refused, unknown]}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         epoch: {$ref: "#/components/schemas/Count"}
-        seq: {$ref: "#/components/schemas/Count"}
-        expires: {$ref: "#/components/schemas/Snapshot"}
-        until: {$ref: "#/components/schemas/Snapshot"}
-        expired: {const: true}
-        reason: {enum: [absent, filter, holder, forgotten]}
+        seq: {$ref: "#/components/schemas/Count", description: "The stored one, if the write is superseded."}
+        expires: {$ref: "#/components/schemas/Snapshot", description: "A holder's marks last at least until then."}
+        until:
+          $ref: "#/components/schemas/Snapshot"
+          description: >-
+            An unknown write never applies after this snapshot. It is missing if a proxy may have sent another copy.
+        expired: {const: true, description: "The report applied, but its time to live had passed, so the object is absent."}
+        reason:
+          enum: [absent, filter, holder, forgotten]
+          description: >-
+            For a conflict, the object is absent, the filter did not match, or the mark is not this holder's. An invalid
+            report gets forgotten if its fixTime is from before its id was forgotten.
         retryAfterMs: {type: integer}
         error: {type: string}
     Query:
@@ -610,17 +691,43 @@ components:
             meters: {type: number, minimum: 0}
         within:
           type: object
-          description: GeoJSON (RFC 7946) with polygons. Lines and points beside them in a GeometryCollection are skipped.
+          description: >-
+            GeoJSON (RFC 7946), taken as the union of its polygons. Edges are straight in lon and lat, either winding is
+            accepted, and the boundary is inside. Heights, foreign members, features without a shape, and lines and points
+            beside a polygon in a GeometryCollection are skipped. A hole outside its outer ring is an error, and so are
+            holes that take over a second to check.
           required: [type]
           properties:
             type: {enum: [Polygon, MultiPolygon, Feature, FeatureCollection, GeometryCollection]}
-        ids: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Id"}}
+        ids:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items: {$ref: "#/components/schemas/Id"}
+          description: >-
+            Those of these objects that are present. A standing query by ids always has its moves.
         count: {type: boolean, description: For circle and within. The result is only the number of members.}
         filter: {$ref: "#/components/schemas/Filter"}
-        exclude: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
-        aheadSeconds: {type: number, minimum: 0, maximum: 120}
-        sampleOneIn: {type: integer, format: int32, minimum: 1}
-        include: {type: array, items: {enum: [fields, speed, heading]}}
+        exclude: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}, description: "Ids to leave out."}
+        aheadSeconds:
+          type: number
+          minimum: 0
+          maximum: 120
+          description: >-
+            Each object counts as being where its last report puts it this much later, along the great circle of its
+            heading. One that did not report both speed and heading stays where it is. Speeds above 70 m/s count as 70.
+        sampleOneIn:
+          type: integer
+          format: int32
+          minimum: 1
+          description: >-
+            For circle and within. Keeps a fixed pseudo-random one in this many objects.
+        include:
+          type: array
+          items: {enum: [fields, speed, heading]}
+          description: >-
+            Values to add to each object that has them. In a standing query, a change of one counts as a move, so a circle
+            or an area needs moves to keep them current.
     Object:
       type: object
       required: [id, seq, lon, lat, tags, ageMs]
@@ -628,16 +735,28 @@ components:
         id: {$ref: "#/components/schemas/Id"}
         epoch: {$ref: "#/components/schemas/Count"}
         seq: {$ref: "#/components/schemas/Count"}
-        lon: {$ref: "#/components/schemas/Lon"}
+        lon: {$ref: "#/components/schemas/Lon", description: "The reported place, with aheadSeconds too."}
         lat: {$ref: "#/components/schemas/Lat"}
-        meters: {type: number}
+        meters:
+          type: number
+          description: >-
+            For nearest and circle, the distance from the centre, to 4 decimals. With aheadSeconds it is that of the
+            predicted place. Equal distances rank by the id's UTF-8 bytes.
         tags: {$ref: "#/components/schemas/Tags"}
         marks: {$ref: "#/components/schemas/Tags"}
-        fields: {type: object, additionalProperties: {type: number}}
+        fields: {type: object, additionalProperties: {type: number}, description: "The 64-bit floats that were sent."}
         speed: {type: number}
         heading: {type: number}
-        speedClass: {type: integer}
-        ageMs: {type: integer, format: int64}
+        speedClass:
+          type: integer
+          description: >-
+            0 stands still. 1, 2 and 3 go up to 7, 16 and 33 m/s, and 4 is faster. Without a reported speed, it comes from
+            the last two places.
+        ageMs:
+          type: integer
+          format: int64
+          description: >-
+            From the last report's fixTime, or else the snapshot that applied it, to the result's snapshot.
     Objects: {type: array, items: {$ref: "#/components/schemas/Object"}}
     Answer:
       type: object
@@ -656,14 +775,33 @@ components:
       properties:
         op: {enum: [put, delete]}
         fence: {$ref: "#/components/schemas/Tag"}
-        version: {$ref: "#/components/schemas/Count"}
+        version:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            The highest wins, so a repeat or a late copy changes nothing. An object that stays inside through a change keeps
+            its place among the members.
         channel: {$ref: "#/components/schemas/Tag"}
         circle: {$ref: "#/components/schemas/Query/properties/circle"}
         within: {$ref: "#/components/schemas/Query/properties/within"}
         filter: {$ref: "#/components/schemas/Filter"}
-        leaveAfterSeconds: {type: number, minimum: 0, maximum: 2592000}
-        dwellSeconds: {type: number, minimum: 0, maximum: 2592000}
-        cross: {type: boolean}
+        leaveAfterSeconds:
+          type: number
+          minimum: 0
+          maximum: 2592000
+          description: >-
+            An object that has moved out or expired, and is back within this time, never left. The leave comes when the time
+            is up, and describes the first report outside. Until then the object is still among the members.
+        dwellSeconds:
+          type: number
+          minimum: 0
+          maximum: 2592000
+          description: >-
+            Gives one dwell event once a visit has lasted this long. An object that is outside or expired by then gets it
+            only if it is back before it leaves.
+        cross:
+          type: boolean
+          description: >-
+            Gives a cross event when the straight line between two successive fixes outside passes through.
     FenceOutcome:
       type: object
       required: [outcome]
@@ -683,12 +821,17 @@ components:
         fence: {type: string}
         id: {$ref: "#/components/schemas/Id"}
         event: {enum: [enter, leave, dwell, cross]}
-        reason: {enum: [moved, filter, expired, removed, fence]}
+        reason: {enum: [moved, filter, expired, removed, fence], description: "It is fence when the fence was put, changed or deleted."}
         epoch: {$ref: "#/components/schemas/Count"}
         seq: {$ref: "#/components/schemas/Count"}
         lon: {$ref: "#/components/schemas/Lon"}
         lat: {$ref: "#/components/schemas/Lat"}
-        time: {type: integer, format: int64, description: Milliseconds since 1970.}
+        time:
+          type: integer
+          format: int64
+          description: >-
+            The report's fixTime, or else the snapshot's time, in milliseconds since 1970. The order of events and all waits
+            go by snapshots, not by this.
         entered: {type: integer, format: int64, description: The time of the visit's enter.}
     EventProgress:
       type: object
@@ -713,9 +856,18 @@ components:
         op: {const: watch}
         at: {$ref: "#/components/schemas/At"}
         query: {$ref: "#/components/schemas/Name"}
-        version: {$ref: "#/components/schemas/Count"}
-        moves: {type: boolean}
-        changes: {type: boolean}
+        version:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            Echoed in results. One below the present version is an error. The default is 0.
+        moves:
+          type: boolean
+          description: >-
+            For circle and within. Also sends members whose position, tags, marks or included values have changed.
+        changes:
+          type: boolean
+          description: >-
+            After the first result, sends entered, moved and left in place of objects. It makes no difference to a count.
     Unwatch:
       type: object
       required: [op, query]
@@ -747,9 +899,17 @@ components:
         stream: {type: string}
         query: {type: [string, "null"]}
         version: {type: integer, format: int64}
-        accepted: {const: true}
-        leaving: {const: true}
-        noRoom: {const: true}
+        accepted:
+          const: true
+          description: >-
+            Nothing more is said of the query that was replaced. Progress says nothing of the new one until its first
+            result. An unwatch gets no receipt.
+        leaving:
+          const: true
+          description: >-
+            Only on a WebSocket. The gateway is being drained, so open another stream, and close this one when that has its
+            results.
+        noRoom: {const: true, description: "With an error. The query is valid but this node is full, so try another, or later."}
         count: {$ref: "#/components/schemas/Count"}
         snapshot: {$ref: "#/components/schemas/Snapshot"}
         stale: {type: boolean}
@@ -757,8 +917,20 @@ components:
         entered: {$ref: "#/components/schemas/Objects"}
         moved: {$ref: "#/components/schemas/Objects"}
         left: {type: array, items: {$ref: "#/components/schemas/Id"}}
-        progress: {$ref: "#/components/schemas/Snapshot"}
+        progress:
+          $ref: "#/components/schemas/Snapshot"
+          description: >-
+            No query, other than those in except, has an unsent change up to this snapshot.
         except: {type: array, items: {$ref: "#/components/schemas/Name"}}
-        everywhere: {type: boolean}
-        pong: {$ref: "#/components/schemas/Count"}
-        error: {type: string}
+        everywhere: {type: boolean, description: "Results are stale at every node, so moving to another would not help."}
+        pong:
+          $ref: "#/components/schemas/Count"
+          description: >-
+            The newest token for which this progress covers every live write that had reached a gateway's machine before
+            that ping was sent, except those that end as refused or unknown. A pong also waits up to 500 ms for the retries
+            of those, and for the sources to get that far.
+        error:
+          type: string
+          description: >-
+            With query, one line was bad, and the stream goes on with that query as it was. By itself, this is the last
+            line, and says why the node has ended the stream.

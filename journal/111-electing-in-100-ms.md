@@ -15,7 +15,7 @@ size. The goal was a gap of under 200 ms for any silent loss, and a group that s
 | A slow leader | It sees its own timers run late, and hands over to a voter whose timers do not | With a tenth of the time it speaks every 100 ms, so no timeout replaces it reliably. |
 | Syncs | On the actor's thread, after the requests have left. An election waits for two, and its first entry for a third. | A lane costs two more wake-ups for each entry. Votes without a sync would make every power cut a bad disk on all voters at once. |
 
-Only the chosen ones were built. [The manual](../docs/consensus.md#figures) has their figures.
+Only the chosen ones were built. [The manual](../docs/benchmarks.md#single-parts) has their figures.
 
 In the simulation, every voter was then frozen again and again, with 10 ms of running between. Of 600 seeds each:
 

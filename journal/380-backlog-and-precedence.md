@@ -3,7 +3,7 @@
 **Problem.** `Env.send` told an actor nothing, so every protocol guessed by a timer whether a message was lost. All of a pair's traffic shared one queue, which dropped messages at 32 MiB.
 With links at 79% use, one pause of 3 s left the cluster stale until the run ended.
 
-**Decision.** An actor sees its backlog, hears of room and of loss, and gives each message a precedence. [The design page](../docs/links.md) describes it. The sockets and the simulation share `cluster.links`.
+**Decision.** An actor sees its backlog, hears of room and of loss, and gives each message a precedence. [The design page](../docs/architecture.md#overload) describes it. The sockets and the simulation share `cluster.links`.
 
 ## How much may be in flight
 

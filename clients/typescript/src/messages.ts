@@ -1,4 +1,4 @@
-// What goes to a node and what comes back. docs/api.md gives each field's meaning.
+// What goes to a node and what comes back. docs/openapi.yaml gives each field's meaning.
 
 /** A request was rejected, or no node answered in time. */
 export class StarlingError extends Error {

@@ -14,7 +14,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 
-/** A benchmark of {@code ingest}, which its name keeps out of the tests. docs/kafka.md says how to run it. */
+/** A benchmark of {@code ingest}, which its name keeps out of the tests. docs/benchmarks.md says how to run it. */
 class IngestRate extends EndToEnd {
     private static final int RECORDS = Integer.getInteger("records", 12_000_000);
     private static final int OBJECTS = 500_000;

@@ -2,7 +2,7 @@ package io.starling.model;
 
 import io.starling.api.rows.FieldSet;
 
-/** The most that a caller may bring. {@code docs/api.md} states each, and a refusal names the one that was passed. */
+/** The most that a caller may bring. The manual or {@code openapi.yaml} states each, and a refusal names it. */
 public final class Limits {
     /** An object's id. */
     public static final int ID_BYTES = 64;

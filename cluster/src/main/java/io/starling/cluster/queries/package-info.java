@@ -1,6 +1,6 @@
 /**
  * Owns the actor that answers a gateway's queries. Its parts depend one way: {@code streams} and {@code oneshots} read
- * {@code plans}, which run on {@code hosts} and {@code follows}. {@code docs/gateway.md} explains them.
+ * {@code plans}, which run on {@code hosts} and {@code follows}. {@code docs/queries.md} explains them.
  *
  * <p>It stores nothing on disk and changes nothing in the cluster. Callers' threads only check and prepare queries, and
  * hand them over through a mailbox. All else runs on the actor's thread, in turns of a few milliseconds.

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /**
  * Measures a Raft group of real processes on one Linux machine, where they share the monotonic clock. Each fault gets a
- * new group, so that the successor has never led. See {@code docs/consensus.md}.
+ * new group, so that the successor has never led. See {@code docs/benchmarks.md}.
  */
 final class ConsensusDrill implements AutoCloseable {
     private record Commit(int voter, long nanos, long tookNanos) {}
