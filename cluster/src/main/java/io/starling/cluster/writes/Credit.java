@@ -29,6 +29,10 @@ final class Credit {
     /** The ledger may be further away than the cutter. */
     private volatile long ledgerNanos;
 
+    /** The longest wait of late that was too short to count as slow. */
+    private volatile long briefWaitNanos;
+
+    private long briefWaitAtNanos;
     private volatile long slowNanos;
     private volatile boolean wasSlow;
     private long measuredNanos;
@@ -74,7 +78,15 @@ final class Credit {
         if (nanos > SENDERS_NANOS / 5 + 2 * distanceNanos) {
             slowNanos = nowNanos;
             wasSlow = true;
+        } else if (nanos >= briefWaitNanos || nowNanos - briefWaitAtNanos > SENDERS_NANOS) {
+            briefWaitNanos = nanos;
+            briefWaitAtNanos = nowNanos;
         }
+    }
+
+    /** How much of a wait that began then may be this gateway's doing. One that has not been slow still takes its time. */
+    long mostCausedNanos(long sinceNanos) {
+        return wasSlowSince(sinceNanos) ? Long.MAX_VALUE : briefWaitNanos;
     }
 
     /** If not, a sender who has lacked credit since then is held back by its own link, which makes nobody else stale. */

@@ -83,8 +83,8 @@ final class Entrance implements Piece.Listener {
         long now = env.nanos();
         long ageNanos = clock.ageNanos(request.stamp(), now);
         long sentNanos = now - ageNanos;
-        boolean heldByCluster = credit.wasSlowSince(sentNanos - Math.min(request.heldNanos(), Stamp.LATE_NANOS));
-        long readyNanos = heldByCluster ? sentNanos - request.heldNanos() : sentNanos;
+        long mostHeldNanos = credit.mostCausedNanos(sentNanos - Math.min(request.heldNanos(), Stamp.LATE_NANOS));
+        long readyNanos = sentNanos - Math.min(request.heldNanos(), mostHeldNanos);
         if (arrival.isAwaited()) {
             held.onRequest(request, readyNanos, sentNanos, now);
         }

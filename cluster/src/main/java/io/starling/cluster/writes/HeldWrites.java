@@ -48,7 +48,7 @@ final class HeldWrites {
         if (request.sender() != 0 || ageNanos != 0) {
             onWord(request.sender(), ageNanos, sentNanos, nowNanos);
         }
-        if (readyNanos != sentNanos) {
+        if (readyNanos != sentNanos && credit.wasSlowSince(readyNanos)) {
             onWaiting(readyNanos, nowNanos);
         }
         if (countsDropped(request, sentNanos)) {
@@ -77,7 +77,7 @@ final class HeldWrites {
         bySender.values().removeIf(hold -> nowNanos - hold.heardNanos > Debts.GRACE_NANOS);
         long ageNanos = 0;
         for (Hold hold : bySender.values()) {
-            long mostNanos = credit.wasSlowSince(hold.readyNanos) ? Long.MAX_VALUE : waitedNanos;
+            long mostNanos = Math.max(credit.mostCausedNanos(hold.readyNanos), waitedNanos);
             ageNanos = Math.max(ageNanos, Math.min(mostNanos, nowNanos - hold.readyNanos));
         }
         return ageNanos;

@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster stands still for a moment, so that a Java client holds writes back, and then catches up at once. */
 class HeldWritesTest {
@@ -52,9 +54,7 @@ class HeldWritesTest {
                 .build());
         for (int ms = 0; ms < 2000; ms++) {
             if (ms == 1000) {
-                cluster.names()
-                        .forEach(from ->
-                                cluster.names().forEach(to -> world.network().hold(from, to)));
+                standStill();
             } else if (ms == 1000 + stallMillis) {
                 world.network().heal();
             }
@@ -79,6 +79,51 @@ class HeldWritesTest {
         assertThat(overtaken).isEmpty();
         assertThat(open).hasSizeLessThan(5 + REPLY_MILLIS / 10);
         assertThat(session.staleMarks).isZero();
+    }
+
+    /** These stalls end before the client or a gateway finds the cluster slow. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 40})
+    void aWriteBehindItsObjectHoldsPongsBackAfterABriefStall(int stallMillis) {
+        world.runFor(millis(15_000));
+        StarlingClient client = cluster.connect(ClientOptions::servers);
+        world.runFor(millis(1000));
+        var doubts = new TreeMap<Long, Long>();
+        world.network().tap((from, to, message) -> {
+            if (message.hasCut()) {
+                doubts.put(message.getCut().getSnapshot(), message.getCut().getDoubtNanos());
+            }
+            return message;
+        });
+        List<Long> applied = new ArrayList<>();
+
+        standStill();
+        for (int report = 1; report <= 2; report++) {
+            var buffer = new WriteBuffer();
+            buffer.update("car", report, 13, 52);
+            client.write(buffer, results -> applied.add(results.snapshot(0)));
+            world.runFor(millis(5));
+        }
+        world.runFor(millis(stallMillis - 10));
+        world.network().heal();
+        // So that some snapshots come between the two reports.
+        cluster.names().forEach(node -> world.network().lengthen(node, Cluster.CLIENTS, millis(25)));
+        for (int call = 0; call < 50; call++) {
+            write(client, 100, 1, false); // Other cars keep the cuts coming.
+            world.runFor(millis(10));
+        }
+
+        // The second report had waited for nearly all of the stall. These snapshots lack it, and rest on later beats.
+        assertThat(doubts.subMap(applied.get(0) + 10_000, false, applied.get(1), false)
+                        .values())
+                .isNotEmpty()
+                .allSatisfy(doubtNanos -> assertThat(doubtNanos).isGreaterThan(millis(stallMillis - 10)));
+        assertThat(doubts.lastEntry().getValue()).isZero();
+    }
+
+    private void standStill() {
+        cluster.names()
+                .forEach(from -> cluster.names().forEach(to -> world.network().hold(from, to)));
     }
 
     private void write(StarlingClient client, int cars, int count, boolean judged) {

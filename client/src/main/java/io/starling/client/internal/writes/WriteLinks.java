@@ -172,6 +172,15 @@ final class WriteLinks {
         return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
+    /** When the oldest request was sent that a live gateway has yet to answer, or {@link #NEVER}. */
+    long unansweredSinceNanos() {
+        long now = loop.now();
+        return links.stream()
+                .filter(link -> link.isLive(now))
+                .mapToLong(WriteLink::unansweredSinceNanos)
+                .reduce(NEVER, Math::min);
+    }
+
     /**
      * Gateways hear at once that writes are held back, or no longer are, and else with each heartbeat.
      *
@@ -320,9 +329,11 @@ final class WriteLinks {
         boolean isSlow(long now) {
             return creditNanos > 0
                     && !unanswered.isEmpty()
-                    && (!hasCredit()
-                            || now - unanswered.values().iterator().next().sentNanos - creditNanos / 4
-                                    > leastRoundTripNanos);
+                    && (!hasCredit() || now - unansweredSinceNanos() - creditNanos / 4 > leastRoundTripNanos);
+        }
+
+        long unansweredSinceNanos() {
+            return unanswered.isEmpty() ? NEVER : unanswered.values().iterator().next().sentNanos;
         }
 
         int toMillis(long heldNanos) {

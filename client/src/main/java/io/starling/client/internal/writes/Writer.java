@@ -78,6 +78,12 @@ public final class Writer implements WriteLinks.Listener {
     /** Since when a slow cluster has held writes back without a break, or never. */
     private long heldSinceNanos = Long.MAX_VALUE;
 
+    /**
+     * From when the wait of the writes that are held back counts against results, or never. That begins with the request
+     * that they wait for, long before a cluster shows as slow. Earlier waits were not its doing.
+     */
+    private long countsFromNanos = WriteLinks.NEVER;
+
     /** The longest wait of a write that was sent of late, and when. Those behind others to their objects show only so. */
     private long sentWaitNanos;
 
@@ -290,15 +296,22 @@ public final class Writer implements WriteLinks.Listener {
         boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
-        links.onMissing(heldNanos, live && held ? holdingSinceNanos() : WriteLinks.NEVER, dropped.ageNanos(now));
+        countsFromNanos =
+                Math.min(links.unansweredSinceNanos(), held ? Math.min(countsFromNanos, now) : WriteLinks.NEVER);
+        links.onMissing(heldNanos, live ? holdingSinceNanos() : WriteLinks.NEVER, dropped.ageNanos(now));
     }
 
-    /** A cluster has been slow for a while by the time that it shows. Earlier waits were not its doing. */
     private long holdingSinceNanos() {
         long oldestNanos = Stream.concat(ready.stream(), blocked.stream())
                 .mapToLong(Writer::readyNanos)
                 .reduce(WriteLinks.NEVER, Math::min);
-        return Math.max(oldestNanos, heldSinceNanos - USUAL_WAIT_NANOS / 2);
+        return Math.max(oldestNanos, countsFromNanos);
+    }
+
+    private long countedNanos(Batch batch, long now) {
+        return links.isHolding()
+                ? Math.max(0, now - Math.max(countsFromNanos, readyNanos(batch)))
+                : heldNanos(batch, now);
     }
 
     private void noteWait(long waitNanos, long now) {
@@ -353,7 +366,8 @@ public final class Writer implements WriteLinks.Listener {
             excuseWait(ready.element());
             if (stopped != null) {
                 onDenied(stopped);
-            } else if (maySend(ready.element(), now) && links.send(ready.element(), heldNanos(ready.element(), now))) {
+            } else if (maySend(ready.element(), now)
+                    && links.send(ready.element(), countedNanos(ready.element(), now))) {
                 noteWait(heldNanos(ready.remove(), now), now);
             } else if (isOverdue(ready.element(), now)) {
                 giveUp(ready.remove(), now);
