@@ -14,6 +14,7 @@ class VerifyIT extends EndToEnd {
                 "verify --seconds 6 --filler 100000 --timeout 60 --record history --server 127.0.0.1:" + starling.port);
         assertThat(live)
                 .contains("PASSED", "writes applied", "standing results", "WebSocket results", "one-shot answers");
+        assertThat(live).contains("changes of fences=", " events=");
         assertThat(live).contains(starling.run("verify --check history").strip());
     }
 }

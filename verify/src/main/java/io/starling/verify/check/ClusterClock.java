@@ -1,5 +1,6 @@
 package io.starling.verify.check;
 
+import com.google.common.math.LongMath;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Downtime;
 import io.starling.api.v1.Write;
@@ -72,11 +73,25 @@ final class ClusterClock {
         } else if (!write.hasMark() || !write.hasTtlSeconds()) {
             return write;
         }
-        long expiry = snapshot + Math.round(write.getTtlSeconds() * 1e6);
-        for (Told told : downtimes.tailMap(snapshot, true).values()) {
-            expiry += expiry > told.downtime.getFrom() ? length(told.downtime) : 0;
-        }
+        long expiry = putOff(snapshot + Math.round(write.getTtlSeconds() * 1e6), snapshot, snapshot);
         return write.toBuilder().setTtlSeconds((expiry - snapshot) / 1e6).build();
+    }
+
+    /** Adds to an expiry each downtime from a snapshot on that began before it, or before the write that set it. */
+    long putOff(long expiry, long from, long setAt) {
+        long later = expiry;
+        for (Told told : downtimes.tailMap(from, true).values()) {
+            if (Math.max(later, setAt) > told.downtime.getFrom()) {
+                later = LongMath.saturatedAdd(later, length(told.downtime));
+            }
+        }
+        return later;
+    }
+
+    /** Whether snapshot time may have differed from the clocks then. */
+    boolean hadGapAround(long snapshot) {
+        return Stream.of(gaps.floorEntry(snapshot), gaps.ceilingEntry(snapshot))
+                .anyMatch(status -> status != null && status.getValue() != 0);
     }
 
     /** What a reply at this snapshot says of an expiry, since it cannot know of later downtime. */

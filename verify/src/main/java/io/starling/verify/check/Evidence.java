@@ -18,11 +18,13 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
     private final Findings findings;
     private final Fleet fleet;
     private final Times times;
+    private final FenceEvents fences;
     private final Streams streams = new Streams(this);
 
     boolean ended;
 
-    Evidence(Findings findings, Fleet fleet, Times times) {
+    Evidence(Findings findings, Fleet fleet, Times times, FenceEvents fences) {
+        this.fences = fences;
         this.findings = findings;
         this.fleet = fleet;
         this.times = times;
@@ -44,6 +46,9 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
                         reply.hasObject() ? List.of(Fleet.asMember(reply.getObject())) : List.of());
             }
             case CLOCK -> times.clock.onStatus(event);
+            case FENCE -> fences.onChange(event);
+            case EVENTS -> fences.onFrame(event);
+            case MEMBERS -> fences.onMembers(event);
             case END -> {
                 ended = true;
                 if (!event.succeeded()) {

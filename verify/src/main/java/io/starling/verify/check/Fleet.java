@@ -40,6 +40,10 @@ final class Fleet {
         return lives.computeIfAbsent(id, key -> new Life(id, findings));
     }
 
+    Iterable<Life> lives() {
+        return lives.values();
+    }
+
     void replay(Times times) {
         lives.values().forEach(life -> life.replay(times));
     }

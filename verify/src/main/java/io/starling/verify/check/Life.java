@@ -43,6 +43,7 @@ final class Life {
     }
 
     final String id;
+    final Trail trail = new Trail();
     private final Findings findings;
     private final Map<Version, Operation> reports = new LinkedHashMap<>();
     private final Map<String, Operation> marks = new LinkedHashMap<>();
@@ -170,12 +171,13 @@ final class Life {
         if (!open.isEmpty()) {
             last.getValue().doubted.addAll(open);
             last.getValue().doubts.add(after);
+            trail.addDoubt(after, last.getKey());
         }
         report.attempts.stream()
                 .filter(attempt -> attempt.outcome() == Outcome.SUPERSEDED)
                 .mapToLong(Attempt::snapshot)
                 .min()
-                .ifPresent(snapshot -> spans.put(Math.max(snapshot, last.getKey()), new Span(after)));
+                .ifPresent(snapshot -> begin(report, after, snapshot));
     }
 
     private void replayRace(List<Operation> race, Times times) {
@@ -304,18 +306,27 @@ final class Life {
         }
         Write write =
                 times.clock.inSnapshotTime(operation.write, snapshot, sightings.getOrDefault(operation.version, 0L));
-        spans.put(
-                Math.max(snapshot, last.getKey()),
-                new Span(last.getValue().state.after(write, snapshot, true)));
+        begin(operation, last.getValue().state.after(write, snapshot, true), snapshot);
+    }
+
+    private void begin(Operation cause, State state, long snapshot) {
+        long from = Math.max(snapshot, spans.lastKey());
+        spans.put(from, new Span(state));
+        if (!cause.isMark()) {
+            trail.add(state, from);
+        }
     }
 
     private void doubt(Operation operation, Times times) {
         findings.count("writes in doubt");
         Span last = spans.lastEntry().getValue();
         last.doubted.addAll(operation.attempts);
-        last.doubts.add(last.state.after(
-                operation.write, times.shown.before(operation.first.sent()).snapshot(), false));
-        if (operation.isMark() && operation.write.hasTtlSeconds()) {
+        long shown = times.shown.before(operation.first.sent()).snapshot();
+        State after = last.state.after(operation.write, shown, false);
+        last.doubts.add(after);
+        if (!operation.isMark()) {
+            trail.addDoubt(after, shown);
+        } else if (operation.write.hasTtlSeconds()) {
             last.doubts.add(last.state); // Its marks may have come and gone.
         }
     }

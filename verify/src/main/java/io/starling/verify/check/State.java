@@ -178,7 +178,12 @@ record State(
     }
 
     boolean mustExistAt(long snapshot) {
-        return report.getOp() == Write.Op.UPDATE && snapshot < expiry(report, taken());
+        return report.getOp() == Write.Op.UPDATE && snapshot < expires();
+    }
+
+    /** The first snapshot that lacks the report. */
+    long expires() {
+        return expiry(report, taken());
     }
 
     private static long expiry(Write write, long from) {

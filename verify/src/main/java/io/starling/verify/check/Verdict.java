@@ -18,7 +18,8 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
         var findings = new Findings();
         var fleet = new Fleet(findings);
         var times = new Times(findings);
-        var evidence = new Evidence(findings, fleet, times);
+        var fences = new FenceEvents(findings, fleet);
+        var evidence = new Evidence(findings, fleet, times, fences);
         history.accept(evidence);
         if (!evidence.ended) {
             throw new IllegalArgumentException("The record has no end, so writes may be missing from it.");
@@ -31,6 +32,7 @@ public record Verdict(Map<Violation, Long> violations, List<String> report) {
         }
         times.clock.check(findings);
         fleet.replay(times);
+        fences.check(times);
         var outages = new Outages(findings, faults);
         history.accept(new Answers(findings, fleet, times, outages));
 

@@ -34,6 +34,14 @@ public enum Violation {
     FALSE_PONG,
     /** A stream's messages do not fit together. */
     BROKEN_STREAM,
+    /** The writes do not make these events: one is missing, doubled, invented, out of turn, or tells something false. */
+    WRONG_EVENTS,
+    /** An event came after a later one, or after progress that covered it. */
+    EVENTS_OUT_OF_ORDER,
+    /** Two readers of a channel did not get the same events in the same order. */
+    READERS_DIFFER,
+    /** A fence's members, or their order, do not follow from its events. */
+    WRONG_VISITORS,
     /** A gateway answered over a second after it was cut off. */
     MINORITY_ANSWERED,
     /** The record cannot show that nothing was lost. */

@@ -1,4 +1,4 @@
-/** Owns the verdict on a history. Written from the public documents, it shares no code with the server or the bench. */
+/** Owns the verdict on a history. Written from the public documents, it shares no code with the server. */
 @NullMarked
 package io.starling.verify.check;
 

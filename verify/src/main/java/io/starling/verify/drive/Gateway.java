@@ -26,6 +26,7 @@ import java.net.http.WebSocket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 
@@ -61,13 +62,13 @@ final class Gateway {
                 .build();
     }
 
-    void query(Query query, Runnable whenAnswered) {
+    void query(Query query, LongConsumer whenAnsweredAt) {
         long sent = loop.nowMicros();
         var answer = Answer.newBuilder();
         withDeadline().query(query, new Replies<Answer>(answer::mergeFrom, status -> {
             record(Event.of(Kind.QUERY, address, sent, loop.nowMicros(), query, answer.build()), status);
             if (status.isOk()) {
-                whenAnswered.run();
+                whenAnsweredAt.accept(answer.getSnapshot());
             }
         }));
     }

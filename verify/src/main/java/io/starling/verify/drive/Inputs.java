@@ -1,6 +1,7 @@
 package io.starling.verify.drive;
 
 import io.starling.api.v1.Area;
+import io.starling.api.v1.Fence;
 import io.starling.api.v1.Include;
 import io.starling.api.v1.Polygon;
 import io.starling.api.v1.Query;
@@ -120,6 +121,23 @@ final class Inputs {
                 .distinct()
                 .forEach(query::addIncludeValue);
         return query.setFilter(filter).build();
+    }
+
+    /** It asks for no mark, nor for a field that marks set, since the check follows only reports and removals. */
+    Fence.Builder fence() {
+        var filter = Queries.having(tag);
+        switch (random.nextInt(5)) {
+            case 0 -> filter.addAll(FREE);
+            case 1 -> filter.addNone(VAN);
+            case 2 -> filter.addWhere(Queries.atLeast(CHARGE, charge()));
+            default -> {}
+        }
+        var fence = Fence.newBuilder().setChannel(tag).setFilter(filter);
+        Place centre = place();
+        return chance(0.5)
+                ? fence.setWithin(area())
+                : fence.setCircle(Queries.circle(centre.lon, centre.lat, boxMeters() * random.nextDouble(0.05, 0.3))
+                        .getCircle());
     }
 
     /** Values often equal a bound, and half of them have no short decimal. */

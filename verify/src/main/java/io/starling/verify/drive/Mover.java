@@ -64,6 +64,20 @@ final class Mover {
         return open == 0;
     }
 
+    /** Call it when the mover is idle. */
+    void remove() {
+        open++;
+        routes.get()
+                .write(
+                        List.of(lastRemoval()),
+                        outcome -> loop.after(RETRY_MS, () -> {
+                            open--;
+                            if (!isSettled(outcome)) {
+                                remove();
+                            }
+                        }));
+    }
+
     Write lastRemoval() {
         return Writes.remove(id, 0).setEpoch(epoch + 1).build();
     }

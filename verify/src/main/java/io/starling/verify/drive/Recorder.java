@@ -8,10 +8,14 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Runs light traffic of every kind against a cluster, and records it. It goes on whatever happens to the cluster. */
 public final class Recorder {
@@ -34,6 +38,7 @@ public final class Recorder {
     private final Loop loop;
     private final Inputs inputs;
     private final Failover failover;
+    private final FenceUser fences;
     private final List<Gateway> gateways = new ArrayList<>();
     private final List<Route> routes = new ArrayList<>();
     private final List<Route> httpRoutes = new ArrayList<>();
@@ -43,17 +48,17 @@ public final class Recorder {
     private final int fillerLines;
     private final List<Mover> movers = new ArrayList<>();
     private long lookedMicros;
-    private boolean readBack;
 
     private Recorder(Loop loop, Inputs inputs, StarlingClient client, int fillerLines) {
         this.fillerLines = fillerLines;
         this.loop = loop;
         this.inputs = inputs;
         this.failover = new Failover(loop, client, inputs);
+        this.fences = new FenceUser(loop, client.fences(), inputs, gateways);
     }
 
     /**
-     * Records until {@code over}, reads everything back, and then removes its objects.
+     * Records until {@code over}, reads everything back, and then removes its objects and fences.
      *
      * @param client for the share of the traffic that fails over; the caller closes it
      * @param fleet the tag of its objects and the start of their ids, which nobody else in its space may use
@@ -79,6 +84,7 @@ public final class Recorder {
             recorder.loop.execute(() -> recorder.start(over));
             recorder.loop.ended.join();
             client.write(recorder.movers.stream().map(Mover::lastRemoval).toList(), results -> {});
+            recorder.fences.deleteAll();
         } finally {
             recorder.loop.stop();
             recorder.threads.shutdown();
@@ -104,6 +110,7 @@ public final class Recorder {
             movers.add(new Mover(loop, inputs, inputs.id(i), () -> throughClient ? failover : anyRoute()));
         }
         movers.forEach(Mover::start);
+        fences.start(threads);
         lookedMicros = loop.nowMicros();
         loop.every(LOOK_MS, this::look);
         loop.every(TICK_MS, failover::query);
@@ -120,7 +127,7 @@ public final class Recorder {
 
     private void ask(Gateway gateway, GatewayQuestions questions) {
         gateway.askIfReady();
-        gateway.query(inputs.chance(0.1 / gateways.size()) ? inputs.fleet() : inputs.query(), () -> {});
+        gateway.query(inputs.chance(0.1 / gateways.size()) ? inputs.fleet() : inputs.query(), snapshot -> {});
         questions.ask(inputs.nearest(), inputs.nearest());
         gateway.get(inputs.anyId());
     }
@@ -137,21 +144,56 @@ public final class Recorder {
     private void settle() {
         loop.note(Kind.SETTLE, "", "");
         movers.forEach(Mover::stop);
-        long deadline = loop.nowMicros() + SETTLE_MICROS;
-        when(() -> movers.stream().allMatch(Mover::isIdle) || loop.nowMicros() > deadline, () -> {
+        fences.settle();
+        afterWrites(() -> readBack(snapshot -> removeObjects()));
+    }
+
+    /** A write brings out the events that its object is still owed, so none can be missed at the end. */
+    private void removeObjects() {
+        movers.stream().filter(Mover::isIdle).forEach(Mover::remove);
+        afterWrites(() -> readBack(this::awaitEvents));
+    }
+
+    private void awaitEvents(long snapshot) {
+        await(() -> fences.whoLacks(snapshot), () -> {
             // The last status tells of any downtime before the last answers.
-            Runnable onRead = () -> failover.askStatus(() -> readBack = true);
-            loop.every(STATUS_MS, () -> gateways.forEach(gateway -> gateway.query(inputs.fleet(), onRead)));
-            when(() -> readBack || loop.nowMicros() > deadline, this::end);
+            loop.every(STATUS_MS, () -> failover.askStatus(() -> end("")));
+            await(() -> Optional.of("no gateway gave its status at the end"), () -> {});
         });
     }
 
-    private void end() {
+    /** Writes that stay open are judged as unknown. */
+    private void afterWrites(Runnable action) {
+        long deadline = loop.nowMicros() + SETTLE_MICROS;
+        when(() -> movers.stream().allMatch(Mover::isIdle) || loop.nowMicros() > deadline, action);
+    }
+
+    private void readBack(LongConsumer withSnapshot) {
+        var answeredAt = new AtomicLong();
+        loop.every(STATUS_MS, () -> {
+            if (answeredAt.get() == 0) {
+                gateways.forEach(gateway -> gateway.query(inputs.fleet(), answeredAt::set));
+            }
+        });
+        await(
+                () -> answeredAt.get() == 0 ? Optional.of("no gateway answered at the end") : Optional.empty(),
+                () -> withSnapshot.accept(answeredAt.get()));
+    }
+
+    /** Goes on when nothing is in the way any more. What stays in the way ends the run as inconclusive. */
+    private void await(Supplier<Optional<String>> obstacle, Runnable action) {
+        long deadline = loop.nowMicros() + SETTLE_MICROS;
+        when(
+                () -> obstacle.get().isEmpty() || loop.nowMicros() > deadline,
+                () -> obstacle.get().ifPresentOrElse(this::end, action));
+    }
+
+    private void end(String obstacle) {
         routes.forEach(Route::giveUp);
         httpRoutes.forEach(Route::giveUp);
         watches.forEach(GatewayWatch::drop);
         failover.giveUp();
-        loop.note(Kind.END, "", readBack ? "" : "no gateway answered at the end");
+        loop.note(Kind.END, "", obstacle);
         loop.ended.complete(null);
     }
 

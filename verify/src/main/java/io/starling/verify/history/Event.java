@@ -52,6 +52,12 @@ public record Event(
         GLANCE,
         /** As a sample, but the sum of the changes that its listener got. {@code sent} is when the query was asked. */
         HEARD,
+        /** A FenceOp: with a note when it is first sent, and again with the FenceResult that settles it. */
+        FENCE,
+        /** An EventsFrame, or as much of one as its reader took. The note is the reader's name. */
+        EVENTS,
+        /** A MembersRequest and its whole FenceMembers. */
+        MEMBERS,
         /** A call of /readyz. */
         READY,
         /** The note is the least number of up-to-date copies that any shard has. */

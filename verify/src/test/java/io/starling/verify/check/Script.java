@@ -5,9 +5,16 @@ import io.starling.api.v1.Answer;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Downtime;
+import io.starling.api.v1.EventsFrame;
+import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.FenceEvent;
+import io.starling.api.v1.FenceMembers;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Member;
+import io.starling.api.v1.MembersRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
@@ -181,6 +188,32 @@ final class Script {
                         .setSnapshot(snapshot)
                         .setPong(pong)
                         .addAllExcept(List.of(except))));
+    }
+
+    Script fence(FenceOp.Builder op, long snapshot) {
+        return add(
+                Kind.FENCE,
+                op.build(),
+                FenceResult.newBuilder()
+                        .setOutcome(Outcome.APPLIED)
+                        .setSnapshot(snapshot)
+                        .build());
+    }
+
+    Script read(String reader, long progress, List<FenceEvent.Builder> got) {
+        var frame = EventsFrame.newBuilder().setProgress(progress);
+        got.forEach(frame::addEvents);
+        add(Kind.EVENTS, EventsRequest.getDefaultInstance(), frame.build());
+        events.add(events.remove(events.size() - 1).withNote(reader));
+        return this;
+    }
+
+    Script visitors(String fence, long snapshot, List<FenceEvent.Builder> enters) {
+        var members = FenceMembers.newBuilder().setSnapshot(snapshot);
+        enters.forEach(enter -> members.addMembersBuilder()
+                .setEntered(enter.getTime())
+                .setMember(Member.newBuilder().setId(enter.getId())));
+        return add(Kind.MEMBERS, MembersRequest.newBuilder().setFence(fence).build(), members.build());
     }
 
     Script status(ClusterStatus.Builder status) {

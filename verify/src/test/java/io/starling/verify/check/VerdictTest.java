@@ -12,6 +12,7 @@ import static io.starling.verify.check.Violation.*;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Member;
@@ -453,7 +454,7 @@ class VerdictTest {
     }
 
     @ParameterizedTest
-    @MethodSource("cases")
+    @MethodSource({"cases", "io.starling.verify.check.FenceCases#all"})
     void passesTheRightHistoryAndCatchesThePlantedOne(Case planted) {
         Verdict right = planted.story.apply(twoObjects(), false).verdict();
         assertThat(right.violations()).as("%s", right.report()).isEmpty();
@@ -463,7 +464,9 @@ class VerdictTest {
 
     @Test
     void everyKindOfViolationIsPlanted() {
-        assertThat(cases()).map(Case::expected).contains(Violation.values());
+        assertThat(Iterables.concat(cases(), FenceCases.all()))
+                .map(Case::expected)
+                .contains(Violation.values());
     }
 
     @Test

@@ -1,0 +1,30 @@
+package io.starling.verify.fences;
+
+import java.util.OptionalLong;
+
+/**
+ * A write that changed an object, or may have.
+ *
+ * @param report the object's newest report or removal after it
+ * @param snapshot the one that applied it; if it is not {@code certain}, the first that may have
+ * @param <S> as in {@link Edition}
+ */
+public record Step<S>(S state, Report report, long snapshot, boolean certain, Expiry expiry) {
+    /** What an event tells of a report. */
+    public record Report(long epoch, long seq, boolean removal, int lonE7, int latE7, OptionalLong fixTime) {}
+
+    /**
+     * The snapshots between which a report expires.
+     *
+     * @param leftBy a write from this snapshot on comes after the leaves of that expiry. Downtime puts it off.
+     */
+    public record Expiry(long earliest, long latest, long leftBy) {
+        public static Expiry notBefore(long snapshot) {
+            return new Expiry(snapshot, Long.MAX_VALUE, Long.MAX_VALUE);
+        }
+
+        boolean allows(boolean present, long snapshot) {
+            return present ? snapshot < latest : snapshot >= earliest;
+        }
+    }
+}
