@@ -12,6 +12,7 @@ import io.starling.api.v1.Tags;
 import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
 import io.starling.bench.PlanOptions;
 import io.starling.bench.city.City;
 import io.starling.bench.city.Fix;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Option;
 @Command(name = "benchmarks/spaces many")
 public final class ManyFleets implements Callable<Integer> {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final int REPORTS_PER_THREAD = 600_000;
 
     enum Division {
         /** Each fleet has a space, and so streams of its own. */
@@ -73,7 +75,6 @@ public final class ManyFleets implements Callable<Integer> {
     private final LongHeapPriorityQueue steps = new LongHeapPriorityQueue();
 
     private int[] occupants = {};
-    private long slicesSent;
     private long oneShots;
 
     public static void main(String[] args) {
@@ -92,6 +93,13 @@ public final class ManyFleets implements Callable<Integer> {
                 stepAt(city.seats().stay(seat).from(), seat);
             }
             long startNanos = System.nanoTime();
+            int lanes = 1 + (int) (city.fleet().timetable().peakRate() / REPORTS_PER_THREAD);
+            for (int i = 0; i < lanes; i++) {
+                int lane = i;
+                var thread = new Thread(() -> report(city.fleet(), startNanos, lane, lanes), "reports-" + lane);
+                thread.setDaemon(true);
+                thread.start();
+            }
             play(city, startNanos, city.plan().warmupSeconds());
             tally.reset();
             CompletableFuture<ClusterStatus> before = admin.status();
@@ -146,40 +154,43 @@ public final class ManyFleets implements Callable<Integer> {
     private void play(City city, long startNanos, double until) {
         for (double now = 0; now < until; LockSupport.parkNanos(TICK_NANOS)) {
             now = (System.nanoTime() - startNanos) / 1e9;
-            report(city.fleet(), now);
             ask(city, now);
             unflushed.forEach(FleetStreams::flush);
             unflushed.clear();
         }
     }
 
-    private void report(Fleet all, double now) {
+    /** Sends every n-th batch when it is due, for ever. */
+    private void report(Fleet all, long startNanos, int lane, int lanes) {
         Timetable timetable = all.timetable();
         var fix = new Fix();
-        for (; ; slicesSent++) {
+        var reports = WriteRequest.newBuilder();
+        for (long slicesSent = lane; ; slicesSent += lanes) {
             int slice = (int) (slicesSent % timetable.slices());
             int round = (int) (slicesSent / timetable.slices());
-            if (timetable.dueTime(slice, round) > now) {
-                return;
+            long dueNanos = startNanos + (long) (1e9 * timetable.dueTime(slice, round));
+            while (System.nanoTime() < dueNanos) {
+                LockSupport.parkNanos(dueNanos - System.nanoTime());
             }
             for (int object = timetable.firstOf(slice);
                     round >= timetable.firstRound(slice) && object < timetable.firstOf(slice + 1);
                     object++) {
                 all.reportOfRound(object, round, fix);
                 int fleet = fleetOf(object, all);
-                use(fleet)
-                        .reports
-                        .addWrites(Write.newBuilder()
-                                .setIdBytes(all.ids().of(object))
-                                .setSeq(round)
-                                .setLon(fix.lonE7 / 1e7)
-                                .setLat(fix.latE7 / 1e7)
-                                .setSpeed(fix.speed)
-                                .setHeading(fix.heading)
-                                .setTtlSeconds(timetable.ttlSeconds(slice))
-                                .setTags(Tags.newBuilder()
-                                        .addAllValues(all.labels().tagsOf(fix))
-                                        .addAllValues(tags(fleet))));
+                reports.addWrites(Write.newBuilder()
+                        .setIdBytes(all.ids().of(object))
+                        .setSeq(round)
+                        .setLon(fix.lonE7 / 1e7)
+                        .setLat(fix.latE7 / 1e7)
+                        .setSpeed(fix.speed)
+                        .setHeading(fix.heading)
+                        .setTtlSeconds(timetable.ttlSeconds(slice))
+                        .setTags(Tags.newBuilder()
+                                .addAllValues(all.labels().tagsOf(fix))
+                                .addAllValues(tags(fleet))));
+                if (object + 1 == timetable.firstOf(slice + 1) || fleetOf(object + 1, all) != fleet) {
+                    streams.get(fleet).send(reports);
+                }
             }
         }
     }
