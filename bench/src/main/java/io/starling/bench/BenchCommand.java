@@ -31,9 +31,6 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = "Plays a city's traffic against a cluster, measures it, and checks the answers.")
 public final class BenchCommand implements Callable<Integer> {
-    /** Checking starts this late, so that it takes no CPU from a short run. */
-    private static final int CHECK_LAG_SECONDS = 90;
-
     /** A second's line waits this long for its operations to end. */
     private static final int TRACE_LAG_SECONDS = 1;
 
@@ -129,7 +126,7 @@ public final class BenchCommand implements Callable<Integer> {
         City city = City.build(planOptions.toPlan(System.currentTimeMillis() / 1000));
         Oracle oracle = new Oracle(city, System.err::println);
         Measurements measurements;
-        try (var unused = new BackgroundCheck(oracle, city.fleet().size(), CHECK_LAG_SECONDS);
+        try (var unused = new BackgroundCheck(oracle, city.fleet().size(), BackgroundCheck.LAG_SECONDS);
                 Load load = connect(city, Part.WHOLE, oracle)) {
             load.prepare(System.err::println);
             measurements = play(load, city.plan(), System.currentTimeMillis() + 300);

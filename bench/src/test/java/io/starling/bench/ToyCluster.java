@@ -2,6 +2,8 @@ package io.starling.bench;
 
 import io.starling.api.Members;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FieldValues;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Member;
@@ -26,17 +28,22 @@ import java.awt.geom.Path2D;
 import java.awt.geom.Rectangle2D;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A cluster that answers by a full scan, with other formulas than the oracle's. Tests falsify its answers. */
 public final class ToyCluster {
     public static final long START = 1_800_000_000_000_000L;
 
     private static final double RADIUS_METERS = 6_371_008.8;
+
+    /** What it has said of the reports. */
+    public final List<Acks> told = new ArrayList<>();
 
     private final City city;
     private final Fleet fleet;
@@ -71,13 +78,14 @@ public final class ToyCluster {
                 double due = Math.max(0, timetable.dueTime(slice, round));
                 Acks unknown = Fates.unknown(slice, round, snapshotAt(due));
                 evidence.sending(unknown);
-                evidence.settled(Fates.settle(unknown, timetable.sizeOf(slice), report -> {
+                told.add(Fates.settle(unknown, timetable.sizeOf(slice), report -> {
                     long snapshot = unknown.getFloor() + 10_000L * random.nextInt(1, 4);
                     double luck = random.nextDouble();
                     boolean refused = luck >= 1 - refusedShare;
                     truth[first + report] = refused || luck < unknownShare / 2 ? Long.MAX_VALUE : snapshot;
                     return refused ? Fates.NEVER : (luck < unknownShare ? Fates.UNKNOWN : snapshot);
                 }));
+                evidence.settled(told.get(told.size() - 1));
             }
         }
     }
@@ -102,19 +110,7 @@ public final class ToyCluster {
     }
 
     public List<Member> answer(Query query, long snapshot) {
-        Path2D.Double area = new Path2D.Double(Path2D.WIND_EVEN_ODD);
-        for (Polygon polygon : query.getWithin().getPolygonsList()) {
-            for (Ring ring : polygon.getRingsList()) {
-                area.moveTo(ring.getLonLat(0) * 1e7, ring.getLonLat(1) * 1e7);
-                for (int i = 2; i < ring.getLonLatCount(); i += 2) {
-                    area.lineTo(ring.getLonLat(i) * 1e7, ring.getLonLat(i + 1) * 1e7);
-                }
-            }
-        }
-        Rectangle2D box = area.getBounds2D();
-        double reach = query.hasCircle()
-                ? query.getCircle().getMeters()
-                : query.getNearest().getMaxMeters();
+        Predicate<Fix> covers = coverOf(query);
         List<Member> members = new ArrayList<>();
         Fix fix = new Fix();
         for (int object = 0; object < fleet.size(); object++) {
@@ -127,11 +123,7 @@ public final class ToyCluster {
                 continue;
             }
             fleet.reportOfRound(object, round, fix);
-            var point = new Rectangle2D.Double(fix.lonE7 - 1e-4, fix.latE7 - 1e-4, 2e-4, 2e-4);
-            double meters = query.hasWithin() ? 0 : haversine(query, fix);
-            boolean inside =
-                    query.hasWithin() ? box.intersects(point) && area.intersects(point) : reach == 0 || meters <= reach;
-            if (fix.removed || !inside) {
+            if (fix.removed || !covers.test(fix)) {
                 continue;
             }
             var mark = marks.getOrDefault(object, new TreeMap<>()).floorEntry(snapshot);
@@ -141,7 +133,7 @@ public final class ToyCluster {
                     .setSeq(round)
                     .setLonE7(fix.lonE7)
                     .setLatE7(fix.latE7)
-                    .setMeters(meters)
+                    .setMeters(query.hasWithin() ? 0 : haversine(query, fix))
                     .setReported(applied.get(round)[object])
                     .addAllTags(fleet.labels().tagsOf(fix))
                     .setFields(FieldValues.newBuilder().putAllValues(Gauges.of(fix)))
@@ -155,6 +147,79 @@ public final class ToyCluster {
         int size =
                 query.hasNearest() ? Math.min(members.size(), query.getNearest().getK()) : members.size();
         return new ArrayList<>(members.subList(0, size));
+    }
+
+    private static Predicate<Fix> coverOf(Query query) {
+        Path2D.Double area = new Path2D.Double(Path2D.WIND_EVEN_ODD);
+        for (Polygon polygon : query.getWithin().getPolygonsList()) {
+            for (Ring ring : polygon.getRingsList()) {
+                area.moveTo(ring.getLonLat(0) * 1e7, ring.getLonLat(1) * 1e7);
+                for (int i = 2; i < ring.getLonLatCount(); i += 2) {
+                    area.lineTo(ring.getLonLat(i) * 1e7, ring.getLonLat(i + 1) * 1e7);
+                }
+            }
+        }
+        Rectangle2D box = area.getBounds2D();
+        double reach = query.hasCircle()
+                ? query.getCircle().getMeters()
+                : query.getNearest().getMaxMeters();
+        return fix -> {
+            var point = new Rectangle2D.Double(fix.lonE7 - 1e-4, fix.latE7 - 1e-4, 2e-4, 2e-4);
+            return query.hasWithin()
+                    ? box.intersects(point) && area.intersects(point)
+                    : reach == 0 || haversine(query, fix) <= reach;
+        };
+    }
+
+    /** The events of all reports so far, by rising snapshot. No report may have expired. */
+    public List<FenceEvent> events(List<Fence> fences) {
+        List<Predicate<Fix>> covers = fences.stream()
+                .map(fence -> coverOf((fence.hasCircle()
+                                ? Query.newBuilder().setCircle(fence.getCircle())
+                                : Query.newBuilder().setWithin(fence.getWithin()))
+                        .build()))
+                .toList();
+        List<FenceEvent> events = new ArrayList<>();
+        for (int object = 0; object < fleet.size(); object++) {
+            for (int i = 0; i < fences.size(); i++) {
+                addEvents(object, fences.get(i), covers.get(i), events);
+            }
+        }
+        events.sort(Comparator.comparingLong(FenceEvent::getSnapshot));
+        return events;
+    }
+
+    private void addEvents(int object, Fence fence, Predicate<Fix> covers, List<FenceEvent> events) {
+        Fix fix = new Fix();
+        boolean wasCovered = false;
+        long entered = 0;
+        for (int round = 0; round < applied.size(); round++) {
+            long snapshot = applied.get(round)[object];
+            if (snapshot == Long.MAX_VALUE) {
+                continue;
+            }
+            fleet.reportOfRound(object, round, fix);
+            boolean covered = covers.test(fix);
+            boolean inside = covered
+                    && fleet.labels().tagsOf(fix).containsAll(fence.getFilter().getAllList());
+            if (inside != (entered != 0)) {
+                events.add(FenceEvent.newBuilder()
+                        .setSnapshot(snapshot)
+                        .setFence(fence.getName())
+                        .setIdBytes(fleet.ids().of(object))
+                        .setKind(inside ? FenceEvent.Kind.ENTER : FenceEvent.Kind.LEAVE)
+                        .setReason(covered == wasCovered ? FenceEvent.Reason.FILTER : FenceEvent.Reason.MOVED)
+                        .setEpoch(city.plan().epoch())
+                        .setSeq(round)
+                        .setLonE7(fix.lonE7)
+                        .setLatE7(fix.latE7)
+                        .setTime(snapshot / 1000)
+                        .setEntered(entered)
+                        .build());
+                entered = inside ? snapshot / 1000 : 0;
+            }
+            wasCovered = covered;
+        }
     }
 
     public void tell(Query query, long snapshot, List<Member> members) {

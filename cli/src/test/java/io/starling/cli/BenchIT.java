@@ -28,6 +28,14 @@ class BenchIT extends EndToEnd {
         assertThat(figures.get("drew").toString()).contains("Incident");
     }
 
+    @Test
+    void norDoesOneWithFencesWhichAreGoneAfterwards() throws Exception {
+        JsonNode figures = playWithNothingWrong("fences");
+        assertThat(figures.at("/fences/eventsChecked").asInt()).isPositive();
+        assertThat(starling.run("fences list --server 127.0.0.1:" + starling.port))
+                .doesNotContain("bench-");
+    }
+
     private JsonNode playWithNothingWrong(String scenario) throws Exception {
         starling.run("up --nodes 1 --dir cluster --port " + starling.port);
         String output = starling.run("bench --scale 0.0005 --warmup 4 --seconds 4 --retry 20 --json --scenario "

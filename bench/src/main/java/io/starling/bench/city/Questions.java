@@ -87,6 +87,11 @@ public final class Questions {
             case CROWD -> stadium.place(traveller, time, fix);
             case GATE -> fix.moveTo(stadium.mainGate());
             case PILE -> traffic.piles.visit(Dice.roll(seed, traveller), fix);
+            case TOWN -> {
+                long roll = Dice.roll(seed, traveller);
+                fix.x = (2 * Dice.unit(roll, 0) - 1) * atlas.roads(0).halfWidth;
+                fix.y = (2 * Dice.unit(roll, 1) - 1) * atlas.roads(0).halfHeight;
+            }
             case TRAFFIC, BUSIEST_DISTRICT, MAP -> traffic.place(traveller, time, fix);
         }
         if (place == Place.CROWD || place == Place.GATE) {

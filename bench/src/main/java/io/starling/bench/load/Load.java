@@ -41,6 +41,7 @@ public final class Load implements AutoCloseable {
     private final LibraryCpu library = new LibraryCpu();
     private final Timeline timeline = new Timeline();
     private final StarlingClient client;
+    private final @Nullable FenceKeeper fences;
 
     /** A client has one thread for writes, so each thread that reports has a client of its own. */
     private final List<StarlingClient> writers;
@@ -63,6 +64,7 @@ public final class Load implements AutoCloseable {
                 .maxPendingBytes(Outcomes.MOST_UNANSWERED * MOST_BYTES_PER_REPORT)
                 .watchThreads(1 + city.seats().count() / part.count() / QUERIES_PER_THREAD)
                 .progressListener(progress -> library.callBack(() -> lanes.observeOwn(progress, System.nanoTime()))));
+        fences = city.traits().fences.isEmpty() ? null : new FenceKeeper(city, part, client.fences(), evidence);
         double peakRate = city.fleet().timetable().peakRate() / part.count();
         boolean writesAside = city.traits().repeatedShare > 0 || city.traits().marksPerSecond > 0;
         sideWriter = writesAside ? StarlingClient.connect(options) : client;
@@ -71,18 +73,21 @@ public final class Load implements AutoCloseable {
                 .toList();
     }
 
-    /** Waits until the cluster answers and holds nothing in the city. */
+    /** Waits until the cluster answers and holds nothing in the city, and stores the fences. */
     public void prepare(Consumer<String> progress) throws IOException {
         RollCall.awaitEmptyCity(client, city, progress);
+        if (fences != null) {
+            fences.put(progress);
+        }
     }
 
-    /** The measures so far. */
     /** Has the one-shot queries asked so many at a time. Call it before the run. */
     public Load askingInBatches(int queries) {
         batch = Math.max(1, queries);
         return this;
     }
 
+    /** The measures so far. */
     public Timeline timeline() {
         return timeline;
     }
@@ -124,7 +129,8 @@ public final class Load implements AutoCloseable {
                 new Borders(city.fleet()));
         Subscribers subscribers = new Subscribers(stage, lanes);
         Outcomes outcomes = new Outcomes(stage);
-        Reporters reporters = new Reporters(stage, outcomes, subscribers.probes);
+        Reporters reporters =
+                new Reporters(stage, outcomes, subscribers.probes, fences == null ? acks -> {} : fences.oracle::put);
         OneShots oneShots = new OneShots(stage, 0.25 * checksPerSecond(), batch);
         Inspector inspector = new Inspector(stage, subscribers, 0.75 * checksPerSecond());
         for (int i = 0; i < writers.size(); i++) {
@@ -137,6 +143,9 @@ public final class Load implements AutoCloseable {
         }
         if (city.traits().marksPerSecond > 0) {
             start("dispatcher", () -> new Dispatcher(stage, outcomes, subscribers.probes).run(sideWriter, client));
+        }
+        if (fences != null) {
+            fences.start(stage);
         }
         start("watches", subscribers::run);
         start("one-shots", oneShots::run);
@@ -160,6 +169,11 @@ public final class Load implements AutoCloseable {
             players.forEach(CompletableFuture::join);
         }
         settle(time, () -> outcomes.isSettled() && oneShots.isSettled() && lanes.isSettled(), SETTLE_SECONDS);
+        if (fences != null) {
+            long written = stage.promises().newestSeen();
+            settle(time, () -> fences.hasRead(written), SETTLE_SECONDS);
+            fences.stopReading(written);
+        }
         List<Subscriber> remaining = subscribers.all();
         remaining.forEach(subscriber -> subscriber.onStale(false));
         measurements.addAllSeconds(timeline.encode(seconds));
@@ -168,6 +182,9 @@ public final class Load implements AutoCloseable {
         if (part.isFirst()) {
             settle(time, () -> part.count() == 1, SKEW_SECONDS);
             RollCall.countFleet(client, city, evidence);
+        }
+        if (fences != null) {
+            measurements.setEventsChecked(fences.oracle.finish());
         }
         return measurements.build();
     }
@@ -197,16 +214,22 @@ public final class Load implements AutoCloseable {
 
     /** A player that fails ends the run, which then throws its failure. */
     private void start(String name, Runnable player) {
-        players.add(CompletableFuture.runAsync(player, task -> new Thread(task, "bench-" + name).start())
-                .whenComplete((done, failure) -> {
-                    if (failure != null) {
-                        cutShort();
-                    }
-                }));
+        players.add(spawn(name, player).whenComplete((done, failure) -> {
+            if (failure != null) {
+                cutShort();
+            }
+        }));
+    }
+
+    static CompletableFuture<Void> spawn(String name, Runnable task) {
+        return CompletableFuture.runAsync(task, run -> new Thread(run, "bench-" + name).start());
     }
 
     @Override
     public void close() {
+        if (fences != null) {
+            fences.close();
+        }
         writers.forEach(StarlingClient::close);
         sideWriter.close();
         client.close();

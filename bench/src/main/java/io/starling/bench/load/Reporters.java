@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
 
 /** Sends the fleet's reports when they are due, whether or not earlier ones have been answered. */
 final class Reporters {
@@ -36,12 +37,14 @@ final class Reporters {
     private final Timetable timetable;
     private final Outcomes outcomes;
     private final FreshnessProbes probes;
+    private final Consumer<Acks> fences;
     private final SentTags sentTags;
 
     /** For each slice, the round after the newest that was applied in full. */
     private final AtomicIntegerArray confirmedUntil;
 
-    Reporters(Stage stage, Outcomes outcomes, FreshnessProbes probes) {
+    Reporters(Stage stage, Outcomes outcomes, FreshnessProbes probes, Consumer<Acks> fences) {
+        this.fences = fences;
         this.stage = stage;
         this.outcomes = outcomes;
         this.probes = probes;
@@ -123,6 +126,7 @@ final class Reporters {
         }
         Acks unknown = Fates.unknown(turn.slice, turn.round, stage.promises().newestSeen());
         stage.evidence().sending(unknown);
+        fences.accept(unknown);
         Marks removals = removalsIn(reports, unknown);
         outcomes.send(client, REPORTS, turn.due, size, reports::encode, results -> {
             probed.forEach(probe -> probe.settle(results.snapshot(probe.write)));
@@ -139,6 +143,7 @@ final class Reporters {
         }
         stage.promises().onAcks(acks);
         stage.evidence().settled(acks);
+        fences.accept(acks);
     }
 
     /** A removal also clears the mark, so the oracle hears of it as such if the load has marks. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.starling.bench.city.City;
 import io.starling.bench.oracle.Verdict;
+import io.starling.bench.plan.Askers;
 import io.starling.bench.plan.Fairness;
 import io.starling.bench.plan.Plan;
 import io.starling.bench.plan.Scenario;
@@ -32,12 +33,14 @@ public final class Figures {
     private final int to;
     private final int seconds;
     private final Span all;
+    private final long eventsChecked;
 
     /** The first of the parts is the one that watched the cluster. */
     public Figures(City city, List<Measurements> parts) {
         this.city = city;
         plan = city.plan();
         parts.forEach(part -> timeline.add(part.getSecondsList()));
+        eventsChecked = parts.stream().mapToLong(Measurements::getEventsChecked).sum();
         first = parts.get(0);
         from = plan.warmupSeconds();
         to = Math.max(from + 1, first.getSecondsCount());
@@ -77,6 +80,17 @@ public final class Figures {
         putCosts(json);
         RegionFigures.put(json.putObject("regions"), first.getStatus(), all, seconds);
         putFairness(json.putObject("load"));
+        if (!city.traits().fences.isEmpty()) {
+            ObjectNode fences = json.putObject("fences")
+                    .put(
+                            "count",
+                            city.traits().fences.stream()
+                                    .mapToInt(Askers::count)
+                                    .sum())
+                    .put("eventsPerSecond", all.begun(Wait.EVENT) / seconds)
+                    .put("eventsChecked", eventsChecked);
+            percentiles(fences.putObject("eventMs"), Wait.EVENT);
+        }
         Stretch overload = city.traits().overload();
         if (overload != null) {
             putOverload(json.putObject("overload"), overload);

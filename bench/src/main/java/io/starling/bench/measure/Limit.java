@@ -12,6 +12,7 @@ enum Limit {
     ACK("ackP99", Wait.ACK, 50, 0.01),
     ONE_SHOT("oneShotP99", Wait.ONE_SHOT, 50, 0.01),
     FIRST_ANSWER("firstAnswerP99", Wait.FIRST_ANSWER, 100, 0.01),
+    EVENT("eventP99", Wait.EVENT, 100, 0.01),
     /** No write is refused, unknown or unsent. */
     APPLIED("notApplied", Wait.ACK, Integer.MAX_VALUE, 0),
     STALE_SHARE("staleShare", null, 0, 0.0001);

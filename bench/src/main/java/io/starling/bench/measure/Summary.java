@@ -40,6 +40,10 @@ public final class Summary {
             Overload      {/overload/before/updatesPerSecond} updates/s before, {/overload/during/updatesPerSecond} \
             during, {/overload/after/updatesPerSecond} after; fresh again after {/overload/freshAgainMs} ms, the waits after {/overload/waitsAgainMs} ms
             """;
+    private static final String FENCES = """
+            Fences        {/fences/count} with {/fences/eventsPerSecond} events/s; p50 {/fences/eventMs/p50} ms, \
+            p99 {/fences/eventMs/p99} ms; {/fences/eventsChecked} events checked
+            """;
     private static final String VERDICT =
             "Oracle        {/checked} answers checked, {/oracle/fleetCounted} objects counted, {/wrong} wrong";
 
@@ -49,6 +53,7 @@ public final class Summary {
         String template = EVERY_RUN
                 + (figures.has("stadium") ? STADIUM : "")
                 + (figures.has("overload") ? OVERLOAD : "")
+                + (figures.has("fences") ? FENCES : "")
                 + VERDICT;
         return FIGURE.matcher(template)
                 .replaceAll(match -> Matcher.quoteReplacement(inWords(figures.at(match.group(1)))));

@@ -13,5 +13,7 @@ public enum Wait {
     ONE_SHOT,
     STADIUM_ONE_SHOT,
     /** Until a batch was handed to the client library. */
-    GENERATOR_LAG
+    GENERATOR_LAG,
+    /** From a report until its event was read. */
+    EVENT
 }

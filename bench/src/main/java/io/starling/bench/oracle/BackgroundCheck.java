@@ -6,6 +6,9 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Keeps an oracle checking while a load runs, on few threads, so that its memory stays bounded. */
 public final class BackgroundCheck implements AutoCloseable {
+    /** The bench's checking starts this late, so that it takes no CPU from a short run. */
+    public static final int LAG_SECONDS = 90;
+
     private static final int OBJECTS_PER_THREAD = 3_000_000;
 
     private final ForkJoinPool pool;

@@ -24,6 +24,8 @@ public enum Scenario {
     DEPOTS,
     /** Reports have four fields, of which one always changes, and half of the queries have ranges of their own. */
     BATTERIES,
+    /** Stored circles and polygons, most of them small, and a reader of their events. */
+    FENCES,
     /** The seed draws every trait, and one incident. */
     MIXED
 }

@@ -48,6 +48,7 @@ public final class Scenarios {
             case PULSE -> setting.pulse();
             case DEPOTS -> setting.depots();
             case BATTERIES -> setting.batteries();
+            case FENCES -> setting.fences();
             case MIXED -> new Draw(plan, setting.traits).drawAll();
         }
         return setting.traits;
@@ -169,6 +170,21 @@ public final class Scenarios {
         ask(Stream.of(riders, blocks).flatMap(Scenarios::halfWithRanges).toArray(Askers[]::new));
         traits.oneShots.clear();
         traits.oneShots.addAll(halfWithRanges(oneShots).toList());
+    }
+
+    /** Tolls, forecourts, ranks for free cars, campuses, and zones of up to 5 km across. */
+    private void fences() {
+        traits.fences.addAll(List.of(
+                fences(50_000, Area.polygon(25, 0, 0)),
+                fences(40_000, Area.polygon(30, 6, 0.2)),
+                fences(9000, Area.polygon(60, 0, 0)).wishing(Wish.FREE),
+                fences(980, new Area(200, 24, 0.2, 2, 1, false)),
+                fences(20, Area.polygon(2100, 500, 0.03))));
+    }
+
+    private Askers fences(int fullCount, Area area) {
+        return Askers.areas((int) Math.max(1, Math.round(fullCount * plan.scale())), area)
+                .at(Place.TOWN);
     }
 
     private static Stream<Askers> halfWithRanges(Askers kind) {

@@ -151,6 +151,9 @@ public final class Traits {
     /** Their counts are for each second. */
     public final List<Askers> oneShots = new ArrayList<>();
 
+    /** Areas that are stored as fences before the run. */
+    public final List<Askers> fences = new ArrayList<>();
+
     /** In words, for a load that was drawn. */
     public String incident = "";
 
