@@ -109,6 +109,15 @@ final class LabelSet {
         reader.open(bytes, HEAD, head(MARKS_END));
     }
 
+    /** The same for all that follows them. */
+    void openRest(Fields reader) {
+        reader.open(bytes, head(MARKS_END), bytes.length);
+    }
+
+    long hashOfShown() {
+        return IdBytes.longHash(bytes, HEAD, shownBytes(), 0);
+    }
+
     boolean matches(LabelFilter filter, Fields reader) {
         return filter.matches(bytes, HEAD, head(MARKS_END), reader);
     }

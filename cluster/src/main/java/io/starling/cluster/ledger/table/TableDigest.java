@@ -2,9 +2,10 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.MessageLite;
 import io.starling.api.Fields;
-import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.fences.FenceImage;
 import io.starling.cluster.ledger.rows.IdBytes;
+import io.starling.cluster.wire.LabelRecord;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
@@ -17,7 +18,7 @@ public final class TableDigest implements AutoCloseable {
     private final TableImage image;
     private final MarkClock clock;
     private final Int2LongOpenHashMap ofLabels = new Int2LongOpenHashMap();
-    private final Fields tag = new Fields();
+    private final Fields field = new Fields();
     private int slot;
     private long digest;
 
@@ -60,12 +61,15 @@ public final class TableDigest implements AutoCloseable {
     /** Where each object has a set of its own, to parse them all would stop the ledger for a tenth of a second at a time. */
     private long hashLabels(int number) {
         LabelSet set = image.labelSet(number);
-        if (set.hasMarks()) {
-            return hash(new LabelDraft(set).addTo(StoredObject.newBuilder(), clock));
-        }
-        long hash = 0;
-        for (set.openShown(tag); tag.next(); ) {
-            hash = IdBytes.longHash(tag.bytes(), tag.start(), tag.end() - tag.start(), hash);
+        long hash = set.hashOfShown();
+        for (set.openRest(field); field.next(); ) {
+            switch (field.number()) {
+                case LabelRecord.MARK_EXPIRES_FIELD_NUMBER ->
+                    hash = HashCommon.mix(hash + clock.snapshotAt(field.value()));
+                case LabelRecord.MARK_HOLDERS_FIELD_NUMBER, LabelRecord.MARK_VERSIONS_FIELD_NUMBER ->
+                    hash = IdBytes.longHash(field.bytes(), field.fieldStart(), field.end() - field.fieldStart(), hash);
+                default -> {}
+            }
         }
         return hash;
     }
