@@ -91,6 +91,14 @@ final class LabelSet {
         return (char) CHAR.get(page, at + MARKS_END) > (char) CHAR.get(page, at + TAGS_END);
     }
 
+    static int count(byte[] page, int at) {
+        return (char) CHAR.get(page, at + COUNT);
+    }
+
+    static int shownBytes(byte[] page, int at) {
+        return (char) CHAR.get(page, at + MARKS_END) - HEAD;
+    }
+
     boolean hasMarks() {
         return hasMarks(bytes, 0);
     }
@@ -137,11 +145,11 @@ final class LabelSet {
 
     /** Its tags and marks. */
     int count() {
-        return head(COUNT);
+        return count(bytes, 0);
     }
 
     int shownBytes() {
-        return head(MARKS_END) - HEAD;
+        return shownBytes(bytes, 0);
     }
 
     int heldBytes() {
@@ -161,6 +169,7 @@ final class LabelSet {
     private LabelSet without(long marks, long expiries, long holders, long versions) {
         byte[] rest = bytes.clone();
         int size = head(TAGS_END);
+        int marksEnd = size;
         var field = new Fields(bytes, size, bytes.length);
         for (int previous = 0, index = 0; field.next(); previous = field.number()) {
             index = field.number() == previous ? index + 1 : 0;
@@ -174,9 +183,12 @@ final class LabelSet {
             if ((gone >>> index & 1) == 0) {
                 System.arraycopy(bytes, field.fieldStart(), rest, size, field.end() - field.fieldStart());
                 size += field.end() - field.fieldStart();
+                marksEnd = field.number() == LabelRecord.MARKS_FIELD_NUMBER ? size : marksEnd;
             }
         }
-        return withHead(Arrays.copyOf(rest, size));
+        CHAR.set(rest, MARKS_END, (char) marksEnd);
+        CHAR.set(rest, COUNT, (char) (count() - Long.bitCount(marks)));
+        return new LabelSet(Arrays.copyOf(rest, size));
     }
 
     private int head(int field) {

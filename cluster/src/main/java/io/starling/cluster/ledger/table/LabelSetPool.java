@@ -97,7 +97,7 @@ final class LabelSetPool implements IdIndex.Names {
     /** Adds a holder to a set that is in use, and returns its number. */
     int holdAgain(int number) {
         if (SetCopies.mayCount(holders[number])) {
-            copies.count(get(number), holders[number], 1);
+            copies.count(sets.page(number), sets.offset(number), holders[number], 1);
         }
         holders[number]++;
         return number;
@@ -108,7 +108,7 @@ final class LabelSetPool implements IdIndex.Names {
             return;
         }
         if (SetCopies.mayCount(--holders[number])) {
-            copies.count(get(number), holders[number], -1);
+            copies.count(sets.page(number), sets.offset(number), holders[number], -1);
         }
         if (holders[number] == 0) {
             count(get(number), -1);

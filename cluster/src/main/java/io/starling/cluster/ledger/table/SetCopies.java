@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.model.IndexBytes;
+
 /**
  * Counts what heavy sets of labels may take beyond their first copy. A table keeps a set once, but each region that
  * holds one of its objects keeps it again, and objects may move anywhere.
@@ -22,14 +24,16 @@ final class SetCopies {
         return mayCount(holders) ? Growth.weightOfCopy(set.shownBytes(), set.count()) : 0;
     }
 
-    /** Counts a holder in with a sign of 1, or out with -1. The set has so many others. */
-    void count(LabelSet set, int others, int sign) {
-        int own = weightOfNext(set, others);
+    /** Counts a holder in with a sign of 1, or out with -1. The set lies in the page, and has so many others. */
+    void count(byte[] page, int at, int others, int sign) {
+        int shownBytes = LabelSet.shownBytes(page, at);
+        int count = LabelSet.count(page, at);
+        int own = mayCount(others) ? Growth.weightOfCopy(shownBytes, count) : 0;
         if (own > 0) {
             weight += (long) sign * own;
             copies += sign;
-            setBytes += (long) sign * set.indexedBytes();
-            labels += (long) sign * set.count();
+            setBytes += sign * IndexBytes.ofSets(1, shownBytes, count);
+            labels += (long) sign * count;
         }
     }
 
