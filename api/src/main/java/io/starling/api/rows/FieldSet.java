@@ -85,8 +85,17 @@ public final class FieldSet {
         return namesLength;
     }
 
+    /** Every report asks at each of its stages, and for so few bytes a loop is quicker than the library's call. */
     public boolean hasNames(byte[] other, int from, int to) {
-        return Arrays.equals(names, namesAt, namesAt + namesLength, other, from, to);
+        int last = namesLength - Long.BYTES;
+        if (last < 0 || to - from != namesLength) {
+            return Arrays.equals(names, namesAt, namesAt + namesLength, other, from, to);
+        }
+        long difference = (long) LONG.get(names, namesAt + last) ^ (long) LONG.get(other, from + last);
+        for (int at = 0; at < last; at += Long.BYTES) {
+            difference |= (long) LONG.get(names, namesAt + at) ^ (long) LONG.get(other, from + at);
+        }
+        return difference == 0;
     }
 
     public FieldSet clear() {
@@ -116,10 +125,12 @@ public final class FieldSet {
             clear();
             return false;
         }
-        setNames(sheet.texts(), Sheet.textStart(list), Sheet.textLength(list), countValues(sheet, row));
-        for (int index = 0; index < count; index++) {
-            cells[index] = sheet.get(Columns.FIRST_VALUE + index, row);
+        long[] into = cells.length >= MOST ? cells : (cells = new long[MOST]);
+        int values = 0;
+        while (values < MOST && (into[values] = sheet.get(Columns.FIRST_VALUE + values, row)) != Sheet.ABSENT) {
+            values++;
         }
+        setNames(sheet.texts(), Sheet.textStart(list), Sheet.textLength(list), values);
         return true;
     }
 
@@ -138,6 +149,22 @@ public final class FieldSet {
 
     public void write(Sheet sheet, int row) {
         sheet.setText(Columns.FIELD_NAMES, row, names, namesAt, namesLength);
+        writeValues(sheet, row);
+    }
+
+    /** The same, but equal names share the copy of the row before. The sheet's texts then do not tell the rows' size. */
+    public void writeSharing(Sheet sheet, int row) {
+        long before = row == 0 ? Sheet.ABSENT : sheet.get(Columns.FIELD_NAMES, row - 1);
+        int start = Sheet.textStart(before);
+        if (before != Sheet.ABSENT && hasNames(sheet.texts(), start, start + Sheet.textLength(before))) {
+            sheet.set(Columns.FIELD_NAMES, row, before);
+            writeValues(sheet, row);
+        } else {
+            write(sheet, row);
+        }
+    }
+
+    private void writeValues(Sheet sheet, int row) {
         for (int index = 0; index < count; index++) {
             sheet.set(Columns.FIRST_VALUE + index, row, cells[index]);
         }

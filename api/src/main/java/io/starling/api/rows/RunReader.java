@@ -66,7 +66,7 @@ public final class RunReader {
         return padded;
     }
 
-    /** Turns the codes in the columns of texts into the texts. */
+    /** Turns the codes in the columns of texts into the texts. Successive rows share one copy of their field names. */
     private void readTail(Legend legend, Sheet sheet, int first) {
         long[] shared = sheet.column(Columns.ID_SHARED);
         long[] ids = sheet.column(Columns.ID);
@@ -76,6 +76,9 @@ public final class RunReader {
         int end = (legend.columns & Columns.TEXTS) == 0 ? first : sheet.rows();
         boolean whole = legend.has(Columns.ID) && legend.textLengths[Legend.STEM] == 0;
         long shift = whole ? copyTail(sheet) : 0;
+        boolean spellsValues = legend.has(Columns.SPELLED_VALUES);
+        long namesCell = ABSENT;
+        long lastNames = TextDictionary.UNLISTED;
         for (int row = first; row < end; row++) {
             if (ids[row] != ABSENT) {
                 ids[row] = whole && shared[row] == 0
@@ -86,8 +89,17 @@ public final class RunReader {
                 lists[row] = readList(legend, lists[row], sheet);
             }
             if (names[row] != ABSENT) {
-                names[row] = readList(legend, names[row], sheet);
-                readValues(legend, sheet, row);
+                if (names[row] != lastNames || lastNames == TextDictionary.UNLISTED) {
+                    lastNames = names[row];
+                    namesCell = readList(legend, lastNames, sheet);
+                } else {
+                    checkRoom(Sheet.textLength(namesCell), sheet);
+                    textLimit -= Sheet.textLength(namesCell);
+                }
+                names[row] = namesCell;
+                if (spellsValues) {
+                    readValues(legend, sheet, row);
+                }
             }
             if (payloads[row] != ABSENT) {
                 int start = sheet.textBytes();
@@ -165,9 +177,13 @@ public final class RunReader {
     }
 
     private void append(byte[] bytes, int from, int length, Sheet sheet) {
+        checkRoom(length, sheet);
+        sheet.appendText(bytes, from, length);
+    }
+
+    private void checkRoom(int length, Sheet sheet) {
         if (length > textLimit - sheet.textBytes()) {
             throw new Cursor.Broken("spelled out, its texts pass the limit of " + mostTextBytes + " bytes");
         }
-        sheet.appendText(bytes, from, length);
     }
 }

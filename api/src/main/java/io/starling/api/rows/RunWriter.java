@@ -47,6 +47,10 @@ public final class RunWriter {
     private int stemStart;
     private int stemLength;
 
+    // Rows often share one copy of their field names, which then needs no look into the dictionary.
+    private long lastNames;
+    private int codeOfNames;
+
     /** Few rows have a value from this column on. Those go into the tail, so that the other rows do not pay for them. */
     private int firstSpelled;
 
@@ -198,6 +202,7 @@ public final class RunWriter {
 
     private void encodeTexts(Sheet sheet) {
         dictionary.clear();
+        lastNames = ABSENT;
         tails.clear();
         tails.add(rows);
         tailStarts = tailStarts.length > rows ? tailStarts : new int[rows + 1 + rows / 2];
@@ -236,7 +241,11 @@ public final class RunWriter {
             tails.set(Columns.LIST, row, encodeList(texts, textStart(listCell), textLength(listCell)));
         }
         if (names != ABSENT) {
-            tails.set(Columns.FIELD_NAMES, row, encodeList(texts, textStart(names), textLength(names)));
+            if (names != lastNames || codeOfNames == TextDictionary.UNLISTED) {
+                lastNames = names;
+                codeOfNames = encodeList(texts, textStart(names), textLength(names));
+            }
+            tails.set(Columns.FIELD_NAMES, row, codeOfNames);
             for (int column = firstSpelled; column < Columns.COUNT && sheet.has(column, row); column++) {
                 tails.set(Columns.SPELLED_VALUES, row, column + 1L - firstSpelled);
                 tails.appendWord(sheet.get(column, row));

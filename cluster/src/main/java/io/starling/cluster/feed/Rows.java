@@ -78,7 +78,7 @@ final class Rows {
         lives[row] = object.expires == ObjectState.NEVER ? ABSENT : object.expires - object.reported;
         ages[row] = snapshot - object.reported;
         if (object.fields.count() > 0) {
-            object.fields.write(sheet, row);
+            object.fields.writeSharing(sheet, row);
         }
         return row;
     }
