@@ -17,18 +17,23 @@ public final class FieldRecords {
     /** A record's number is this plus where it starts. Those of sets are lower. */
     private static final int FIRST = 1 << 30;
 
-    private static final int PAGE_BITS = 10;
+    /** Every read checks its page's length, so the pages must be few enough for those to stay in the cache. */
+    private static final int PAGE_BITS = 15;
+
+    private static final int LEAST_PAGE_WORDS = 256;
     private static final int PAGE_WORDS = 1 << PAGE_BITS;
 
     // By page. All its records have the same count of values, so one is freed without being read.
     private long[][] pages = {};
     private byte[] counts = {};
     private int pageCount;
+    private long words;
 
     /** By count of values. */
     private final List<IntArrayList> free = new ArrayList<>(0);
 
     private int size;
+    private int lastCount;
 
     /** Whether an object's labels are a record, and not just a set. */
     public static boolean isRecord(int labels) {
@@ -51,6 +56,7 @@ public final class FieldRecords {
             page[at(record) + 1 + index] = bits[from + index];
         }
         size++;
+        lastCount = count;
 
         return record;
     }
@@ -73,16 +79,23 @@ public final class FieldRecords {
         size--;
     }
 
-    /** Brings those of some labels that are records into the cache, and the ones that will take their places. */
+    /** Brings those of some labels that are records into the cache, and the ones that are likely to take their places. */
     public void fetch(int[] labels, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            if (isRecord(labels[i])) {
-                IntArrayList next = free.get(count(labels[i]));
-                sum += touch(labels[i]) + (i < next.size() ? touch(next.getInt(next.size() - 1 - i)) : 0);
-            }
+        touchAll(labels, 0, count);
+        if (size > 0) {
+            IntArrayList next = free.get(lastCount);
+            touchAll(next.elements(), Math.max(0, next.size() - count), next.size());
         }
-        Prefetch.keep(sum);
+    }
+
+    /** The same for one. The caller must keep the result. */
+    public long touch(int labels) {
+        if (labels < FIRST) {
+            return 0;
+        }
+        int page = (labels - FIRST) >>> PAGE_BITS;
+        int at = labels & (PAGE_WORDS - 1);
+        return pages[page][at] + pages[page][at + counts[page]];
     }
 
     int set(int record) {
@@ -101,13 +114,26 @@ public final class FieldRecords {
         return Double.longBitsToDouble(page(record)[at(record) + 1 + index]);
     }
 
-    /** A page is never given back, so free ones count too. */
-    long bytes() {
-        return Long.BYTES * ((long) pageCount * PAGE_WORDS + size);
+    /** Returns NaN unless the record has that list of names. Takes the list's complement and the field's place there. */
+    double valueAt(int record, long place) {
+        long[] page = pages[(record - FIRST) >>> PAGE_BITS];
+        int at = record & (PAGE_WORDS - 1);
+        return (int) page[at] == ~(int) (place >> Integer.SIZE)
+                ? Double.longBitsToDouble(page[at + 1 + (int) place])
+                : Double.NaN;
     }
 
-    private long touch(int record) {
-        return page(record)[at(record)] + page(record)[at(record) + count(record)];
+    /** A page is never given back, so free ones count too. */
+    long bytes() {
+        return Long.BYTES * (words + size);
+    }
+
+    private void touchAll(int[] labels, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += touch(labels[i]);
+        }
+        Prefetch.keep(sum);
     }
 
     private void addPage(int count) {
@@ -120,9 +146,11 @@ public final class FieldRecords {
             pages = Arrays.copyOf(pages, 2 * pageCount + 1);
             counts = Arrays.copyOf(counts, pages.length);
         }
-        pages[pageCount] = new long[PAGE_WORDS];
+        int length = (int) Math.min(PAGE_WORDS, LEAST_PAGE_WORDS + words / 8);
+        pages[pageCount] = new long[length];
+        words += length;
         counts[pageCount] = (byte) count;
-        for (int index = PAGE_WORDS / (1 + count) - 1; index >= 0; index--) {
+        for (int index = length / (1 + count) - 1; index >= 0; index--) {
             free.get(count).add(FIRST + pageCount * PAGE_WORDS + index * (1 + count));
         }
         pageCount++;

@@ -90,11 +90,13 @@ public final class LabelTable {
         if (!FieldRecords.isRecord(labelsOfObject)) {
             return Double.NaN;
         }
-        int names = records.names(labelsOfObject);
-        int index = field < places.length && Packed.high(places[field]) == ~names
-                ? Packed.low(places[field])
-                : sets.indexOfNote(names, field);
-        return index < 0 ? Double.NaN : records.value(labelsOfObject, index);
+        double value = records.valueAt(labelsOfObject, field < places.length ? places[field] : 0);
+        return Double.isNaN(value) ? searchValue(labelsOfObject, field) : value;
+    }
+
+    private double searchValue(int record, int field) {
+        int index = sets.indexOfNote(records.names(record), field);
+        return index < 0 ? Double.NaN : records.value(record, index);
     }
 
     /** They are valid until a set is released. */

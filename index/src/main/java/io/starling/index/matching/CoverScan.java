@@ -164,7 +164,12 @@ final class CoverScan {
 
     /** The visit to its old leaf may have left the hit to this one. */
     private boolean isCandidateMovingIn(int subject) {
-        return (subject & (HELD | FROM)) == HELD && log.relabeled(subject >>> FLAG_BITS) == 0;
+        return (subject & (HELD | FROM)) == HELD && regridded(subject >>> FLAG_BITS) == 0;
+    }
+
+    /** Returns 1 if new labels may have taken the object to other grids, or else 0. */
+    private int regridded(int change) {
+        return log.relabeled(change) - onlyFields.count(change);
     }
 
     private boolean isStill(int subject) {
@@ -208,7 +213,7 @@ final class CoverScan {
             visitCounts = Arrays.copyOf(visitCounts, leaf + leaf / 2 + 1);
         }
         int before = visitCounts[leaf];
-        boolean joins = (subject & FROM) == 0 && log.relabeled(subject >>> FLAG_BITS) != 0;
+        boolean joins = (subject & FROM) == 0 && regridded(subject >>> FLAG_BITS) != 0;
         visitCounts[leaf] += joins ? VISITS_PER_JOINER : 1;
         if (before == 0) {
             counted.add(leaf);
@@ -260,7 +265,7 @@ final class CoverScan {
         long to = Cover.point(log.place(change));
         long hasFrom = -(subject & FROM) & -(subject & HELD);
         long hasTo = -(subject & TO);
-        long sameLabels = log.relabeled(change) - 1L;
+        long sameGrids = regridded(change) - 1L;
         long[] words = covers.words();
         int end = covers.end(leaf);
         long[] found = nearestHits.reserve(end - covers.areasEnd(leaf));
@@ -271,7 +276,7 @@ final class CoverScan {
             long before = Cover.reach(words[at], shape, from);
             long after = Cover.reach(words[at], shape, to);
             long rim = Cover.rim(shape);
-            long core = Cover.core(shape) & sameLabels;
+            long core = Cover.core(shape) & sameGrids;
             found[size] = hit | Cover.ticket(shape);
             size += (int) (((hasFrom & (before - rim) & ~(after - core)) | (hasTo & (after - rim))) >>> 63);
         }

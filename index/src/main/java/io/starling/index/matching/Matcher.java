@@ -140,9 +140,10 @@ public final class Matcher {
             return OTHER_GRIDS;
         }
         int kept = routes.of(after, log.slot(change));
-        if (kept != routes.of(before, log.slot(change))) {
+        boolean sameSet = sets.setOf(before) == sets.setOf(after);
+        if (!(sameSet && routes.areLikeLast(before)) && kept != routes.of(before, log.slot(change))) {
             return OTHER_GRIDS;
-        } else if (sets.setOf(before) == sets.setOf(after)) {
+        } else if (sameSet) {
             onlyFields.add(change);
         }
         return kept;

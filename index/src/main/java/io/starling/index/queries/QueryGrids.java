@@ -62,6 +62,7 @@ final class QueryGrids {
     /** Those of them that are so for more than their ranges. */
     private int testingTags;
 
+    private int siftedNearest;
     private int mismatches;
     private boolean wasteful;
 
@@ -92,12 +93,13 @@ final class QueryGrids {
         labelFetcher = new LabelFetcher(fleet.labels);
         piles = new PileSieve(settlement, cells.covers, tickets);
         ranges = new RangeSieve(settlement, this);
-        IntConsumer siftAreas = first -> {
+        IntConsumer sift = first -> {
+            siftNearest();
             ranges.sift(areaHits, first);
             sieve.sift(areaHits, first);
         };
         matcher = new Matcher(
-                fleet, cells, routes, settlement.held, settlement.onlyFields, nearestHits, areaHits, siftAreas, piles);
+                fleet, cells, routes, settlement.held, settlement.onlyFields, nearestHits, areaHits, sift, piles);
     }
 
     /** Whether it has no grid and no selection left. */
@@ -136,9 +138,10 @@ final class QueryGrids {
         listings.flush();
         if (!grids.isEmpty()) {
             tickets.fetchFor(2 * settlement.fleet.log.size());
+            siftedNearest = 0;
             matcher.matchChanges();
             piles.sift(nearestHits);
-            ranges.sift(nearestHits, 0);
+            siftNearest();
             reshaper.reshape();
             if (areInexact() && settlement.fleet.labels.areManySets()) {
                 settlement.fleet.log.fetchTags(labelFetcher);
@@ -147,6 +150,12 @@ final class QueryGrids {
         if (waste.onSnapshot(settlement.snapshot) || grids.isReviewing()) {
             grids.review(settlement.snapshot);
         }
+    }
+
+    /** It comes after each batch of changes, while their values are in the cache. */
+    private void siftNearest() {
+        ranges.sift(nearestHits, siftedNearest);
+        siftedNearest = nearestHits.size();
     }
 
     /** Gives the query the best plan that there is now. Returns false, and leaves it as it is, if that is not filled yet. */

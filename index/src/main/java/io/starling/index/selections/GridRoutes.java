@@ -84,6 +84,9 @@ public final class GridRoutes {
             stamps = Arrays.copyOf(stamps, bySet.length);
         }
         long sum = 0;
+        for (int change = sets.records.size() == 0 ? to : from; change < to; change++) {
+            sum += sets.records.touch(log.labels(change)) + sets.records.touch(log.oldLabels(change));
+        }
         for (int change = from; change < to; change++) {
             sum += bySet[sets.setOf(log.labels(change)) + 1] | bySet[sets.setOf(log.oldLabels(change)) + 1];
         }
@@ -106,6 +109,11 @@ public final class GridRoutes {
             routes = withinRanges(routes, labels, bands.keyOf(labels));
         }
         return slot < filledSlots ? routes : withoutUnfilled(routes);
+    }
+
+    /** For labels with the same set as those last given to {@link #of}: true if they plainly have the same list. */
+    public boolean areLikeLast(int labels) {
+        return bands == null || bands.isLikeLast(labels);
     }
 
     /** An object has taken these labels. The routes of their set may be those of an earlier set, or have missed grids while none had it. */
