@@ -158,6 +158,9 @@ public final class FeedPublisher implements ShardWatcher {
 
     private void sendAll() {
         List<Subscription> listed = subscriptions.listed();
+        for (int thread = 1; thread < routers.length; thread++) {
+            routers[0].absorb(routers[thread]);
+        }
         for (Router router : routers) {
             router.sort();
         }

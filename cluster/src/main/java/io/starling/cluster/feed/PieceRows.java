@@ -39,6 +39,16 @@ final class PieceRows {
         ends.elements()[piece]++;
     }
 
+    /** Takes copies of the other's rows. The array says, for each of its pieces, which of these gets them. */
+    void addAll(PieceRows other, int[] pieces) {
+        int first = sheet.rows();
+        sheet.addAll(other.sheet);
+        rows.findColumns();
+        for (int at = 0; at < other.size; at += 2) {
+            put(pieces[other.pairs[at]], first + other.pairs[at + 1]);
+        }
+    }
+
     void sort() {
         int[] next = ends.elements();
         int total = 0;
@@ -67,7 +77,6 @@ final class PieceRows {
     }
 
     void clear() {
-
         sheet.clear();
         size = 0;
         ends.clear();

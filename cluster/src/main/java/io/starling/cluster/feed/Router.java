@@ -112,6 +112,25 @@ final class Router {
         return read;
     }
 
+    /**
+     * Takes over what another thread has gathered, unless that fills its pieces. Among many regions a piece has few
+     * rows, and costs both ends more than they do.
+     */
+    void absorb(Router other) {
+        if (other.sorter.rows() >= other.snapshots.size() * targets.size() * Rows.BLOCK_ROWS) {
+            return;
+        }
+        int[] pieces = new int[other.snapshots.size() * targets.size()];
+        for (int i = 0; i < other.snapshots.size(); i++) {
+            begin(other.snapshots.getLong(i));
+            for (int target = 0; target < targets.size(); target++) {
+                pieces[i * targets.size() + target] = firstPiece + target;
+            }
+        }
+        sorter.addAll(other.sorter, pieces);
+        other.snapshots.clear();
+    }
+
     /** Comes after routing, and before the subscribers' rows are written. */
     void sort() {
         if (!snapshots.isEmpty()) {
@@ -161,7 +180,7 @@ final class Router {
         if (sparseRounds == Buffer.SPARSE_ROUNDS) {
             sorter = new RowSorter();
             mostRows = 0;
-        } else if (!snapshots.isEmpty()) {
+        } else {
             sorter.clear();
         }
         snapshots.clear();

@@ -55,13 +55,7 @@ final class RowSorter {
     /** Stores a row with its labels, and returns its number for {@link #putNamed}. */
     int addNamed(ObjectState object, long snapshot, boolean withId) {
         int row = others.rows.addReport(object, snapshot);
-        ByteString set = Objects.requireNonNull(object.labels);
-        int place = placesOfLabels.getOrDefault(set, labels.size());
-        if (place == labels.size()) {
-            placesOfLabels.put(set, place);
-            labels.add(set);
-        }
-        others.sheet.set(Rows.LABELS, row, place);
+        others.sheet.set(Rows.LABELS, row, placeOf(Objects.requireNonNull(object.labels)));
         if (withId) {
             others.sheet.setText(Columns.ID, row, object.idBytes, object.idOffset, object.idLength);
         }
@@ -74,6 +68,18 @@ final class RowSorter {
         int place = (int) others.sheet.get(Rows.LABELS, row);
         int bytes = labels.get(place).size();
         return bytes < LONG_LABELS_BYTES || longLabels.add((long) piece << Integer.SIZE | place) ? bytes : 0;
+    }
+
+    /** As {@link PieceRows#addAll}. */
+    void addAll(RowSorter other, int[] pieces) {
+        int first = others.sheet.rows();
+        moves.addAll(other.moves, pieces);
+        others.addAll(other.others, pieces);
+        for (int row = first; row < others.sheet.rows(); row++) {
+            if (others.sheet.has(Rows.LABELS, row)) {
+                others.sheet.set(Rows.LABELS, row, placeOf(other.labels.get((int) others.sheet.get(Rows.LABELS, row))));
+            }
+        }
     }
 
     int rows() {
@@ -124,6 +130,15 @@ final class RowSorter {
         placesOfLabels.clear();
         placesOfLabels.trim(Rows.BLOCK_ROWS); // To clear a large one takes long.
         longLabels.clear();
+    }
+
+    private int placeOf(ByteString set) {
+        int place = placesOfLabels.getOrDefault(set, labels.size());
+        if (place == labels.size()) {
+            placesOfLabels.put(set, place);
+            labels.add(set);
+        }
+        return place;
     }
 
     /** Writes one block, which ends early if its labels are long. Returns where the next begins. */

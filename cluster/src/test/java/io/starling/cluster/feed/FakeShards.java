@@ -54,6 +54,10 @@ final class FakeShards {
     }
 
     void cut(long snapshot, int changes) {
+        cut(snapshot, changes, true);
+    }
+
+    void cut(long snapshot, int changes, boolean flushed) {
         for (int i = 0; i < changes; i++) {
             int drawn = random.nextInt(changedSlots * changedShards);
             change(snapshot, drawn / changedShards * Shards.COUNT + drawn % changedShards);
@@ -62,7 +66,9 @@ final class FakeShards {
             for (int shard = 0; shard < Shards.COUNT; shard++) {
                 watcher.reached(shard, snapshot);
             }
-            watcher.flush();
+            if (flushed) {
+                watcher.flush();
+            }
         }
     }
 

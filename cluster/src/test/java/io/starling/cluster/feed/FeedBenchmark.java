@@ -29,12 +29,11 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 
 /**
- * Times one ledger node's feeds and the hosts' end of them, without sockets, tables or indexes. The node feeds 13 shards
- * at the full load. Figures are for each update, and cold ones with the caches emptied before each side's turn.
- * Run by hand, with the numbers of hosts and boxes, and the milliseconds of a round.
+ * Times one ledger node's feeds and the hosts' end of them, without sockets, tables or indexes. The load is the
+ * full one. Figures are for each update, and cold ones with the caches emptied before each side's turn.
+ * Run by hand, with the numbers of hosts and boxes, the milliseconds of a round, and the node's shards and threads.
  */
 final class FeedBenchmark implements RegionSink {
-    private static final int FED_SHARDS = 13;
     private static final int SLOTS = 62_500;
     private static final int SIDE_E7 = 6_000_000;
     private static final int STEP_E7 = 2_000;
@@ -56,17 +55,22 @@ final class FeedBenchmark implements RegionSink {
     private final FeedPublisher publisher;
     private final int changesPerShard;
     private final int roundMillis;
+    private final int fedShards;
+    private final int threads;
     private long snapshot = 1_800_000_000_000_000L;
     private int wireBytes;
     private long sum;
 
-    private FeedBenchmark(int hostCount, int boxes, int roundMillis) {
+    private FeedBenchmark(int hostCount, int boxes, int roundMillis, int fedShards, int threads) {
+        this.fedShards = fedShards;
+        this.threads = threads;
         this.roundMillis = roundMillis;
         changesPerShard = 2_000 * roundMillis / Shards.COUNT;
         publisher = new FeedPublisher(envOf(ledger));
         for (int shard = 0; shard < Shards.COUNT; shard++) {
-            tables[shard] = new Records(shard, shard < FED_SHARDS ? SLOTS : 0);
+            tables[shard] = new Records(shard, shard < fedShards ? SLOTS : 0);
             publisher.opened(shard, tables[shard], snapshot);
+            publisher.onThread(shard, shard % threads);
         }
         Shard onLedger = Shard.newBuilder().addReplicas(ledger.node()).build();
         for (int number = 0; number < hostCount; number++) {
@@ -89,7 +93,7 @@ final class FeedBenchmark implements RegionSink {
 
     public static void main(String[] args) {
         int[] numbers = Arrays.stream(args).mapToInt(Integer::parseInt).toArray();
-        System.out.println(new FeedBenchmark(numbers[0], numbers[1], numbers[2]).run());
+        System.out.println(new FeedBenchmark(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]).run());
     }
 
     @Override
@@ -139,7 +143,7 @@ final class FeedBenchmark implements RegionSink {
         }
         Object[] medians = Arrays.stream(figures)
                 .map(each -> Arrays.stream(each).sorted().toArray()[ROUNDS_TIMED / 2])
-                .map(median -> (double) median / (FED_SHARDS * changesPerShard))
+                .map(median -> (double) median / (fedShards * changesPerShard))
                 .toArray();
         return "ledger %.0f ns and %.0f B of garbage, wire %.0f B, hosts %.0f ns and %.0f B.".formatted(medians);
     }
@@ -154,7 +158,7 @@ final class FeedBenchmark implements RegionSink {
     private long publish() {
         snapshot += 1_000L * roundMillis;
         long nanos = 0;
-        for (int shard = 0; shard < FED_SHARDS; shard++) {
+        for (int shard = 0; shard < fedShards; shard++) {
             int[] changes = tables[shard].move();
             nanos -= System.nanoTime();
             for (int i = 0; i < changes.length; i += 3) {
@@ -163,7 +167,7 @@ final class FeedBenchmark implements RegionSink {
             publisher.reached(shard, snapshot);
             nanos += System.nanoTime();
         }
-        for (int shard = FED_SHARDS; shard < Shards.COUNT; shard++) {
+        for (int shard = fedShards; shard < Shards.COUNT; shard++) {
             publisher.reached(shard, snapshot);
         }
         nanos -= System.nanoTime();
@@ -197,6 +201,11 @@ final class FeedBenchmark implements RegionSink {
     private Env envOf(Address self) {
         world.node(self.node()).boot().spawn(self.slot(), env -> (from, message) -> {});
         return new ForwardingEnv(world.node(self.node()).env(self.slot())) {
+            @Override
+            public int cores() {
+                return threads;
+            }
+
             @Override
             public void send(Address to, Envelope message, Traffic traffic) {
                 if (to.equals(ledger)) {

@@ -3,12 +3,20 @@ package io.starling.cluster.feed;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.Bytes;
+import io.starling.api.rows.RunReader;
+import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.ForwardingEnv;
 import io.starling.cluster.env.Traffic;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.FeedMessage;
+import io.starling.model.ObjectState;
+import io.starling.model.geo.Box;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -49,5 +57,73 @@ class FeedPublisherTest {
         }
 
         assertThat(fed).containsExactly("first", "second");
+    }
+
+    @Test
+    void aFewRowsMakeTheSamePiecesOnAnyNumberOfThreads() {
+        assertThat(piecesRoutedOn(4)).hasSize(2 * 6).isEqualTo(piecesRoutedOn(1));
+    }
+
+    /** Those of two regions and six snapshots, which are sent two at a time. */
+    private static List<List<String>> piecesRoutedOn(int threads) {
+        var world = new World(1);
+        List<List<String>> pieces = new ArrayList<>();
+        world.node("ledger").boot().spawn(Address.LEDGER, env -> (from, message) -> {});
+        var publisher = new FeedPublisher(new ForwardingEnv(world.node("ledger").env(Address.LEDGER)) {
+            @Override
+            public int cores() {
+                return threads;
+            }
+
+            @Override
+            public void send(Address to, Envelope message, Traffic traffic) {
+                Changes.read(Bytes.of(message.getFeed().getData().getChanges()), (region, snapshot, moves, rows) -> {
+                    var piece = new Piece();
+                    piece.fill(rows);
+                    piece.moves = moves;
+                    piece.snapshot = snapshot;
+                    pieces.add(describe(piece));
+                });
+            }
+        });
+        var shards = new FakeShards(new SplittableRandom(1));
+        shards.attach(publisher, 1);
+        FeedMessage.Builder message = FeedMessage.newBuilder().setSession(1);
+        var wanted = message.getSubscribeBuilder().setNumber(1).setGrantedBytes(1 << 20);
+        wanted.addSinceBuilder().setShards(Masks.ALL).setSnapshot(1);
+        wanted.addRegionsBuilder().setId(1).setBounds(Boxes.toWire(Boxes.below(Box.GLOBE, true, 5)));
+        wanted.addRegionsBuilder().setId(2).setBounds(Boxes.toWire(Boxes.from(Box.GLOBE, true, 5)));
+        publisher.onMessage(new Address("host", Address.FIRST_HOST), message.build());
+        world.runFor(millis(10));
+
+        for (int snapshot = 2; snapshot < 8; snapshot++) {
+            for (int shard = 0; shard < Shards.COUNT; shard++) {
+                publisher.onThread(shard, (shard + snapshot) % threads);
+            }
+            shards.cut(snapshot, 200, snapshot % 2 == 1);
+        }
+        return pieces;
+    }
+
+    private static List<String> describe(Piece piece) {
+        List<String> rows = new ArrayList<>();
+        var block = new Rows();
+        var object = new ObjectState();
+        while (piece.hasRows()) {
+            piece.readBlock(new RunReader(Rows.BLOCK_ROWS, Integer.MAX_VALUE), block.sheet);
+            block.findColumns();
+            for (int row = 0; row < block.sheet.rows(); row++) {
+                block.readReport(row, piece.snapshot, object);
+                piece.readNames(block.sheet, row, object);
+                rows.add("%d at %d since %d: %s %s"
+                        .formatted(
+                                object.key,
+                                object.lonE7,
+                                object.reported,
+                                new String(object.idBytes, object.idOffset, object.idLength, StandardCharsets.UTF_8),
+                                object.labels == null ? null : object.labels.toStringUtf8()));
+            }
+        }
+        return rows.stream().sorted().toList();
     }
 }
