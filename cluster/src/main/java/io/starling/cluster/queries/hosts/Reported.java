@@ -14,7 +14,10 @@ public final class Reported {
     private static final int RECENT = 3;
 
     private final LongArrayList snapshots = new LongArrayList();
+
+    // The last two, which spare most questions a look at the list.
     private long newest;
+    private long previous;
 
     /** 0 if there is none. */
     public long newest() {
@@ -27,8 +30,8 @@ public final class Reported {
 
     /** The newest one below the snapshot, or 0. */
     public long before(long snapshot) {
-        if (snapshot > newest) {
-            return newest;
+        if (snapshot > previous) {
+            return snapshot > newest ? newest : previous;
         }
         int count = countThrough(snapshots, snapshot - 1);
         return count == 0 ? 0 : snapshots.getLong(count - 1);
@@ -48,6 +51,7 @@ public final class Reported {
                 snapshots.removeElements(0, KEPT / 2);
             }
             snapshots.add(snapshot);
+            previous = newest;
             newest = snapshot;
         }
     }

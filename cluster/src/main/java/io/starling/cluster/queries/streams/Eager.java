@@ -46,7 +46,7 @@ final class Eager implements Progression {
     public boolean send(boolean overdue, int queries, long nowNanos) {
         long lead = coverage.lead(timeline.newest());
         boolean allStale = timeline.isStale(outlet.space, lead, nowNanos);
-        BitSet stale = allStale ? toldStale : findStale(nowNanos);
+        BitSet stale = allStale ? toldStale : coverage.behind(timeline.freshFrom(outlet.space, nowNanos));
         BitSet newlyStale = (BitSet) stale.clone();
         newlyStale.andNot(toldStale);
         toldStale.and(stale); // Storing the new set in this old object would make work for the collector.
@@ -110,7 +110,7 @@ final class Eager implements Progression {
         });
         for (Coverage.Tie tie : coverage.ties()) {
             long newest = tie.newest();
-            if (!isWorthTelling(newest, tie.told, nowNanos)) {
+            if (newest == tie.told || !isWorthTelling(newest, tie.told, nowNanos)) {
                 continue;
             }
             for (long each = newest; each > tie.told && each >= tie.from; each = tie.reported.before(each)) {
@@ -130,17 +130,5 @@ final class Eager implements Progression {
     private boolean isWorthTelling(long reached, long told, long nowNanos) {
         long lateNanos = Math.min(timeline.ageNanos(reached, nowNanos), STALE_NANOS) - STALE_NANOS / 4;
         return NANOSECONDS.toMicros(lateNanos) / PARTS_OF_LATENESS <= Math.max(0, reached - told);
-    }
-
-    private BitSet findStale(long nowNanos) {
-        BitSet stale = new BitSet(0);
-        long freshFrom = timeline.freshFrom(outlet.space, nowNanos);
-        for (Coverage.Tie tie : coverage.ties()) {
-            if (tie.newest() < freshFrom) {
-                stale.or(tie.numbers);
-            }
-        }
-        coverage.gaps.addOpenBefore(freshFrom, stale);
-        return stale;
     }
 }
