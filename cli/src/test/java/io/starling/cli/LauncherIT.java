@@ -20,8 +20,9 @@ class LauncherIT {
             node   | large | -XX:ActiveProcessorCount=4 -Xmx2g      | MaxNewSize         | 134217728
             node   | large | -XX:ActiveProcessorCount=4 -Xmx192m    | MaxNewSize         | 67108864
             node   | large | -XX:ActiveProcessorCount=2             | MaxNewSize         | 33554432
-            node   | large | -XX:ActiveProcessorCount=1             | TieredStopAtLevel  | 1
-            node   | large | -XX:ActiveProcessorCount=1             | C1MaxInlineSize    | 90
+            node   | large | -XX:ActiveProcessorCount=1             | TieredStopAtLevel  | 4
+            node   | large | -XX:ActiveProcessorCount=1             | LoopOptsCount      | 5
+            node   | small | -XX:ActiveProcessorCount=1             | TieredStopAtLevel  | 1
             node   | large | -XX:MaxRAM=500m                        | MaxHeapSize        | 314572800
             node   | small | -XX:MaxRAM=500m                        | MaxHeapSize        | 314572800
             node   | small | -XX:MaxRAM=64g                         | MaxHeapSize        | 1073741824
