@@ -130,6 +130,15 @@ class RunsTest {
     }
 
     @Test
+    void fieldNamesThatRowsShareStillCountForEach() {
+        byte[] names = new byte[2000];
+        Arrays.fill(names, (byte) 8);
+        IntStream.range(0, MOST_ROWS).forEach(row -> setText(Columns.FIELD_NAMES, sheet.add(), names));
+        byte[] whole = writer.encode(sheet).whole().toByteArray();
+        assertThatThrownBy(() -> readWhole(whole, ALL)).hasMessageContaining("spelled out");
+    }
+
+    @Test
     void anUnknownColumnIsNeverSkipped() {
         sheet.set(Columns.HANDLE, sheet.add(), 7);
         byte[] whole = writer.encode(sheet).whole().toByteArray();

@@ -9,7 +9,10 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.bounds.Boxes;
+import io.starling.cluster.port.Answers;
+import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Box;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -223,6 +226,26 @@ class TwinsTest {
         callers.ask(rig, nearest(0, 1));
         rig.world.runFor(millis(90));
         assertThat(callers.outcomes).containsExactly("answered");
+    }
+
+    @Test
+    void aBatchTurnsToTheTwinToo() {
+        Rig rig = new Rig(6, OBJECTS).withTwins();
+        rig.world.node("h0").pause();
+        List<Answers> answers = new ArrayList<>();
+        rig.gateway.queryAll(List.of(nearest(0, 1), nearest(0, 2)), new Reply<>() {
+            @Override
+            public void done(List<Answers> all) {
+                answers.addAll(all);
+            }
+
+            @Override
+            public void unavailable(String reason) {
+                throw new AssertionError(reason);
+            }
+        });
+        rig.world.runFor(millis(90));
+        assertThat(answers).hasSize(2);
     }
 
     private static void healAfter(Rig rig, int millis) {

@@ -68,6 +68,11 @@ final class BatchQuery extends Plan {
     }
 
     @Override
+    protected boolean isAwaited() {
+        return true;
+    }
+
+    @Override
     protected String name() {
         return "";
     }

@@ -41,7 +41,11 @@ public final class Batches {
         return () -> add(batch);
     }
 
+    /** Only the oldest batch is hurried, so that lateness makes no more work. */
     public void onCut() {
+        if (!pending.isEmpty()) {
+            pending.get(0).queries.forEach(plans::hurry);
+        }
         for (Batch batch : pending) {
             if (batch.floor == 0 && barrier.hasPassed(batch.arrivedNanos)) {
                 batch.floor = barrier.floor();

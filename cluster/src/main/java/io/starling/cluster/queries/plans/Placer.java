@@ -246,6 +246,6 @@ final class Placer {
         if (present != null && present.isServing() && !chosen.link.delay.outruns(present.link.delay, now)) {
             return present;
         }
-        return plan.once ? twins.quickerThan(chosen, now) : chosen;
+        return plan.isAwaited() ? twins.quickerThan(chosen, now) : chosen;
     }
 }

@@ -36,7 +36,7 @@ final class PlacingQueue {
     void add(Plan plan) {
         if (!plan.queuedToPlace) {
             plan.queuedToPlace = true;
-            if (plan.once) {
+            if (plan.isAwaited()) {
                 due.addFirst(plan);
             } else {
                 due.addLast(plan);

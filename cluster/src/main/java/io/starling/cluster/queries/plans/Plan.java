@@ -143,6 +143,11 @@ public abstract class Plan {
         search = request.search();
     }
 
+    /** Whether a call waits for its first result. It then goes before standing queries, and to the quicker twin. */
+    protected boolean isAwaited() {
+        return once;
+    }
+
     /** What it takes in memory. */
     public final long bytes() {
         return chargedBytes;

@@ -91,7 +91,7 @@ public final class Plans implements Hosts.Listener {
             move(plan, request);
             return;
         }
-        plan.urgent = plan.once || plan.state() != Plan.State.IDLE || since != 0;
+        plan.urgent = plan.isAwaited() || plan.state() != Plan.State.IDLE || since != 0;
         close(plan);
         plan.search = request.search();
         plan.salt = ++serial;
