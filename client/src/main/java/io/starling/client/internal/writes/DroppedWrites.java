@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The live writes that were given up unsent in an overload, and that no later write has made good. No node has seen them, so
@@ -41,6 +40,9 @@ final class DroppedWrites {
     /** In place of a rank. A report's fields are missing apart from the rest of it, until later ones or a removal. */
     private static final int FIELDS = 3;
 
+    private static final int RANK_BITS = 2;
+    private static final int TOGETHER = 64;
+
     private static final int MOST_TAGS_BYTES = 8 << 20;
     private static final int BYTES_PER_TAGS = 100;
 
@@ -52,6 +54,10 @@ final class DroppedWrites {
         private int newestPeriod;
     }
 
+    /** Kept so that the compiler cannot drop the reads that make it. */
+    long fetched;
+
+    private final int[] homes = new int[TOGETHER];
     private final int mostSlots;
     private final long startNanos;
 
@@ -61,13 +67,17 @@ final class DroppedWrites {
     /** For each slot the period of its last drop. It is 0 if the slot is free, and 1 once the write is made good. */
     private int[] droppedIn = {};
 
-    /** For each slot the tags of its highest seq, if it had any and there was room for them. */
-    private @Nullable Tags[] tags = {};
+    /** For each slot the number from 1 of its highest seq's tags, if there was room for them. References would keep the collector busy. */
+    private int[] tags = {};
 
-    private final Map<ByteString, Tags> distinctTags = new HashMap<>();
+    private final List<Tags> distinctTags = new ArrayList<>();
+    private final Map<ByteString, Integer> numbersOfTags = new HashMap<>();
     private int tagsBytes;
     private Overtaken overtaken = new Overtaken();
     private int used;
+
+    /** A bit for each that any slot has had. */
+    private int ranks;
 
     /** How many are missing from each of the last periods, as a ring, and from all. */
     private final int[] missingFrom = new int[PERIODS];
@@ -87,6 +97,8 @@ final class DroppedWrites {
         if (missing == 0 && used > 0) {
             allocate(0);
             distinctTags.clear();
+            numbersOfTags.clear();
+            ranks = 0;
             tagsBytes = 0;
             overtaken = new Overtaken();
         }
@@ -96,20 +108,28 @@ final class DroppedWrites {
     void add(Submission submission, int index, long nowNanos) {
         lapse(nowNanos);
         missingSinceNanos = missing == 0 ? nowNanos : missingSinceNanos;
-        addPart(submission, index, rank(submission.sheet(), index), tagsOf(submission.sheet(), index));
-        if (submission.sheet().has(Columns.FIELD_NAMES, index)) {
-            addPart(submission, index, FIELDS, null);
+        if (index % TOGETHER == 0 && used > 0) {
+            fetch(submission, index, submission.size()); // Its neighbours are likely to follow.
+        }
+        int rank = rank(submission.sheet(), index);
+        boolean hasFields = submission.sheet().has(Columns.FIELD_NAMES, index);
+        if (rank != REPORT || !hasFields) { // Whatever makes good its fields also does its place.
+            addPart(submission, index, rank, tagsOf(submission.sheet(), index));
+        }
+        if (hasFields) {
+            addPart(submission, index, FIELDS, 0);
         }
     }
 
-    private void addPart(Submission submission, int index, int rank, @Nullable Tags own) {
+    private void addPart(Submission submission, int index, int rank, int ownTags) {
         if (4L * used >= 3L * droppedIn.length) {
             makeRoom();
         }
         long key = key(submission, index, rank);
         long seq = submission.sheet().get(Columns.SEQ, index, 0);
         int slot = find(key);
-        Tags newest = own;
+        int newest = ownTags;
+        ranks |= 1 << rank;
         if (isMissing(droppedIn[slot])) {
             newest = rank != REPORT_WITH_TAGS || seq > entries[2 * slot + 1] ? newest : tags[slot];
             seq = Math.max(seq, entries[2 * slot + 1]);
@@ -126,13 +146,16 @@ final class DroppedWrites {
     void onSettled(Submission submission, int from, int to) {
         Sheet sheet = submission.sheet();
         for (int index = from; index < to && missing > 0; index++) {
+            if ((index - from) % TOGETHER == 0) {
+                fetch(submission, index, to);
+            }
             long seq = sheet.get(Columns.SEQ, index, 0);
             int own = rank(sheet, index);
             for (int rank = own; rank >= REPORT; rank--) {
-                makeGood(key(submission, index, rank), seq);
+                makeGood(submission, index, rank, seq);
             }
             if (own == REMOVAL || sheet.has(Columns.FIELD_NAMES, index)) {
-                makeGood(key(submission, index, FIELDS), seq);
+                makeGood(submission, index, FIELDS, seq);
             }
             if (own == REPORT && tagsBytes > 0 && overtaken.bytes < Batch.MAX_BYTES / 2) {
                 overtake(key(submission, index, REPORT_WITH_TAGS), seq, sheet, index);
@@ -162,6 +185,25 @@ final class DroppedWrites {
         }
     }
 
+    /** Has the cache misses of the next few writes overlap. If each waited for its own, the client could not catch up. */
+    private void fetch(Submission submission, int from, int to) {
+        int count = Math.min(TOGETHER, to - from);
+        for (int i = 0; i < count; i++) {
+            homes[i] = home(key(submission, from + i, REPORT));
+        }
+        long read = 0;
+        for (int i = 0; i < count; i++) {
+            read += droppedIn[homes[i]] + entries[2 * homes[i]];
+        }
+        fetched += read;
+    }
+
+    private void makeGood(Submission submission, int index, int rank, long seq) {
+        if ((ranks >> rank & 1) != 0) {
+            makeGood(key(submission, index, rank), seq);
+        }
+    }
+
     private void makeGood(long key, long seq) {
         int slot = find(key);
         if (isMissingUpTo(slot, seq)) {
@@ -173,11 +215,10 @@ final class DroppedWrites {
     /** The later report lends its id and its place, which cannot count under an older seq. */
     private void overtake(long key, long seq, Sheet sheet, int row) {
         int slot = find(key);
-        Tags dropped = isMissingUpTo(slot, seq) ? tags[slot] : null;
-        if (dropped != null) {
+        if (isMissingUpTo(slot, seq) && tags[slot] != 0) {
             Write write = Packing.spelled(sheet, row).toBuilder()
                     .setSeq(entries[2 * slot + 1])
-                    .setTags(dropped)
+                    .setTags(distinctTags.get(tags[slot] - 1))
                     .clearFields()
                     .build();
             overtaken.writes.add(write);
@@ -191,20 +232,23 @@ final class DroppedWrites {
         return isMissing(droppedIn[slot]) && entries[2 * slot + 1] <= seq;
     }
 
-    private @Nullable Tags tagsOf(Sheet sheet, int row) {
+    private int tagsOf(Sheet sheet, int row) {
         if (rank(sheet, row) != REPORT_WITH_TAGS) {
-            return null;
+            return 0;
         }
         ByteString own = WriteRows.text(sheet, Columns.LIST, row);
-        if (tagsBytes < MOST_TAGS_BYTES && !distinctTags.containsKey(own)) {
+        int number = numbersOfTags.getOrDefault(own, 0);
+        if (number == 0 && tagsBytes < MOST_TAGS_BYTES) {
             try {
-                distinctTags.put(own, Tags.parseFrom(own));
+                distinctTags.add(Tags.parseFrom(own));
             } catch (InvalidProtocolBufferException unreadable) {
-                return null;
+                return 0;
             }
+            number = distinctTags.size();
+            numbersOfTags.put(own, number);
             tagsBytes += BYTES_PER_TAGS + own.size();
         }
-        return distinctTags.get(own);
+        return number;
     }
 
     private static int rank(Sheet sheet, int row) {
@@ -220,7 +264,7 @@ final class DroppedWrites {
         long variant = sheet.get(Columns.KIND, index) == WriteRows.OTHER
                 ? ~Integer.toUnsignedLong(WriteRows.spell(sheet, index).hashCode())
                 : sheet.get(Columns.EPOCH, index, 0);
-        return (submission.idHash(index) << 2 | rank) + variant * MIXER;
+        return (submission.idHash(index) + variant * MIXER) << RANK_BITS | rank;
     }
 
     private boolean isMissing(int droppedPeriod) {
@@ -244,7 +288,7 @@ final class DroppedWrites {
     private void makeRoom() {
         long[] oldEntries = entries;
         int[] oldPeriods = droppedIn;
-        @Nullable Tags[] oldTags = tags;
+        int[] oldTags = tags;
         long kept = Arrays.stream(oldPeriods).filter(this::isMissing).count();
         allocate((int) Math.min(mostSlots, Math.max(LEAST_SLOTS, 4 * Long.highestOneBit(kept))));
         for (int old = 0; old < oldPeriods.length && 2 * kept <= droppedIn.length; old++) {
@@ -259,7 +303,7 @@ final class DroppedWrites {
     private void allocate(int slots) {
         entries = new long[2 * slots];
         droppedIn = new int[slots];
-        tags = new Tags[slots];
+        tags = new int[slots];
         used = 0;
     }
 
@@ -270,8 +314,13 @@ final class DroppedWrites {
         droppedIn[slot] = droppedPeriod;
     }
 
+    /** All ranks of an object lie together. */
+    private int home(long key) {
+        return (int) (((key >>> RANK_BITS) * MIXER) >>> Long.numberOfLeadingZeros(droppedIn.length - 1L));
+    }
+
     private int find(long key) {
-        int slot = (int) ((key * MIXER) >>> Long.numberOfLeadingZeros(droppedIn.length - 1L));
+        int slot = home(key);
         while (droppedIn[slot] != 0 && entries[2 * slot] != key) {
             slot = (slot + 1) & (droppedIn.length - 1);
         }

@@ -34,6 +34,9 @@ class DroppedWritesTest {
         "REMOVAL, TAGS, 6, false",
         "FIELDS, TAGS, 6, false",
         "TAGS, FIELDS, 6, false",
+        "FIELDS, REPORT, 6, false",
+        "REPORT, FIELDS, 6, true",
+        "FIELDS, FIELDS, 4, false",
         "FIELDS, FIELDS, 6, true",
         "FIELDS, REMOVAL, 6, true",
         "CLAIM, CLAIM, 5, true",
@@ -63,6 +66,14 @@ class DroppedWritesTest {
         dropped.onSettled(writes(Kind.REPORT, 100_000, 6), 1, 100_000);
         assertThat(dropped.ageNanos(SECONDS.toNanos(10))).isPositive();
         assertThat(dropped.ageNanos(SECONDS.toNanos(11))).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REPORT", "FIELDS"})
+    void reportsWithFieldsNeedNoMoreRoom(Kind kind) {
+        drop(writes(kind, 20_000, 5), 0);
+        dropped.onSettled(writes(kind, 20_000, 6), 0, 20_000);
+        assertThat(dropped.ageNanos(0)).isZero();
     }
 
     private void drop(Submission writes, long nowNanos) {
