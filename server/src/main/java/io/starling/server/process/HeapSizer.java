@@ -66,7 +66,7 @@ final class HeapSizer {
                         Math.max(reserveBytes, heap.totalMemory()));
                 var thread = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap", true));
                 if (ownMachine) {
-                    thread.execute(() -> touch(reserveBytes));
+                    thread.execute(() -> touch(flags, reserveBytes));
                 }
                 Runnable look = () -> {
                     long oldBytes = pool.getUsage().getUsed();
@@ -116,11 +116,14 @@ final class HeapSizer {
      * The first use of a page can take a virtual machine far longer than filling it. It would fall in a pause, just when
      * a fault makes backlogs grow. The JVM's own flag for this would touch each later growth in a pause too.
      */
-    private static void touch(long bytes) {
+    private static void touch(HotSpotDiagnosticMXBean flags, long bytes) {
         List<SoftReference<byte[]>> ballast = new ArrayList<>();
-        while ((long) ballast.size() * BALLAST_BYTES < bytes) {
+        for (long touched = 0; touched < bytes; touched += BALLAST_BYTES) {
+            // A heap that did not grow ahead would be collected for nearly every array, while the node is still cold.
+            flags.setVMOption("MinHeapFreeRatio", Long.toString(Math.min(50, 100 - 100 * touched / bytes)));
             ballast.add(new SoftReference<>(new byte[BALLAST_BYTES]));
         }
+        flags.setVMOption("MinHeapFreeRatio", "0");
         ballast.forEach(SoftReference::clear);
         System.gc();
     }
