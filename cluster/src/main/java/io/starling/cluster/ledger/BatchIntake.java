@@ -126,7 +126,16 @@ final class BatchIntake {
     }
 
     private void answer(Address gateway, BatchReceipt.Builder receipt) {
-        var message = LedgerMessage.newBuilder().setReceipt(receipt.setFull(!wantsMore()));
+        send(env, gateway, receipt.setFull(!wantsMore()));
+    }
+
+    /** For a ledger that still reads its disk. Batches would cross the links in vain, while the others do its work too. */
+    static void answerNoRoom(Env env, Address gateway) {
+        send(env, gateway, BatchReceipt.newBuilder().setFull(true));
+    }
+
+    private static void send(Env env, Address gateway, BatchReceipt.Builder receipt) {
+        var message = LedgerMessage.newBuilder().setReceipt(receipt);
         env.send(gateway, Envelope.newBuilder().setLedger(message).build(), Traffic.URGENT);
     }
 

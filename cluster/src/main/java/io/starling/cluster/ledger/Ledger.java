@@ -72,6 +72,8 @@ public final class Ledger implements Actor {
             feeds.onMessage(from, message.getFeed());
         } else if (message.hasKeepAlive()) {
             KeepAlives.send(env, from);
+        } else if (open == null && from.slot() == Address.WRITES && message.hasLedger()) {
+            BatchIntake.answerNoRoom(env, from);
         } else if (open == null) {
             // Steps and other nodes' messages may be lost at any time, but a view is not sent again.
             earlyView = message.hasView() ? message : earlyView;

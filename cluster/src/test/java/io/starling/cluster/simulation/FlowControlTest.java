@@ -216,6 +216,30 @@ class FlowControlTest {
     }
 
     @Test
+    void noLinkCarriesBatchesToANodeThatStillReadsItsDisk() {
+        StarlingClient client = connect(Duration.ofSeconds(10));
+        long before = network.bytesTo("n2");
+        write(client, 1);
+        long usualBytes = network.bytesTo("n2") - before;
+        world.node("n2").crash();
+        world.node("n2").laneDelay(millis(4000), millis(4000));
+        cluster.start("n2");
+        world.runFor(millis(10));
+        world.node("n2").laneDelay(millis(1), millis(1));
+        write(client, 2);
+
+        before = network.bytesTo("n2");
+        write(client, 1);
+        assertThat(network.bytesTo("n2") - before).isLessThan(usualBytes / 5);
+
+        write(client, 3);
+        world.node("n1").crash();
+        write(client, 1);
+        write(client, 1);
+        assertThat(applied()).isGreaterThan(WRITES_PER_SECOND * 9 / 10);
+    }
+
+    @Test
     void aClientWhoseOwnLinkIsTooNarrowMakesNobodyStale() {
         StarlingClient client = connect(Duration.ZERO);
         network.capacity(Cluster.CLIENTS, 5);
