@@ -117,7 +117,7 @@ public final class SendQueue<M> {
                 node.onLate(nowNanos);
             }
             if (ask.repairBytes > 0 && !isResting(nowNanos)) {
-                rest(!queued && (receipt.pressed() || node.isPressed(nowNanos)), nowNanos);
+                rest(receipt.pressed() || node.isPressed(nowNanos), nowNanos);
             }
         }
     }
