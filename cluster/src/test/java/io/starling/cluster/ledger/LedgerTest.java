@@ -670,7 +670,7 @@ class LedgerTest {
             try {
                 recovery.run(Retention.DEFAULT);
             } catch (IllegalStateException stop) {
-                assertThat(stop).hasMessageFindingMatch("has format|Step .* was at|cannot follow");
+                assertThat(stop).hasMessageFindingMatch("has format|is of level|Step .* was at|cannot follow");
             }
             for (ShardCopy copy : recovery.copies) {
                 assertThat(copy.stored).isLessThanOrEqualTo(copy.step);
