@@ -5,21 +5,16 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Tells a gateway's actor from which snapshot on a read sees every write that was acknowledged before it arrived. A cut
  * echoes the time, on this node's clock, of a beat that the leader had before it proposed the cut.
  */
 public final class ReadBarrier {
-    /** A request may have gone to a leader that has since been lost. */
-    private static final long ASK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
     private final Env env;
     private long floor;
     private long askedNanos;
     private boolean wanted;
-    private long wantedNanos;
 
     public ReadBarrier(Env env) {
         this.env = env;
@@ -43,11 +38,10 @@ public final class ReadBarrier {
         return floor;
     }
 
-    /** Asks for a cut soon, which an idle cluster would not make. It may be called at every turn. */
+    /** Asks for a cut soon, which an idle cluster would not make. Call it at every turn: it asks once after each cut. */
     public void want() {
-        if (!wanted || env.nanos() - wantedNanos >= ASK_AGAIN_NANOS) {
+        if (!wanted) {
             wanted = true;
-            wantedNanos = env.nanos();
             env.send(
                     new Address(env.self().node(), Address.WRITES),
                     Envelope.newBuilder()

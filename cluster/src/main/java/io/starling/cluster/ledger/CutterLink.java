@@ -1,7 +1,5 @@
 package io.starling.cluster.ledger;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
@@ -17,18 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells the cutter what this node has on disk. The cutter is whoever sent the newest step. */
 final class CutterLink {
-    /** In case a report was lost. */
-    private static final long REPEAT_NANOS = MILLISECONDS.toNanos(120);
-
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
 
     private @Nullable Address cutter;
     private long cluster;
-    private long sentNanos;
+
+    // Since the last tick.
+    private boolean hasReported;
     private long askedStep;
-    private long askedNanos;
 
     CutterLink(Env env, ShardCopies copies, StepBacklog backlog) {
         this.env = env;
@@ -46,26 +42,27 @@ final class CutterLink {
         }
     }
 
+    /** A report may have been lost. */
     void tick() {
-        if (env.nanos() - sentNanos > REPEAT_NANOS) {
+        askedStep = 0;
+        if (!hasReported) {
             report();
         }
+        hasReported = false;
     }
 
     void report() {
         if (cutter == null) {
             return;
         }
-        sentNanos = env.nanos();
+        hasReported = true;
         long head = backlog.head().getNumber();
         long needsAfter = Math.min(head, copies.needsAfter());
         var holdings = Holdings.newBuilder().addAllBehind(copies.behind(head)).setNeedsAfter(needsAfter);
         long lacks =
                 backlog.firstMissingAfter(Math.max(needsAfter, backlog.head().getKept()));
-        if (lacks != askedStep
-                || sentNanos - askedNanos > REPEAT_NANOS) { // Each such report is answered with many steps.
+        if (lacks != askedStep) { // Each such report is answered with many steps.
             askedStep = lacks;
-            askedNanos = sentNanos;
             holdings.setLacks(lacks);
         }
         HeldBatch.Builder run = null;

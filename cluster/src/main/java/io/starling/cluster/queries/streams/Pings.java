@@ -1,5 +1,7 @@
 package io.starling.cluster.queries.streams;
 
+import static io.starling.cluster.sources.WatermarkTimes.STALE_NANOS;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.TimeUnit;
 
@@ -9,9 +11,6 @@ final class Pings {
 
     /** Of pings that come closer together than this, the newest will do. */
     private static final long GRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-
-    /** A later progress of an eager stream may be for a snapshot that is this much older. */
-    private static final long KEPT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final LongArrayList tokens = new LongArrayList(0);
     private final LongArrayList arrivedNanos = new LongArrayList(0);
@@ -34,7 +33,8 @@ final class Pings {
     long pong(long coveredNanos) {
         int count = countBy(coveredNanos);
         long pong = count == 0 ? 0 : tokens.getLong(count - 1);
-        int needless = Math.max(0, countBy(coveredNanos - KEPT_NANOS) - 1);
+        // A later progress of an eager stream may be for any older snapshot that is still fresh.
+        int needless = Math.max(0, countBy(coveredNanos - STALE_NANOS) - 1);
         tokens.removeElements(0, needless);
         arrivedNanos.removeElements(0, needless);
         return pong;

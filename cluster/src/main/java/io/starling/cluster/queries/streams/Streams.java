@@ -37,8 +37,6 @@ public final class Streams {
     /** Progress without results goes out at once to a few streams, and at most 20,000 times a second in all. */
     private static final long PROGRESS_NANOS_PER_STREAM = 50_000;
 
-    private static final long MOST_BARRIER_NANOS = MILLISECONDS.toNanos(2000);
-
     // Work is counted in watches of an ordinary size. A stream's share for each cut grows with its queries.
     private static final int WORK_PER_TURN = 2000;
     private static final int LEAST_WORK_PER_CUT = 4000;
@@ -187,8 +185,6 @@ public final class Streams {
                 end(stream, stream.inbox.account.end().get());
             } else if (stream.outlet.hasStoppedReading(now)) {
                 end(stream, "The subscriber has stopped reading. Connect again.");
-            } else if (!barrier.hasPassed(stream.openedNanos) && now - stream.openedNanos > MOST_BARRIER_NANOS) {
-                end(stream, "The node has not reached a majority of its cluster. Try another node.");
             }
         }
     }
