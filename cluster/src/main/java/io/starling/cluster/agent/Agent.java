@@ -146,6 +146,11 @@ public final class Agent implements Actor {
     @Override
     public void onMessage(Address from, Envelope message) {
         if (message.hasReport()) {
+            if (message.getReport().hasLedger()
+                    && !reports.hasReadDisk()
+                    && view.get().getVersion() != 0) {
+                view.handOut(env, true);
+            }
             urgent |= reports.onReport(message.getReport());
             if (message.getReport().hasQueries()) {
                 env.send(new Address(settings.name(), Address.WRITES), message);
@@ -228,7 +233,7 @@ public final class Agent implements Actor {
             admin.onView(view.get());
             founding.onJoined(next.getCluster());
             reach.onView(view.get());
-            view.handOut(env);
+            view.handOut(env, reports.hasReadDisk());
         }
     }
 

@@ -25,15 +25,20 @@ public final class HeldView {
         return true;
     }
 
-    /** Gives it to the node's other actors, each with only the regions that it reads. */
-    void handOut(Env env) {
+    /**
+     * Gives it to the node's other actors, each with only the regions that it reads.
+     *
+     * <p>All results wait for a gateway to read its sockets, and a process that is still starting can take seconds for that.
+     * So the gateway joins only once the node has read its disk.
+     */
+    void handOut(Env env, boolean hasReadDisk) {
         String node = env.self().node();
         View.Builder own = view.toBuilder().clearRegions();
         view.getRegionsList().stream()
                 .filter(region -> region.getOwner().getNode().equals(node))
                 .forEach(own::addRegions);
         for (int slot = Address.LEDGER; slot <= Address.FIRST_HOST; slot++) {
-            if (slot != Address.RELAY) {
+            if (slot != Address.RELAY && (hasReadDisk || (slot != Address.WRITES && slot != Address.QUERIES))) {
                 View part = slot == Address.QUERIES ? view : own.build();
                 env.send(
                         new Address(node, slot),

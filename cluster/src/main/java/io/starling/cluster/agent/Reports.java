@@ -38,6 +38,10 @@ final class Reports {
         return false;
     }
 
+    boolean hasReadDisk() {
+        return ledger != null;
+    }
+
     void addTo(Heartbeat.Builder beat, long nowNanos) {
         if (ledger != null) {
             beat.setLedger(ledger);

@@ -46,7 +46,7 @@ public final class Lease {
 
         Optional<Unready> refusal(long nowNanos) {
             if (view == null) {
-                return because(Cause.JOINING, "The node has not joined its cluster yet.");
+                return because(Cause.JOINING, "The node has not joined its cluster yet, or is still reading its disk.");
             } else if (!view.getStandby().isEmpty()) {
                 return because(Cause.STANDING_BY, view.getStandby());
             } else if (!view.getOutage().isEmpty()) {

@@ -232,15 +232,16 @@ public final class Membership {
         requestIds.clear();
     }
 
-    /** Whether some copy that the node had is not up to date yet, while the cluster serves without it. */
+    /** Whether the node still reads its disk, or some copy that it had is not up to date yet, while the cluster serves without it. */
     private boolean isBehind(Contact contact) {
         String name = Configuration.name(contact.node());
         return configuration.outage().isEmpty()
-                && IntStream.range(0, Shards.COUNT)
-                        .anyMatch(shard ->
-                                Configuration.wholeCopies(configuration.shards().get(shard))
+                && (!contact.beat().hasLedger()
+                        || IntStream.range(0, Shards.COUNT)
+                                .anyMatch(shard -> Configuration.wholeCopies(
+                                                        configuration.shards().get(shard))
                                                 .contains(name)
-                                        && !contact.isUpToDate(shard));
+                                        && !contact.isUpToDate(shard)));
     }
 
     private boolean mostRunOn() {

@@ -47,10 +47,15 @@ public final class Gateways {
         for (NodeRecord.Builder node : change.getJoinedBuilderList()) {
             NodeRecord before = configuration.member(node.getPeer().getNode());
             if (before != null && !before.getApi().isEmpty() && !configuration.isMember(node.getPeer())) {
-                node.setDuty(
-                        node.getCatchingUp() && before.getDuty() == Duty.LISTED ? Duty.UNLISTED : before.getDuty());
+                node.setDuty(before.getDuty());
             } else if (!configuration.isMember(node.getPeer()) && !node.getApi().isEmpty() && node.getHosts() > 0) {
                 node.setDuty(listed++ < count ? Duty.LISTED : Duty.STANDBY);
+            }
+            if (node.getCatchingUp()
+                    && node.getDuty() == Duty.LISTED
+                    && !node.getApi().isEmpty()
+                    && !configuration.isMember(node.getPeer())) {
+                node.setDuty(Duty.UNLISTED);
             }
         }
     }
