@@ -11,7 +11,8 @@ import java.util.List;
 
 /** A batch's answers as encoded {@link AnswerList}s, which are assembled only as they are asked for. */
 final class BatchParts implements Answers {
-    private static final int ENOUGH_BYTES = 64 << 10;
+    /** Each waits until the one before has left, which takes two changes of thread. */
+    private static final int ENOUGH_BYTES = 256 << 10;
 
     private final List<QueryBatch.Entry> entries;
     private final List<Answers> answers;
