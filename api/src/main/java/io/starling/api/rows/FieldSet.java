@@ -125,10 +125,12 @@ public final class FieldSet {
             clear();
             return false;
         }
-        long[] into = cells.length >= MOST ? cells : (cells = new long[MOST]);
+        if (cells.length < MOST) {
+            cells = new long[MOST];
+        }
         int values = 0;
-        while (values < MOST && (into[values] = sheet.get(Columns.FIRST_VALUE + values, row)) != Sheet.ABSENT) {
-            values++;
+        for (; values < MOST && sheet.has(Columns.FIRST_VALUE + values, row); values++) {
+            cells[values] = sheet.get(Columns.FIRST_VALUE + values, row);
         }
         setNames(sheet.texts(), Sheet.textStart(list), Sheet.textLength(list), values);
         return true;
