@@ -25,7 +25,7 @@ class CoverageTest {
         List<Reported> hosts = Stream.generate(Reported::new).limit(hostCount).toList();
         hosts.forEach(host -> host.add(1));
         for (int step = 0; step < 4000; step++) {
-            long newest = 2 + step / 20;
+            long newest = 2L + step / 20;
             var drawn = new Tied(random.nextInt(numbers), hosts.get(random.nextInt(hostCount)));
             if (random.nextInt(10) < (step / 500 % 2 == 0 ? 8 : 1)) {
                 coverage.tie(drawn.number, drawn.host, 1);
