@@ -23,6 +23,7 @@ class PacerTest {
     private int unserved;
     private int indexed;
     private int refused;
+    private long lastRefusal;
     private long longestLag;
 
     @ParameterizedTest(name = "reports take {0} ms")
@@ -34,6 +35,7 @@ class PacerTest {
         assertThat(indexed).isGreaterThan(9800);
         assertThat(refused).isGreaterThan(9000);
         assertThat(longestLag).isLessThan(500 * MILLI);
+        assertThat(now - lastRefusal).isLessThan(300 * MILLI);
 
         run(700, 1, 8, 2);
         run(300, 1, 8, 2);
@@ -48,7 +50,7 @@ class PacerTest {
         run(600, 2, 4, 3);
         assertThat(refused).isZero();
         run(3000, 2, 4, 1);
-        assertThat(refused).isPositive();
+        assertThat(now - lastRefusal).isLessThan(300 * MILLI);
         assertThat(lag()).isLessThan(500 * MILLI);
     }
 
@@ -104,6 +106,7 @@ class PacerTest {
         }
         overload.onWait(waitNanos(), 1000 * now);
         for (; overload.givesUp(waitNanos(), 1000 * now); refused++) {
+            lastRefusal = now;
             held.remove();
         }
     }

@@ -40,6 +40,15 @@ class WindowTest {
     }
 
     @Test
+    void aReceiverThatAnswersAtOnceIsNeverIdleInAnOverload() {
+        reportMillis = 1;
+        run(3000, 2, 1);
+        run(3000, 2, 1);
+        assertThat(served).isEqualTo(3000);
+        assertThat(longestNanos).isLessThan(300 * MILLI);
+    }
+
+    @Test
     void aStallIsNoOverload() {
         run(1000, 1, 4);
         run(700, 1, 0);
