@@ -19,6 +19,7 @@ FLAPS = [{**(REMOVAL, TAGGED, PLAIN)[seq % 3], "seq": seq} for seq in range(3, 9
 class FailuresTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         self.replies, self.bodies, self.sent, self.sockets = [], [], [], asyncio.Queue()
+        self.now = 0
         app = web.Application()
         app.add_routes([web.post("/{node}/v1/write", self.write), web.get("/{node}/v1/watch", self.watch)])
         server = await self.enterAsyncContext(test_utils.TestServer(app))
@@ -26,6 +27,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             Starling(str(server.make_url("/a")), str(server.make_url("/b")), patience=60, retry_for=1))
 
     async def write(self, request):
+        self.now += 0.08
         self.bodies.append((request.match_info["node"], (await request.text()).count('"op"')))
         self.sent.append([json.loads(line) for line in (await request.text()).splitlines()])
         outcomes = self.replies.pop(0) if self.replies else ["refused"]
@@ -54,6 +56,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.outcomes([MARK]), ["unknown"])
 
     async def test_until_is_the_latest_of_all_attempts_and_only_if_each_has_one(self):
+        self.stop_clock()
         early, late = ({"outcome": "unknown", "until": until} for until in (5, 9))
         for replies, until in (([[late], [early]], 9), ([[early], ["refused"], [late]], 9), ([None, [late]], None),
                                ([[late], None, [late]], None), ([[late], ["superseded"]], None)):
@@ -84,6 +87,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertIn(self.bodies, ([("a", 3), ("b", 2)], [("b", 3), ("a", 2)]))
 
     async def test_a_mark_goes_alone_and_in_its_turn(self):
+        self.stop_clock()
         self.replies = [None, ["refused"], ["applied"], ["applied"] * 4, ["applied"], ["applied"]]
         self.assertEqual(await self.outcomes([MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK, REMOVAL]), ["applied"] * 7)
         self.assertEqual(self.sent, [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED, PLAIN], [MARK], [REMOVAL]])
@@ -100,6 +104,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.sent, [[TAGGED]] * len(self.sent))
 
     async def test_overlapping_calls_wait_for_a_retry_and_then_share_a_request(self):
+        self.stop_clock()
         self.replies = [["refused"], None, ["applied"], ["applied"] * 999]
         self.assertEqual(await asyncio.gather(*(self.outcomes([write]) for write in TURNS)), [["applied"]] * 1000)
         self.assertEqual(self.sent, [TURNS[:1]] * 3 + [TURNS[1:]])

@@ -42,7 +42,15 @@ after(() => {
   server.close();
 });
 
-const outcomes = async (...writes) => (await starling.write(writes)).map(({ outcome }) => outcome);
+const outcomesAt = async (client, writes) => (await client.write(writes)).map(({ outcome }) => outcome);
+const outcomes = (...writes) => outcomesAt(starling, writes);
+
+/** A client for which time passes only with each request, so that a slow machine takes no attempt from it. */
+function unhurried(context) {
+  const start = performance.now();
+  context.mock.method(performance, 'now', () => start + 250 * requests.length);
+  return new Starling(nodes, { patienceMs: 60_000, retryForMs: 1000 });
+}
 
 test('refused is said only if no attempt can have applied', async () => {
   assert.deepEqual(await outcomes(MARK), ['refused']);
@@ -50,7 +58,8 @@ test('refused is said only if no attempt can have applied', async () => {
   assert.deepEqual(await outcomes(MARK), ['unknown']);
 });
 
-test('until is the latest of all attempts, and only if each has one', async () => {
+test('until is the latest of all attempts, and only if each has one', async (context) => {
+  const client = unhurried(context);
   const [early, late] = [5, 9].map((until) => [{ outcome: 'unknown', until }]);
   for (const [given, until] of [
     [[late, early], 9],
@@ -60,7 +69,7 @@ test('until is the latest of all attempts, and only if each has one', async () =
     [[late, ['superseded']]],
   ]) {
     replies = given;
-    assert.equal((await starling.write([PLAIN]))[0].until, until);
+    assert.equal((await client.write([PLAIN]))[0].until, until);
   }
 });
 
@@ -87,9 +96,10 @@ test('the rest of a short reply goes to the next node', async () => {
   assert.notEqual(requests[0].path, requests[1].path);
 });
 
-test('a mark goes alone and in its turn', async () => {
+test('a mark goes alone and in its turn', async (context) => {
   [replies, requests] = [[null, ['refused'], ['applied'], Array(4).fill('applied'), ['applied'], ['applied']], []];
-  assert.deepEqual(await outcomes(MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK, REMOVAL), Array(7).fill('applied'));
+  const all = [MARK, PLAIN, TAGGED, TAGGED, PLAIN, MARK, REMOVAL];
+  assert.deepEqual(await outcomesAt(unhurried(context), all), Array(7).fill('applied'));
   assert.deepEqual(
     requests.map(({ writes }) => writes),
     [[MARK], [MARK], [MARK], [PLAIN, TAGGED, TAGGED, PLAIN], [MARK], [REMOVAL]],
@@ -117,9 +127,11 @@ test('no write is sent behind one that failed', async () => {
   assert.ok(requests.flatMap(({ writes }) => writes).every(({ tags }) => tags));
 });
 
-test('overlapping calls wait for a retry, and then share a request', async () => {
+test('overlapping calls wait for a retry, and then share a request', async (context) => {
   [replies, requests] = [[['refused'], null, ['applied'], Array(999).fill('applied')], []];
-  assert.deepEqual((await Promise.all(TURNS.map((write) => outcomes(write)))).flat(), Array(1000).fill('applied'));
+  const client = unhurried(context);
+  const all = await Promise.all(TURNS.map((write) => outcomesAt(client, [write])));
+  assert.deepEqual(all.flat(), Array(1000).fill('applied'));
   assert.deepEqual(
     requests.map(({ writes }) => writes),
     [...Array(3).fill(TURNS.slice(0, 1)), TURNS.slice(1)],

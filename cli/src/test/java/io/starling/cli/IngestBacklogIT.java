@@ -72,7 +72,7 @@ class IngestBacklogIT extends WithKafka {
         sendCars(0, 100);
         sendCars(1, 100);
         until(first, () -> count() == 300);
-        Thread.sleep(500); // A partition that it took for its own is behind by now.
+        Thread.sleep(2000); // A partition that it took for its own is behind by now.
         until(first, () -> !isStale() && committed() == 300);
     }
 

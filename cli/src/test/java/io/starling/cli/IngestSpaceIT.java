@@ -7,6 +7,7 @@ import io.starling.api.v1.Query;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class IngestSpaceIT extends WithKafka {
@@ -19,7 +20,8 @@ class IngestSpaceIT extends WithKafka {
         assertThat(starling.run(ingest + " --space rides", 1)).contains("rides");
         starling.run("spaces put rides --server " + server);
 
-        try (var rides = StarlingClient.connect(ClientOptions.servers(server).space("rides"))) {
+        try (var rides = StarlingClient.connect(
+                ClientOptions.servers(server).space("rides").timeout(Duration.ofMinutes(1)))) {
             Process running = starling.start(ingest + " --space rides");
             until(running, () -> {
                 Answer answer = rides.query(near).join();
