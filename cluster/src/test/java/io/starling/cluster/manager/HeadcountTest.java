@@ -11,7 +11,10 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.wire.Heartbeat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How far the roles spread under load. */
 class HeadcountTest {
@@ -32,6 +35,27 @@ class HeadcountTest {
                         .toList());
         cluster.world.nodes().forEach(node -> node.busy(slot -> 0));
         cluster.await(s -> gateways(s).size() == 14);
+    }
+
+    /** Each small node keeps one large node free of the role, but a third of the large ones may always have it. */
+    @ParameterizedTest(name = "{0} large and {1} small nodes")
+    @CsvSource({"15, 4, 11", "30, 24, 10"})
+    void amongSmallNodesGatewaysStopGrowingAndTakeOnlyLargeOnes(int large, int small, int most) {
+        var cluster = zoned(small);
+        cluster.publicNodes = small + large;
+        IntStream.range(small, small + large).forEach(node -> cluster.start(node, 2));
+        List<String> largeOnes = IntStream.range(small, small + large)
+                .mapToObj(TestCluster::name)
+                .toList();
+        cluster.await(s -> largeOnes.containsAll(gateways(s)) && s.getProblemsCount() == 0);
+
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.8f : 0));
+        cluster.await(s -> gateways(s).size() > 8);
+        cluster.world.runFor(millis(30_000));
+
+        assertThat(gateways(cluster.await(s -> s.getProblemsCount() == 0)))
+                .hasSize(most)
+                .isSubsetOf(largeOnes);
     }
 
     @Test

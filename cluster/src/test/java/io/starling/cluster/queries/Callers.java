@@ -13,6 +13,7 @@ import io.starling.cluster.port.Reply;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Asks a rig's gateway what the tests have in common, and checks each one-shot answer against a full scan. */
 final class Callers {
@@ -69,26 +70,34 @@ final class Callers {
 
     void ask(Rig rig, Query query) {
         long floor = rig.snapshot;
-        asked++;
-        rig.gateway.query(query, new Reply<>() {
-            @Override
-            public void done(Answers parts) {
-                Answer whole = parts.decoded();
-                List<Member> members = new ArrayList<>(whole.getMembersList());
-                if (!query.hasNearest()) {
-                    members.sort(Members.RANK);
-                }
-                assertThat(whole.getSnapshot()).isGreaterThanOrEqualTo(floor);
-                assertThat(Town.describe(members, true))
-                        .as("%s", query)
-                        .isEqualTo(rig.town.answer(query, whole.getSnapshot(), true));
-                outcomes.add("answered");
-            }
+        rig.gateway.query(query, reply(parts -> check(rig, query, parts.decoded(), floor)));
+    }
 
-            @Override
-            public void unavailable(String reason) {
-                outcomes.add(reason);
-            }
-        });
+    /** Asks for all at one snapshot, which counts as one query. */
+    void askAll(Rig rig, List<Query> queries) {
+        long floor = rig.snapshot;
+        rig.gateway.queryAll(queries, reply(all -> {
+            List<Answer> answers = all.stream().map(Answers::decoded).toList();
+            assertThat(answers)
+                    .extracting(Answer::getSnapshot)
+                    .containsOnly(answers.get(0).getSnapshot());
+            assertThat(answers).zipSatisfy(queries, (answer, query) -> check(rig, query, answer, floor));
+        }));
+    }
+
+    private <T> Reply<T> reply(Consumer<T> check) {
+        asked++;
+        return Reply.of(check.andThen(checked -> outcomes.add("answered")), outcomes::add);
+    }
+
+    private static void check(Rig rig, Query query, Answer answer, long floor) {
+        List<Member> members = new ArrayList<>(answer.getMembersList());
+        if (!query.hasNearest()) {
+            members.sort(Members.RANK);
+        }
+        assertThat(answer.getSnapshot()).isGreaterThanOrEqualTo(floor);
+        assertThat(Town.describe(members, true))
+                .as("%s", query)
+                .isEqualTo(rig.town.answer(query, answer.getSnapshot(), true));
     }
 }

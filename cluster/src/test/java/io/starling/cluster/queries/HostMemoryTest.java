@@ -135,10 +135,15 @@ final class HostMemoryTest {
 
         rig.town.uniqueTags = true;
         rig.town.lengthenTagsSouthWestOf(MIDDLE / 2);
-        rig.world.runFor(millis(20));
-        assertThat(rig.lostBoxes).hasSize(1); // Its next region may be on the same host.
+        long dueNanos = rig.world.nanos() + millis(20);
+        rig.world.runUntil(() -> rig.lostRegions > 0, millis(20));
+        assertThat(rig.lostRegions).isOne();
         assertThat(rig.unfit.getBytes()).isGreaterThan(1 << 20);
         assertThat(room.isShort()).isFalse();
+
+        // The box's next region may be put on the same host, and fill it again.
+        rig.world.runFor(dueNanos - rig.world.nanos());
+        assertThat(rig.lostBoxes).hasSize(1);
         assertThat(subscriber.behindMicros("north-east")).isLessThan(25_000);
         assertThat(rig.world.runUntil(() -> rig.settled() && subscriber.allFresh(), millis(3000)))
                 .isTrue();

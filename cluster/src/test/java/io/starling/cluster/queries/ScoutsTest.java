@@ -20,7 +20,7 @@ class ScoutsTest {
 
     static LongStream seeds() {
         long first = Long.getLong("seed", 1);
-        return LongStream.range(first, first + Long.getLong("seeds", 6));
+        return LongStream.range(first, first + Long.getLong("seeds", 24));
     }
 
     @Test

@@ -15,11 +15,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CrewTest {
     private final List<String> heard = new ArrayList<>();
     private final List<HostedRegion> regions;
-    private final Crew.Shift shift;
+    private final Env env;
+    private Crew.Shift shift;
+    private int cores = 4;
     private long nanos;
     private long nanosPerRegion;
     private int threadsUsed;
@@ -27,7 +31,7 @@ class CrewTest {
     CrewTest() {
         var node = new World(1).node("host");
         node.boot().spawn(Address.FIRST_HOST, own -> (from, message) -> {});
-        Env env = new ForwardingEnv(node.env(Address.FIRST_HOST)) {
+        env = new ForwardingEnv(node.env(Address.FIRST_HOST)) {
             @Override
             public long nanos() {
                 return nanos;
@@ -35,7 +39,7 @@ class CrewTest {
 
             @Override
             public int cores() {
-                return 4;
+                return cores;
             }
 
             @Override
@@ -49,7 +53,11 @@ class CrewTest {
                 .mapToObj(id -> new HostedRegion(
                         env, id, Box.GLOBE, feeds.open(id, Box.GLOBE), new QueryRoom(env.room(), 1 << 30)))
                 .toList();
-        shift = new Crew(env, 2).newShift(new Listener(), (region, sink) -> {
+        shift = newShift();
+    }
+
+    private Crew.Shift newShift() {
+        return new Crew(env, 2).newShift(new Listener(), (region, sink) -> {
             nanos += nanosPerRegion;
             sink.partial(region.id, 3, 1.5, false, new byte[] {9, 8, 7, 6}, 1, 2);
             sink.pieceEnded(region.id);
@@ -63,6 +71,14 @@ class CrewTest {
         assertThat(rounds(2, 600_000)).isEqualTo(3);
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         assertThat(rounds(10, 200_000)).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "3, 3", "16, 4"})
+    void aCrewOfTwoGrowsToTwiceThatWithinItsCores(int nodeCores, int threads) {
+        cores = nodeCores;
+        shift = newShift();
+        assertThat(rounds(2, 20_000_000)).isEqualTo(threads);
     }
 
     @Test

@@ -57,10 +57,14 @@ final class Tenant {
             return;
         }
         writers.write();
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
             case 0, 1 -> rider.act();
             case 2 -> cluster.anyGateway().ifPresent(gateway -> readers.get(gateway, inputs.id()));
             case 3 -> cluster.anyGateway().ifPresent(gateway -> readers.query(gateway, Inputs.everything(), () -> {}));
+            case 4 ->
+                cluster.anyGateway()
+                        .ifPresent(gateway ->
+                                readers.queryAll(gateway, List.of(Inputs.everything(), inputs.query()), () -> {}));
             default -> cluster.anyGateway().ifPresent(gateway -> readers.query(gateway, inputs.query(), () -> {}));
         }
     }

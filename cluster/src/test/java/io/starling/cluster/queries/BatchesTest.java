@@ -1,0 +1,56 @@
+package io.starling.cluster.queries;
+
+import static io.starling.cluster.queries.Callers.OBJECTS;
+import static io.starling.cluster.queries.Callers.square;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Query;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Queries that are answered at one snapshot, while their hosts are late. */
+class BatchesTest {
+    private static final int FAR_E7 = Town.STEPS * 3 / 4 * Town.STEP_E7;
+
+    /** The first lies in the region of h0, and the second in that of h3. */
+    private static final List<Query> CORNERS =
+            List.of(square(0, 0, Town.STEPS / 4), square(FAR_E7, FAR_E7, Town.STEPS / 4));
+
+    private final Rig rig = new Rig(1, OBJECTS);
+    private final Callers callers = new Callers();
+
+    @Test
+    void aBatchSeesEarlierWritesThoughItsGatewayAndHostsAreBehind() {
+        rig.cutDelayNanos = millis(80);
+        Rig.HOSTS.forEach(host -> rig.world.network().lengthen(Rig.LEDGER, host, millis(80)));
+        rig.world.runFor(millis(200));
+
+        callers.askAll(rig, CORNERS);
+        rig.world.runFor(millis(200));
+
+        assertThat(callers.outcomes).containsExactly("answered");
+    }
+
+    /** One host trails steadily. The other pauses, and then passes it by applying several snapshots as one. */
+    @ParameterizedTest(name = "a pause of {0} ms")
+    @ValueSource(ints = {50, 70, 90})
+    void aBatchTakesNoSnapshotThatAHostHasSkipped(int pauseMillis) {
+        rig.changesPerCut = OBJECTS;
+        rig.world.network().lengthen(Rig.GATEWAY, "h3", millis(40));
+        rig.world.network().lengthen("h3", Rig.GATEWAY, millis(100));
+        for (int batch = 0; batch < 5; batch++) {
+            rig.world.runFor(millis(500));
+            callers.askAll(rig, CORNERS);
+            rig.world.runFor(millis(30));
+            rig.world.node("h0").pause();
+            rig.world.runFor(millis(pauseMillis));
+            rig.world.node("h0").resume();
+        }
+        rig.world.runFor(millis(500));
+
+        assertThat(callers.outcomes).hasSize(5).containsOnly("answered");
+    }
+}
