@@ -18,6 +18,11 @@ final class FenceGrid {
     private static final int BITS_PER_LEVEL = 3;
     private static final int MOST_CELLS_ACROSS = 3;
 
+    /** A cell has 8 by 8 patches. */
+    private static final int PATCH_BITS = 3;
+
+    private static final int LAST_PATCH = (1 << PATCH_BITS) - 1;
+
     // A cell is the end of its entries, and then these for each.
     private static final int WEST = 0;
     private static final int SOUTH = 1;
@@ -32,6 +37,9 @@ final class FenceGrid {
     private static final int[] EMPTY = {1};
 
     private final int[][][] levels = new int[SIDE_BITS.length][0][];
+    /** For each cell, a bit for each patch that a box reaches into. Most places need no more than that bit. */
+    private final long[][] covered = new long[SIDE_BITS.length][0];
+
     private final int[] boxes = new int[SIDE_BITS.length];
     /** A bit for each level. */
     private int used;
@@ -71,38 +79,59 @@ final class FenceGrid {
 
     /** Adds the numbers of the boxes that hold the place. */
     void find(int lonE7, int latE7, Hits into) {
-        for (int rest = extent.contains(lonE7, latE7) ? used : 0; rest != 0; rest &= rest - 1) {
+        find(extent.contains(lonE7, latE7) ? used : 0, lonE7, latE7, into);
+    }
+
+    /** The same, of the levels with these bits. */
+    void find(int levelBits, int lonE7, int latE7, Hits into) {
+        for (int rest = levelBits; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
-            collect(cellAt(level, lonE7, latE7), lonE7, latE7, lonE7, latE7, into);
+            collect(levels[level][indexAt(level, lonE7, latE7)], lonE7, latE7, lonE7, latE7, into);
         }
     }
 
-    /** Brings the cells of these {@link Place}s into the cache, all at once. The result means nothing. */
-    int touch(long[] places, int count, int[] scratch) {
+    /**
+     * Gives each of these {@link Place}s a bit for each level that may have a box there, and brings those cells into the cache, all at once.
+     * The result means nothing.
+     */
+    int sift(long[] places, int count, int[] levelBits, int[] scratch) {
+        Arrays.fill(levelBits, 0, count, 0);
         int sum = 0;
         for (int rest = used; rest != 0; rest &= rest - 1) {
             int level = Integer.numberOfTrailingZeros(rest);
-            int[][] cells = levels[level];
+            long[] masks = covered[level];
             for (int i = 0; i < count; i++) {
-                scratch[i] = index(
-                        level, (long) Place.lon(places[i]) >> bits(level), (long) Place.lat(places[i]) >> bits(level));
+                scratch[i] = patchAt(level, Place.lon(places[i]), Place.lat(places[i]));
             }
             // The shorter a loop, the more of its reads are under way at once.
             for (int i = 0; i < count; i++) {
-                sum += cells[scratch[i]] == null ? 1 : 0;
+                sum += (int) masks[scratch[i] >>> (2 * PATCH_BITS)];
             }
+            int kept = 0;
             for (int i = 0; i < count; i++) {
-                sum += cells[scratch[i]].length;
+                int cell = scratch[i] >>> (2 * PATCH_BITS);
+                int bit = (int) (masks[cell] >>> scratch[i]) & 1;
+                levelBits[i] |= bit << level;
+                scratch[kept] = cell;
+                kept += bit;
             }
-            for (int i = 0; i < count; i++) {
-                sum += cells[scratch[i]][cells[scratch[i]].length - 1];
-            }
+            sum += touch(levels[level], scratch, kept);
         }
         return sum;
     }
 
-    private int[] cellAt(int level, long lonE7, long latE7) {
-        return levels[level][index(level, lonE7 >> bits(level), latE7 >> bits(level))];
+    private static int touch(int[][] cells, int[] indexes, int count) {
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += cells[indexes[i]] == null ? 1 : 0;
+        }
+        for (int i = 0; i < count; i++) {
+            sum += cells[indexes[i]].length;
+        }
+        for (int i = 0; i < count; i++) {
+            sum += cells[indexes[i]][cells[indexes[i]].length - 1];
+        }
+        return sum;
     }
 
     /** Adds the numbers of the boxes that the line between two {@link Place}s may meet, some of them many times. */
@@ -156,15 +185,42 @@ final class FenceGrid {
         if (levels[level].length == 0) {
             levels[level] = new int[1 << (2 * SIDE_BITS[level])][];
             Arrays.fill(levels[level], EMPTY);
+            covered[level] = new long[levels[level].length];
         }
         for (long x = (long) box.west() >> bits(level); x <= (long) box.east() >> bits(level); x++) {
             for (long y = (long) box.south() >> bits(level); y <= (long) box.north() >> bits(level); y++) {
-                int[] cell = change.apply(levels[level][index(level, x, y)]);
-                levels[level][index(level, x, y)] = cell[0] == 1 ? EMPTY : cell;
+                int index = index(level, x, y);
+                int[] cell = change.apply(levels[level][index]);
+                levels[level][index] = cell[0] == 1 ? EMPTY : cell;
+                // A box that goes leaves its bits until the cell is empty, which costs only a needless look.
+                covered[level][index] = cell[0] == 1 ? 0 : covered[level][index] | patchesOf(box, level, x, y);
             }
         }
         boxes[level] += added;
         used = boxes[level] == 0 ? used & ~(1 << level) : used | (1 << level);
+    }
+
+    private static long patchesOf(Box box, int level, long x, long y) {
+        int bits = bits(level) - PATCH_BITS;
+        long south = Math.max(0, ((long) box.south() >> bits) - (y << PATCH_BITS));
+        long north = Math.min(LAST_PATCH, ((long) box.north() >> bits) - (y << PATCH_BITS));
+        long east = Math.min(LAST_PATCH, ((long) box.east() >> bits) - (x << PATCH_BITS));
+        long patches = 0;
+        for (long column = Math.max(0, ((long) box.west() >> bits) - (x << PATCH_BITS)); column <= east; column++) {
+            patches |= ((2L << north) - (1L << south)) << (column << PATCH_BITS);
+        }
+        return patches;
+    }
+
+    /** The index of a place's cell, and after that the bits for its patch. */
+    private static int patchAt(int level, int lonE7, int latE7) {
+        int bits = bits(level) - PATCH_BITS;
+        int patch = ((lonE7 >> bits) & LAST_PATCH) << PATCH_BITS | ((latE7 >> bits) & LAST_PATCH);
+        return indexAt(level, lonE7, latE7) << (2 * PATCH_BITS) | patch;
+    }
+
+    private static int indexAt(int level, long lonE7, long latE7) {
+        return index(level, lonE7 >> bits(level), latE7 >> bits(level));
     }
 
     private static int bits(int level) {

@@ -9,8 +9,12 @@ public final class Lookahead {
 
     private final Hits hits = new Hits();
     private long[] places = {};
-    /** Where each place's hits end. */
-    private int[] ends = {};
+    private int[] levels = {};
+    private int[] scratch = {};
+
+    // Of each place's hits.
+    private int[] starts = {};
+    private int[] sizes = {};
 
     private int count;
     private int next;
@@ -24,20 +28,31 @@ public final class Lookahead {
     public int prepare(Editions editions, long[] lonsE7, long[] latsE7, int rows) {
         if (places.length < rows) {
             places = new long[2 * rows];
-            ends = new int[2 * rows];
+            levels = new int[2 * rows];
+            scratch = levels.clone();
+            starts = levels.clone();
+            sizes = levels.clone();
         }
         count = rows;
         next = 0;
         for (int i = 0; i < rows; i++) {
             places[i] = Place.of((int) lonsE7[i], (int) latsE7[i]);
         }
-        int sum = editions.grid.touch(places, rows, ends)
-                + editions.crossable.touch(places, rows, ends)
-                + editions.unmet.touch(places, rows, ends);
-        hits.clear();
+        int sum = editions.crossable.sift(places, rows, levels, scratch)
+                + editions.unmet.sift(places, rows, levels, scratch)
+                + editions.grid.sift(places, rows, levels, scratch);
+        int near = 0;
         for (int i = 0; i < rows; i++) {
-            editions.grid.find(Place.lon(places[i]), Place.lat(places[i]), hits);
-            ends[i] = hits.size();
+            scratch[near] = i;
+            near += -levels[i] >>> 31;
+            sizes[i] = 0;
+        }
+        hits.clear();
+        for (int i = 0; i < near; i++) {
+            int row = scratch[i];
+            starts[row] = hits.size();
+            editions.grid.find(levels[row], Place.lon(places[row]), Place.lat(places[row]), hits);
+            sizes[row] = hits.size() - starts[row];
         }
         return sum + touch(editions, hits.indexes, hits.size());
     }
@@ -60,15 +75,31 @@ public final class Lookahead {
 
     /** Adds the editions that may hold the place. It is quickest for the prepared places, in their order. */
     public void find(Editions editions, int lonE7, int latE7, Hits into) {
-        for (int i = next; i < Math.min(count, next + MOST_SKIPPED); i++) {
-            if (places[i] == Place.of(lonE7, latE7)) {
-                next = i + 1;
-                for (int hit = i == 0 ? 0 : ends[i - 1]; hit < ends[i]; hit++) {
-                    into.withRoom(1)[into.size++] = hits.indexes[hit];
-                }
-                return;
+        int row = rowAt(lonE7, latE7);
+        if (row < 0) {
+            editions.grid.find(lonE7, latE7, into);
+            return;
+        }
+        next = row + 1;
+        for (int i = 0; i < sizes[row]; i++) {
+            into.withRoom(1)[into.size++] = hits.indexes[starts[row] + i];
+        }
+    }
+
+    /** Goes past a prepared place if no edition lies there, and returns whether it did. */
+    public boolean passIfClear(int lonE7, int latE7) {
+        int row = rowAt(lonE7, latE7);
+        boolean clear = row >= 0 && sizes[row] == 0;
+        next = clear ? row + 1 : next;
+        return clear;
+    }
+
+    private int rowAt(int lonE7, int latE7) {
+        for (int row = next; row < Math.min(count, next + MOST_SKIPPED); row++) {
+            if (places[row] == Place.of(lonE7, latE7)) {
+                return row;
             }
         }
-        editions.grid.find(lonE7, latE7, into);
+        return -1;
     }
 }

@@ -11,6 +11,7 @@ import io.starling.model.geo.Sphere;
 import io.starling.model.geo.Trig;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Where a fence is. Its tests are those of a query, and give the same on every JVM. They are part of the format. */
 public sealed interface Shape {
@@ -40,7 +41,8 @@ public sealed interface Shape {
 
     static Shape of(Fence fence) {
         if (!fence.hasCircle()) {
-            return new Rings(Polygons.of(fence.getWithin()));
+            Polygons polygons = Polygons.of(fence.getWithin());
+            return new Rings(polygons, polygons.shortRing() == null ? new Tiles(polygons) : null);
         }
         int latE7 = Degrees.toE7(fence.getCircle().getLat());
         return new Disc(
@@ -80,11 +82,11 @@ public sealed interface Shape {
         }
     }
 
-    /** Polygons. */
-    record Rings(Polygons polygons) implements Shape {
+    /** Polygons. One short ring needs no tiles. */
+    record Rings(Polygons polygons, @Nullable Tiles tiles) implements Shape {
         @Override
         public boolean contains(int lonE7, int latE7, Effort effort) {
-            return polygons.contains(lonE7, latE7, effort);
+            return tiles == null ? polygons.contains(lonE7, latE7, effort) : tiles.contains(lonE7, latE7, effort);
         }
 
         @Override

@@ -179,6 +179,15 @@ public final class TableFences {
         return sum + judge.lookahead.prepare(judge.editions, lonsE7, latsE7, count) + judge.visits.touch(slots, count);
     }
 
+    /** Whether a report at this place has to be judged. Most come from outside every fence, and stay there. */
+    public boolean concerns(int slot, int lonE7, int latE7) {
+        return active
+                && (scan.met < judge.seen
+                        || judge.editions.hasCrossable()
+                        || isVisiting(slot)
+                        || !judge.lookahead.passIfClear(lonE7, latE7));
+    }
+
     /** A negative slot stands for an id that the table lacks, here and below. */
     public void beforeChange(int slot) {
         if (active) {

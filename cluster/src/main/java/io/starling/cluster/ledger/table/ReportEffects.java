@@ -48,7 +48,10 @@ final class ReportEffects {
                 || table.fences.isCrowded()) {
             return false;
         }
-        table.fences.beforeChange(slot);
+        boolean judged = table.fences.concerns(slot, row.lonE7, row.latE7);
+        if (judged) {
+            table.fences.beforeChange(slot);
+        }
         deriveSpeed(page, at, row, snapshot);
         int oldLonE7 = ObjectRecord.lonE7(page, at);
         int oldLatE7 = ObjectRecord.latE7(page, at);
@@ -56,7 +59,9 @@ final class ReportEffects {
         if (row.hasFields) {
             table.fields.reported.setValues(slot, row.fields);
         }
-        table.fences.afterChange(slot, row.sentFixTime);
+        if (judged) {
+            table.fences.afterChange(slot, row.sentFixTime);
+        }
         if (watcher != null) {
             watcher.placed(table.key(slot), false, true, oldLonE7, oldLatE7);
         }
