@@ -36,7 +36,9 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -60,6 +62,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     private final SplittableRandom random = new SplittableRandom(1);
     private final int[] objects = random.ints(2L * OBJECTS, 0, SIDE_E7).toArray();
     private final int[] riders = random.ints(2L * QUERIES, 0, SIDE_E7).toArray();
+    private final Set<String> loading = new HashSet<>();
     private final int roundMillis;
     private final FeedPublisher publisher;
     private final Env leader;
@@ -93,6 +96,12 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
         for (int number = 0; number < across * across; number++) {
             var host = new Address("host-" + number + ":7100", Address.FIRST_HOST);
             Relayed.spawn(world.node(host.node()).boot(), host.slot(), env -> new RegionHost(env, 1, 1 << 30));
+            loading.add(host.node());
+            world.node(host.node()).spawn(Address.AGENT, env -> (from, message) -> {
+                if (message.getReport().getHost().getSnapshot() != 0) {
+                    loading.remove(host.node());
+                }
+            });
             Region region = Region.newBuilder()
                     .setId(1L + number)
                     .setOwner(peerAt(host))
@@ -115,7 +124,10 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
     }
 
     private void run() {
-        runFor(1000);
+        while (!loading.isEmpty()) {
+            cut();
+            world.runFor(millis(roundMillis));
+        }
         for (int query = 0; query < QUERIES; query++) {
             move(query);
         }
