@@ -1,12 +1,14 @@
 package io.starling.cli.formats;
 
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.InitReply;
 import io.starling.api.v1.InitRequest;
 import io.starling.cli.remote.NodeCaller;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.node.Node;
 import io.starling.server.api.Access;
 import io.starling.server.api.ApiServer;
@@ -21,11 +23,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** A cluster of one node in this process. A folder serves only one name, so that is fixed, and nothing listens there. */
 final class FixtureNode implements AutoCloseable {
     private static final String NAME = "127.0.0.1:7100";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** Or a fixture's events would be gone the day after it was written. */
+    private static final Retention FOR_EVER = new Retention(TimeUnit.DAYS.toMicros(50 * 365), 0);
 
     final StarlingClient client;
     private final DataFolder folder;
@@ -40,19 +46,38 @@ final class FixtureNode implements AutoCloseable {
                     throw new AssertionError(actor + " failed", failure);
                 });
         var settings = new NodeSettings(
-                NAME, List.of(NAME), "127.0.0.1:7000", "machine", "", 1, EnumSet.allOf(NodeSettings.Role.class));
+                NAME,
+                List.of(NAME),
+                "127.0.0.1:7000",
+                "machine",
+                "",
+                1,
+                EnumSet.allOf(NodeSettings.Role.class),
+                0,
+                FOR_EVER);
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         server = ApiServer.start(
                 Node.start(settings, platform).ports().orElseThrow(),
                 new ApiServer.Setup(anyPort, settings.api(), Access.open(), null, 1, new NoMeters(), () -> ""));
         if (isNew) {
-            NodeCaller.initLocal("127.0.0.1:" + server.address().getPort(), InitRequest.getDefaultInstance());
+            InitReply reply =
+                    NodeCaller.initLocal("127.0.0.1:" + server.address().getPort(), InitRequest.getDefaultInstance());
+            if (reply.hasRefusal()) {
+                throw new IOException(reply.getRefusal());
+            }
         }
-        client = StarlingClient.connect(
-                ClientOptions.servers("127.0.0.1:" + server.address().getPort())
-                        .pinned(true)
-                        .timeout(PATIENCE)
-                        .retryFor(PATIENCE));
+        client = StarlingClient.connect(options());
+    }
+
+    StarlingClient connect(String space) {
+        return StarlingClient.connect(options().space(space));
+    }
+
+    private ClientOptions options() {
+        return ClientOptions.servers("127.0.0.1:" + server.address().getPort())
+                .pinned(true)
+                .timeout(PATIENCE)
+                .retryFor(PATIENCE);
     }
 
     /** All parts of an export, as one. */

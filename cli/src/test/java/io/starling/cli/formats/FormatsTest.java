@@ -43,6 +43,7 @@ class FormatsTest {
     static final String DATA = "data.zip";
     static final String BACKUP = "fleet.backup";
     static final String CONTENTS = "contents.txtpb";
+    static final String FACTS = "facts.txt";
 
     @TempDir
     Path data;
@@ -50,6 +51,38 @@ class FormatsTest {
     static List<Path> releases() throws IOException {
         try (Stream<Path> folders = Files.list(Path.of("src/test/formats"))) {
             return folders.sorted().toList();
+        }
+    }
+
+    static List<Path> releasesWithFacts() throws IOException {
+        return releases().stream()
+                .filter(release -> Files.exists(release.resolve(FACTS)))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("releasesWithFacts")
+    void aDataFolderKeepsItsSpacesFencesEventsAndSources(Path release) throws Exception {
+        unzip(release.resolve(DATA));
+        try (var node = new FixtureNode(data)) {
+            assertThat(Facts.of(node)).containsExactlyElementsOf(Files.readAllLines(release.resolve(FACTS)));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("releasesWithFacts")
+    void aBackupRestoresItsSpacesFencesAndVisits(Path release) throws Exception {
+        Path file = release.resolve(BACKUP);
+        try (var node = new FixtureNode(data)) {
+            for (SavedSpace saved : SavedSpace.allIn(file).values()) {
+                node.client.spaces().put(saved.space).join();
+                try (var client = node.connect(saved.space.getName())) {
+                    Restore.run(client, saved, BackupFile.read(file, part -> {}), Set.of(), progress -> {});
+                }
+            }
+            assertThat(Facts.inBackups(Facts.of(node)))
+                    .isNotEmpty()
+                    .containsExactlyElementsOf(Facts.inBackups(Files.readAllLines(release.resolve(FACTS))));
         }
     }
 
@@ -82,7 +115,11 @@ class FormatsTest {
     void aBackupIsReadWholeAndRestores(Path release) throws Exception {
         ExportPart expected = contents(release);
         var read = ExportPart.newBuilder();
-        BackupFile.read(release.resolve(BACKUP), read::mergeFrom);
+        BackupFile.read(release.resolve(BACKUP), part -> {
+            if (part.getSpace().isEmpty()) {
+                read.mergeFrom(part);
+            }
+        });
         assertThat(read.getObjectsList()).containsExactlyInAnyOrderElementsOf(expected.getObjectsList());
         assertThat(read.getKeysList()).isNotEmpty().containsExactlyInAnyOrderElementsOf(expected.getKeysList());
 
@@ -198,12 +235,16 @@ class FormatsTest {
     /** What does not depend on today's date: a restore may forget what has long been gone, and dates nothing ahead. */
     private static List<StoredObject> timeless(ExportPart contents) {
         return contents.getObjectsList().stream()
-                .filter(object -> isPresent(object) || object.getMarksCount() > 0)
+                .filter(FormatsTest::isLasting)
                 .map(object -> object.toBuilder().clearReported().build())
                 .toList();
     }
 
-    /** Whatever has an expiry in a fixture had expired when that was written. */
+    static boolean isLasting(StoredObject object) {
+        return isPresent(object) || object.getMarksCount() > 0;
+    }
+
+    /** Any object with an expiry in a fixture had expired when that was written. */
     private static boolean isPresent(StoredObject object) {
         return object.getPlaced() && object.getExpires() == 0;
     }

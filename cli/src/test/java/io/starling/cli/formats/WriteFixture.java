@@ -1,13 +1,19 @@
 package io.starling.cli.formats;
 
 import com.google.protobuf.TextFormat;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Mark;
+import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cli.backup.Backups;
 import io.starling.client.Queries;
+import io.starling.client.SourceLag;
 import io.starling.client.StarlingClient;
 import io.starling.client.Writes;
+import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,25 +39,138 @@ public final class WriteFixture {
         Path data = Path.of(arguments[1]);
         try (var node = new FixtureNode(data)) {
             // Each kind of record is written twice: early for the checkpoints, and last for the log alone.
-            write(node.client, oddities("early"));
-            write(node.client, changed("early"));
+            writeEveryKind(node, "early");
             for (int seq = 1;
                     files(data).stream().filter(WriteFixture::isCheckpoint).count() < CHECKPOINTS;
                     seq++) {
                 write(node.client, reports(seq));
             }
-            write(node.client, oddities("late"));
-            write(node.client, changed("late"));
+            writeEveryKind(node, "late");
             Backups.save(node.client, fixture.resolve(FormatsTest.BACKUP), progress -> {});
             String text =
                     TextFormat.printer().printToString(node.export().toBuilder().clearSnapshot());
             Files.writeString(fixture.resolve(FormatsTest.CONTENTS), text);
+            Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(node));
         }
         try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
             for (Path file : files(data)) {
                 zip.putNextEntry(new ZipEntry(data.relativize(file).toString()));
                 Files.copy(file, zip);
             }
+        }
+    }
+
+    /** In {@code default}, in a space with this name, and in one that is then deleted. */
+    private static void writeEveryKind(FixtureNode node, String prefix) throws InterruptedException {
+        String deleted = prefix + "-deleted";
+        node.client
+                .spaces()
+                .put(Space.newBuilder()
+                        .setName(prefix)
+                        .setMaxIds(100_000)
+                        .setWritesPerSecond(50_000)
+                        .setStandingQueries(10)
+                        .build())
+                .join();
+        node.client.spaces().put(Space.newBuilder().setName(deleted).build()).join();
+        for (String space : List.of(SpaceRules.DEFAULT, prefix, deleted)) {
+            try (StarlingClient client = node.connect(space)) {
+                fences(prefix)
+                        .forEach(fence ->
+                                failOn(client.fences().put(fence).join().getError()));
+                write(client, oddities(prefix));
+                write(client, changed(prefix));
+                write(client, overtaken(prefix));
+                failOn(client.fences().delete(prefix + "-closed", 2).join().getError());
+                saveForwarder(client, prefix);
+                if (!space.equals(SpaceRules.DEFAULT)) {
+                    write(
+                            client,
+                            List.of(Writes.mark(
+                                            Facts.CLAIMED,
+                                            Mark.newBuilder()
+                                                    .addAdd("ride")
+                                                    .setHolder("a")
+                                                    .setKey("lasting"))
+                                    .toBuilder()
+                                    .setTtlSeconds(3600)
+                                    .build()));
+                    registerSource(client);
+                }
+            }
+        }
+        node.client.spaces().delete(deleted).join();
+    }
+
+    private static List<Fence> fences(String prefix) {
+        Fence depot = Fence.newBuilder()
+                .setVersion(1)
+                .setChannel(Facts.CHANNEL)
+                .setCircle(Circle.newBuilder().setLon(1).setLat(2).setMeters(20))
+                .build();
+        var charged = depot.toBuilder().setName(prefix + "-charged").setLeaveAfterSeconds(60);
+        charged.getFilterBuilder()
+                .addNone("claimed")
+                .addWhereBuilder()
+                .setField("battery")
+                .setMin(40);
+        var gate = depot.toBuilder().setName(prefix + "-gate").setCross(true);
+        gate.getWithinBuilder()
+                .addPolygonsBuilder()
+                .addRingsBuilder()
+                .addAllLonLat(List.of(1.0004, 1.9, 1.0006, 1.9, 1.0005, 2.1, 1.0004, 1.9));
+        return List.of(
+                depot.toBuilder()
+                        .setName(prefix + "-depot")
+                        .setDwellSeconds(0.001)
+                        .build(),
+                depot.toBuilder().setName(prefix + "-closed").build(),
+                charged.build(),
+                gate.build());
+    }
+
+    private static void saveForwarder(StarlingClient client, String name) throws InterruptedException {
+        String cursor = Facts.events(client).get(1).getCursor();
+        failOn(client.fences()
+                .save(Forwarder.newBuilder()
+                        .setName(name)
+                        .setChannel(Facts.CHANNEL)
+                        .setVersion(1)
+                        .setCursor(cursor)
+                        .build())
+                .join()
+                .getError());
+    }
+
+    private static void registerSource(StarlingClient client) throws InterruptedException {
+        client.sources().report(() -> List.of(SourceLag.of(Facts.SOURCE, Duration.ZERO, 2, List.of(0, 1))));
+        while (client.status().join().getSourcesCount() == 0) {
+            Thread.sleep(50);
+        }
+        client.sources()
+                .saveBookmarks(Facts.SOURCE, Map.of(0, "41", 1, "größe"))
+                .join();
+    }
+
+    /** They leave tags, marks, fields and a removal that each have a version of their own. */
+    private static List<Write> overtaken(String prefix) {
+        String id = prefix + "-overtaken";
+        return List.of(
+                Writes.update(id, 3, 5, 6).build(),
+                Writes.mark(id, Mark.newBuilder().addAdd("older").setKey("older")),
+                Writes.update(id, 1, 5, 6).setEpoch(1).build(),
+                Writes.mark(id, Mark.newBuilder().addAdd("newer").setKey("newer")),
+                Writes.update(id, 2, 5, 6).setEpoch(1).build(),
+                Writes.update(id, 4, 7, 8).setTags(Writes.tags("busy")).build(),
+                Writes.update(id, 5, 7, 8)
+                        .setFields(Writes.fields(Map.of("seats", 4.0)))
+                        .build(),
+                Writes.remove(id, 2).build());
+    }
+
+    private static void failOn(String error) {
+        if (!error.isEmpty()) {
+            throw new IllegalStateException(error);
         }
     }
 
@@ -139,8 +258,8 @@ public final class WriteFixture {
     private static void write(StarlingClient client, List<Write> writes) {
         for (var future : writes.stream().map(client::write).toList()) {
             String error = future.join().error();
-            if (!error.isEmpty() && !error.startsWith("key was used")) {
-                throw new IllegalStateException(error);
+            if (!error.startsWith("key was used")) {
+                failOn(error);
             }
         }
     }

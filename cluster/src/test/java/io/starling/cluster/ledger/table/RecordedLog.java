@@ -13,9 +13,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 
-/** The log of one shard as a release packed it, with what that release's table held after each step. */
+/** The log of one shard as a release of format 1 to 4 packed it, with what that release's table held after each step. */
 record RecordedLog(int format, List<Step> steps) {
     /** The checkpoint is the encoded parts of an image. Most steps have none. */
     record Step(long snapshot, int limit, List<ByteString> entries, long digest, List<ByteString> checkpoint) {}
@@ -43,33 +42,11 @@ record RecordedLog(int format, List<Step> steps) {
         }
     }
 
-    void write(Path file) throws IOException {
-        try (var stream = new GZIPOutputStream(Files.newOutputStream(file))) {
-            CodedOutputStream out = CodedOutputStream.newInstance(stream);
-            out.writeInt32NoTag(format);
-            for (Step step : steps) {
-                out.writeInt64NoTag(step.snapshot);
-                out.writeInt32NoTag(step.limit);
-                writeAll(out, step.entries);
-                out.writeInt64NoTag(step.digest);
-                writeAll(out, step.checkpoint);
-            }
-            out.flush();
-        }
-    }
-
     private static List<ByteString> readAll(CodedInputStream in) throws IOException {
         List<ByteString> all = new ArrayList<>();
         for (int left = in.readInt32(); left > 0; left--) {
             all.add(in.readBytes());
         }
         return all;
-    }
-
-    private static void writeAll(CodedOutputStream out, List<ByteString> all) throws IOException {
-        out.writeInt32NoTag(all.size());
-        for (ByteString bytes : all) {
-            out.writeBytesNoTag(bytes);
-        }
     }
 }

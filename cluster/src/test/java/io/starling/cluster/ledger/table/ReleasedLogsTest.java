@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.LoneCopy;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.wire.ImagePart;
 import java.io.IOException;
@@ -18,7 +19,15 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Some copies of a shard replay a release's log and others load its checkpoint, and all must come out as it did. */
 class ReleasedLogsTest {
     static List<Path> logs() throws IOException {
-        try (Stream<Path> files = Files.list(Path.of(System.getProperty("logs", "src/test/formats/logs")))) {
+        return filesIn("src/test/formats/logs");
+    }
+
+    static List<Path> steps() throws IOException {
+        return filesIn(System.getProperty("steps", "src/test/formats/steps"));
+    }
+
+    private static List<Path> filesIn(String folder) throws IOException {
+        try (Stream<Path> files = Files.list(Path.of(folder))) {
             return files.sorted().toList();
         }
     }
@@ -42,9 +51,36 @@ class ReleasedLogsTest {
                 assertThat(copy.table.weight())
                         .as(place)
                         .isEqualTo(copies.get(0).table.weight());
+                assertThat(compared(copy.table)).as(place).isEqualTo(compared(copies.get(0).table));
             }
         }
         assertThat(copies).hasSizeGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void everyStepDoesWhatItDidInItsRelease(Path file) throws IOException {
+        List<LoneCopy> copies = new ArrayList<>(List.of(RecordedStep.emptyCopy()));
+        for (RecordedStep each : RecordedStep.read(file)) {
+            for (LoneCopy copy : copies) {
+                assertThat(RecordedStep.take(copy, each.step(), each.recoveredFrom(), each.batches()))
+                        .as(
+                                "copy %d at step %d",
+                                copies.indexOf(copy), each.step().getNumber())
+                        .isEqualTo(each.digest());
+                assertThat(compared(copy.table)).isEqualTo(compared(copies.get(0).table));
+            }
+            each.checkpoint().ifPresent(saved -> copies.add(saved.load(each.step())));
+        }
+        assertThat(copies).hasSizeGreaterThan(1);
+    }
+
+    /** What the copies of a shard compare. */
+    private static long compared(Table table) {
+        try (var digest = new TableDigest(table)) {
+            digest.advance(Integer.MAX_VALUE);
+            return digest.value();
+        }
     }
 
     private static void apply(int format, RecordedLog.Step step, Table table) {
