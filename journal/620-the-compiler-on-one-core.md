@@ -35,7 +35,7 @@ A thread that wakes gets its core from the compiler soon enough, so no priority 
 
 ## What it costs
 
-About 7 s more of compiling and 50 MB, which a host earns back in five minutes. A run that ends a minute after the load began shows no gain.
+About 7 s more of compiling, which a host earns back in five minutes. A run that ends a minute after the load began shows no gain.
 Where 16 such nodes and eight large ones compiled on the same ten cores, results were late or stale for 25 s of the warm-up. Nodes that share cores should be small ones.
 
 ## Small nodes
