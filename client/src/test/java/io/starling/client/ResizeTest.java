@@ -91,6 +91,48 @@ class ResizeTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void aGatewayThatIsBusyWithADeadOnesQueriesKeepsThem() {
+        watchAtFour();
+        gateways.get(0).mute = true;
+        pass(200);
+
+        gateways.get(1).mute = true;
+        pass(200);
+        gateways.get(1).mute = false;
+        pass(100);
+
+        assertThat(gateways).extracting(Gateway::queries).containsExactly(0, 500, 500, 500);
+    }
+
+    @Test
+    void aSecondDeadGatewayIsStillLeftInTime() {
+        watchAtFour();
+        gateways.get(0).mute = true;
+        pass(200);
+
+        gateways.get(1).mute = true;
+        pass(600);
+
+        assertThat(gateways).extracting(Gateway::queries).containsExactly(0, 0, 750, 750);
+        assertThat(faults).isEmpty();
+    }
+
+    @Test
+    void whereAnswersTakeLongAShortSilenceIsNoDeath() {
+        watchAtFour();
+        gateways.forEach(gateway -> gateway.unansweredPings = 2);
+        pass(1000);
+
+        gateways.get(0).mute = true;
+        for (int heartbeats = 0; heartbeats < 2; heartbeats++) {
+            time.advance(75);
+            gateways.forEach(Gateway::publish);
+        }
+
+        assertThat(gateways.get(0).queries()).isEqualTo(QUERIES / 4);
+    }
+
+    @Test
     void theFirstGatewayThatIsBackAfterAnOutageDoesNotGetAllQueries() {
         watchAtFour();
         for (int millis = 0; millis < 3000; millis += 100) {
@@ -164,6 +206,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
         final ScriptedGateway scripted;
         boolean draining;
         boolean mute;
+        int unansweredPings;
         private final int lagRounds;
         private final Map<Subscriber, Stream> streams = new HashMap<>();
 
@@ -174,13 +217,16 @@ class ResizeTest extends TwoGateways implements WatchListener {
 
         int queries() {
             return scripted.subscribers.stream()
-                    .mapToInt(subscriber -> streams.get(subscriber).byName.size())
+                    .mapToInt(subscriber -> streams.getOrDefault(subscriber, new Stream())
+                            .byName
+                            .size())
                     .sum();
         }
 
         void publish() {
             for (Subscriber subscriber : mute ? List.<Subscriber>of() : scripted.subscribers) {
-                streams.computeIfAbsent(subscriber, unused -> new Stream()).publish(subscriber, snapshot - lagRounds);
+                streams.computeIfAbsent(subscriber, unused -> new Stream())
+                        .publish(subscriber, snapshot - lagRounds, unansweredPings);
             }
         }
     }
@@ -199,7 +245,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
         final Map<String, Held> byName = new LinkedHashMap<>();
         private final BitSet numbers = new BitSet();
 
-        void publish(Subscriber subscriber, long snapshot) {
+        void publish(Subscriber subscriber, long snapshot, int unansweredPings) {
             var frame = WatchFrame.newBuilder().setSnapshot(snapshot);
             subscriber.ops.forEach(op -> apply(op, frame));
             subscriber.ops.clear();
@@ -213,7 +259,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
                     held.sentSeq = member.getSeq();
                 }
             });
-            subscriber.pong = subscriber.ping;
+            subscriber.pong = Math.max(subscriber.pong, subscriber.ping - unansweredPings);
             subscriber.send(frame.setProgress(subscriber.progress(snapshot)));
         }
 

@@ -43,6 +43,9 @@ final class Standings {
     /** Streams that were late together catch up one after another. The last get as long for that as the trouble lasted. */
     private long catchingUpNanos;
 
+    /** The last word of the gateway that was lost last. */
+    private long lostNanos = Pings.NEVER;
+
     Standings(Watcher watcher, List<WatchStream> streams) {
         this.watcher = watcher;
         this.loop = watcher.loop;
@@ -72,9 +75,12 @@ final class Standings {
             if (!stream.isFresh(now) || lagNanos(stream) >= Front.LATE_NANOS) {
                 probation.impose(stream.gateway);
             }
-            boolean leftBehind = !stream.queries.isEmpty()
-                    && !isCatchingUp(stream, now)
-                    && (isLeftBehind(stream, now) || isMute(stream, now));
+            boolean excused = isCatchingUp(stream, now);
+            boolean mute = !excused && isMute(stream, now);
+            boolean leftBehind = !stream.queries.isEmpty() && (mute || (!excused && isLeftBehind(stream, now)));
+            if (mute && stream.queries.isEmpty() && stream.wasHeard()) {
+                onLost(stream, now); // Other clients' queries are about to flee.
+            }
             if (leftBehind && stream.isDelivering()) {
                 // It lags behind a large result, which would take as long anywhere else.
                 List<KeptQuery> light = stream.lightQueries();
@@ -88,19 +94,30 @@ final class Standings {
                         stream.gateway,
                         stream.queries.size(),
                         lagNanos(stream) / Loop.MILLI);
+
+                if (leftBehind) {
+                    onLost(stream, now);
+                }
                 stream.end(Status.DEADLINE_EXCEEDED);
             }
         }
     }
 
+    /** The gateways that outlive a lost one are made late by all its clients' queries. To leave them in turn would start those again and again. */
     boolean isCatchingUp(WatchStream stream, long now) {
-        return catchingUpNanos > 0 && stream.speaks(now);
+        boolean takesFlight =
+                now - lostNanos < Link.SILENCE_NANOS && stream.heardNanos() - lostNanos >= Front.LATE_NANOS;
+        return (catchingUpNanos > 0 || takesFlight) && stream.speaks(now);
     }
 
     /** How long ago most streams had what this one lacks. Pongs show a gateway that speaks but does not hear. */
     long lagNanos(WatchStream stream) {
         long lagNanos = Math.max(snapshots.lagNanos(stream.reached), pongLagNanos(stream));
         return Math.min(lagNanos, loop.now() - stream.openedNanos);
+    }
+
+    private void onLost(WatchStream stream, long now) {
+        lostNanos = Math.max(lostNanos, Math.min(stream.heardNanos(), now - MUTE_NANOS));
     }
 
     private long pongLagNanos(WatchStream stream) {
@@ -125,8 +142,9 @@ final class Standings {
                                 && lagNanos >= other.pings.roundTripNanos() * 3 / 4);
     }
 
+    /** One that was slow to answer before its silence is more likely busy than gone. */
     private boolean isMute(WatchStream stream, long now) {
-        return loop.awakeNanosSince(stream.heardNanos()) >= MUTE_NANOS
+        return loop.awakeNanosSince(stream.heardNanos()) >= Math.max(MUTE_NANOS, 2 * stream.pings.roundTripNanos())
                 && median(other -> other.isFresh(now) ? other.heardNanos() : Pings.NEVER) - stream.heardNanos()
                         >= Front.LATE_NANOS;
     }
