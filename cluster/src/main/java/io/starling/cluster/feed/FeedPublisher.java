@@ -223,10 +223,11 @@ public final class FeedPublisher implements ShardWatcher {
         Routes own = sessions.size() == subscriptions.listed().size()
                 ? subscriptions.routes()
                 : Subscriptions.routesOf(sessions);
-        // The twins of a single late host answer for it, so it must not crowd out live traffic.
+        // The twins of a single late host answer for it, so it must not crowd out other feeds, or fill a link.
         boolean paced =
                 subscriptions.listed().stream().filter(Subscription::isLate).count() == 1
-                        && env.silenceOnFullLink(sessions.get(0).host.node()) != Long.MAX_VALUE;
+                        && (subscriptions.listed().size() > 1
+                                || env.silenceOnFullLink(sessions.get(0).host.node()) != Long.MAX_VALUE);
         boolean rests = false;
         long read = 0;
         for (int turn = 0;

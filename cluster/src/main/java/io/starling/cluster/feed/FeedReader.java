@@ -154,6 +154,11 @@ public final class FeedReader {
         return skipTo > position;
     }
 
+    /** Whether the snapshot that {@link #next} gave last is only an anchor on the way through a backlog. */
+    public boolean isCatchingUp() {
+        return position < mergeTo;
+    }
+
     /** Whether more rows wait than one node may send at once. */
     public boolean isBacklogged() {
         return queuedBytes() > windowBytes;

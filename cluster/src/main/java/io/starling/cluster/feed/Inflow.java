@@ -80,7 +80,7 @@ final class Inflow {
                 session.onContents(message.getContents());
             }
         } else if (session != null && session.owns(message)) {
-            if (session.receive(message) && !(session.shards == 0 && leavesAGap(message.getData()))) {
+            if (session.receive(message) && !(session.shards == 0 && isOfNoUse(message.getData()))) {
                 return message.hasData() && take(session, message.getData());
             }
             subscribe(node, session.shards);
@@ -150,9 +150,15 @@ final class Inflow {
         }
     }
 
-    /** A node that has missed the end of its session goes on sending, and would spoil each new region in every round. */
-    private boolean leavesAGap(FeedData data) {
-        return data.getThroughCount() > 0 && regions.values().stream().anyMatch(region -> lackedBy(data, region) != 0);
+    /**
+     * A node that has missed the end of its session goes on sending. It would repeat all that happened while it was away,
+     * and spoil each new region in every round.
+     */
+    private boolean isOfNoUse(FeedData data) {
+        boolean known = data.getThroughList().stream()
+                .allMatch(each -> (each.getShards() & Progress.before(each.getSnapshot(), through)) == 0);
+        return data.getThroughCount() > 0
+                && (known || regions.values().stream().anyMatch(region -> lackedBy(data, region) != 0));
     }
 
     /** The shards of which this message may lack some of the region's changes. */

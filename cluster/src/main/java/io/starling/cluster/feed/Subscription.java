@@ -28,7 +28,7 @@ import java.util.Map;
 final class Subscription {
     static final long NO_CHANGE = Long.MAX_VALUE;
 
-    /** On full links, a session that catches up takes this much more than its usual feed. */
+    /** A session that catches up alone takes this much more than its usual feed. */
     private static final double CATCHING_UP_SHARE = 0.25;
 
     final Address host;

@@ -229,6 +229,22 @@ class FeedTest {
     }
 
     @Test
+    void aSourceThatHasMissedTheEndOfItsSessionSoonStopsSending() {
+        startWithRegion();
+        world.network().cut("host", "a");
+        world.network().hold("a", "host");
+        cutFor(20);
+        world.network().heal();
+        cutFor(5);
+        long sentBytes = world.network().bytesFrom("a");
+
+        cutFor(10);
+
+        assertThat(world.network().bytesFrom("a")).isEqualTo(sentBytes);
+        assertThat(announced).isEqualTo(snapshot);
+    }
+
+    @Test
     void aRegionLoadsWhileItsHostWaitsForOtherShards() {
         startWithRegion();
         world.network().cut("a", "host");

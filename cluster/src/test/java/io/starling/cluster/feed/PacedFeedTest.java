@@ -15,7 +15,7 @@ import io.starling.cluster.wire.FeedSubscribe;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** One host catches up at a ledger node whose links are full. */
+/** One host catches up at a ledger node whose links are full, or that feeds another host too. */
 class PacedFeedTest {
     private static final long FIRST_SNAPSHOT = 1;
     private static final long TWO_SHARDS = 0b11;
@@ -25,19 +25,20 @@ class PacedFeedTest {
     private final FeedPublisher publisher;
     private long snapshot = FIRST_SNAPSHOT;
     private long caughtUp;
+    private long silenceOnFullLink;
 
     PacedFeedTest() {
         world.node("ledger").boot().spawn(Address.LEDGER, env -> (from, message) -> {});
         publisher = new FeedPublisher(new ForwardingEnv(world.node("ledger").env(Address.LEDGER)) {
             @Override
             public long silenceOnFullLink(String node) {
-                return 0;
+                return silenceOnFullLink;
             }
 
             @Override
             public void send(Address to, Envelope message, Traffic traffic) {
                 for (FeedProgress through : message.getFeed().getData().getThroughList()) {
-                    caughtUp |= through.getSnapshot() == snapshot ? through.getShards() : 0;
+                    caughtUp |= to.node().equals("host") && through.getSnapshot() == snapshot ? through.getShards() : 0;
                 }
             }
         });
@@ -56,6 +57,21 @@ class PacedFeedTest {
         cutFor(1); // A publisher looks at its sessions after each cut.
         world.runFor(millis(10));
         assertThat(caughtUp).isEqualTo(TWO_SHARDS);
+    }
+
+    @Test
+    void soTheyDoOverWideLinksWhileAnotherHostIsOnTime() {
+        silenceOnFullLink = Long.MAX_VALUE;
+        cutFor(300);
+        var onTime = since(TWO_SHARDS, snapshot).setNumber(1).setGrantedBytes(1 << 20);
+        publisher.onMessage(
+                new Address("other", Address.FIRST_HOST),
+                FeedMessage.newBuilder().setSession(1).setSubscribe(onTime).build());
+        world.runFor(millis(10));
+
+        subscribe(since(TWO_SHARDS, FIRST_SNAPSHOT));
+
+        assertThat(Long.bitCount(caughtUp)).isOne();
     }
 
     @Test
