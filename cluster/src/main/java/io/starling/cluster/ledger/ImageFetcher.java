@@ -28,10 +28,11 @@ final class ImageFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(ImageFetcher.class);
 
     private static final int MOST_FETCHES = 3;
-    /** 20 MB a second. An image is in memory four times on its way, and at full speed that makes collections long. */
-    private static final long NANOS_PER_BYTE = 50;
+    /** 4 MB a second. An image is in memory four times on its way, and at full speed that makes collections long. */
+    private static final long NANOS_PER_BYTE = 250;
+
     /** Larger images go quicker, so that a node still has them within a minute or two. */
-    private static final long MOST_PACED_BYTES = 10 << 20;
+    private static final long MOST_PACED_BYTES = 2 << 20;
 
     /** A source that answers none of so many, one for each tick, is left. A slow one is waited for. */
     private static final int MOST_REMINDERS = 9;
@@ -152,7 +153,7 @@ final class ImageFetcher {
                 ask(fetch, true);
             }
         }
-        startMore();
+        startNext();
     }
 
     /** Saves a table as the copy's checkpoint, and then has the copy go on from it. */
@@ -169,8 +170,8 @@ final class ImageFetcher {
         });
     }
 
-    /** Goes round the shards, so that one whose peers have no image holds up no other. */
-    private void startMore() {
+    /** Goes round the shards, so that one whose peers have no image holds up no other. It starts one at a time, whose size then paces the next. */
+    private void startNext() {
         for (int i = 0; i < Shards.COUNT && fetches.size() < MOST_FETCHES && env.nanos() - nextFetchNanos >= 0; i++) {
             nextShard = (nextShard + 1) % Shards.COUNT;
             ShardCopy copy = copies.get(nextShard);
@@ -184,6 +185,7 @@ final class ImageFetcher {
                 var fetch = new Fetch(copy, source, env.random().nextLong());
                 fetches.add(fetch);
                 ask(fetch, false);
+                return;
             }
         }
     }
@@ -248,7 +250,7 @@ final class ImageFetcher {
         install(copy, table, fetch.step, fetch.snapshot, () -> fetch.parts, () -> {
             installed.accept(1);
             fetches.remove(fetch);
-            startMore();
+            startNext();
         });
     }
 }

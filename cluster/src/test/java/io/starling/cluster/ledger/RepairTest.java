@@ -9,6 +9,7 @@ import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.ImageAsk;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -73,6 +74,25 @@ class RepairTest {
         cluster.awaitHealth();
 
         assertThat(imageBytes()).isBetween(1L, 1L << 20);
+    }
+
+    @Test
+    void imagesBeginOneAfterAnother() {
+        fill(1_000);
+        List<Long> begunNanos = new ArrayList<>();
+        cluster.tap = (from, to, message) -> {
+            ImageAsk ask = message.getLedger().getImageAsk();
+            if (message.getLedger().hasImageAsk() && !ask.getReminder() && ask.getAfter() == 0) {
+                begunNanos.add(cluster.world.nanos());
+            }
+            return message;
+        };
+
+        cluster.world.node(victim).wipe();
+        cluster.boot(victim);
+        cluster.awaitHealth();
+
+        assertThat(begunNanos).hasSizeGreaterThanOrEqualTo(48).doesNotHaveDuplicates();
     }
 
     @Test
