@@ -1,5 +1,7 @@
 package io.starling.cluster.placement;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -113,17 +115,7 @@ final class Levelling {
         giver.heavy.clear();
         giver.light.clear();
         for (Copy copy : giver.copies) {
-            Tile tile = copy.tile;
-            Predicate<Worker> takes = worker -> worker.works()
-                    && isJudged(worker)
-                    && siting.hasRoom(worker, tile.cost.bytes)
-                    && budget.allows(worker);
-            Worker taker = isFree(tile) && budget.allowsLoading()
-                    ? siting.choose(tile, twinsOf(copy), copy.load, takes)
-                    : null;
-            if (taker != null) {
-                take(new Step(copy, taker, null, tile.fraction(copy), 0));
-            }
+            moveToAny(copy, worker -> canLoad(worker, copy.tile));
         }
     }
 
@@ -154,6 +146,62 @@ final class Levelling {
                 }
             }
         }
+    }
+
+    /**
+     * Spreads the spares of each host's boxes over the other hosts. When it is lost they must start its queries within a
+     * fraction of a second, and the one that inherits most decides how long that takes.
+     */
+    void spreadSpares() {
+        for (Worker host : draft.workers) {
+            List<Worker> heirs = new ArrayList<>();
+            List<Copy> spares = sparesOf(host);
+            spares.forEach(spare -> heirs.add(spare.worker));
+            for (Copy spare : spares) {
+                int inherited = Collections.frequency(heirs, spare.worker);
+                Predicate<Worker> takes = worker -> Collections.frequency(heirs, worker) + 1 < inherited
+                        && worker.levelWith(spare.load) < costs.fairLevel() * (1 + costs.tolerance())
+                        && canLoad(worker, spare.tile);
+                Worker taker = inherited > 1 && canSpare(spare) ? moveToAny(spare, takes) : null;
+                if (taker != null) {
+                    heirs.remove(spare.worker);
+                    heirs.add(taker);
+                }
+            }
+        }
+    }
+
+    /** A host that restarts has nothing but spares for a while, and should get their queries back. */
+    private boolean canSpare(Copy spare) {
+        Worker giver = spare.worker;
+        return giver != null
+                && isJudged(giver)
+                && giver.copies.stream().anyMatch(copy -> copy.share() > 0)
+                && shortfall(giver) <= 0;
+    }
+
+    /** Those that would get all the queries of one of its boxes. */
+    private static List<Copy> sparesOf(Worker host) {
+        return host.copies.stream()
+                .filter(copy -> copy.share() > 0 && copy.successor == null)
+                .flatMap(copy -> copy.tile.copies.stream())
+                .filter(twin -> twin.share() == 0 && twin.successor == null && twin.worker != null)
+                .toList();
+    }
+
+    private boolean canLoad(Worker worker, Tile tile) {
+        return worker.works() && isJudged(worker) && siting.hasRoom(worker, tile.cost.bytes) && budget.allows(worker);
+    }
+
+    /** Returns the best of the hosts that take it, or null if it stays. */
+    private @Nullable Worker moveToAny(Copy copy, Predicate<Worker> takes) {
+        Tile tile = copy.tile;
+        Worker taker =
+                isFree(tile) && budget.allowsLoading() ? siting.choose(tile, twinsOf(copy), copy.load, takes) : null;
+        if (taker != null) {
+            take(new Step(copy, taker, null, tile.fraction(copy), 0));
+        }
+        return taker;
     }
 
     private static boolean isJudged(Worker worker) {

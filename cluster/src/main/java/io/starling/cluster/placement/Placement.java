@@ -71,6 +71,7 @@ public final class Placement {
                 levelling.level(seconds);
                 filling = levelling.filling();
                 levelling.gather();
+                levelling.spreadSpares();
                 redrawing.join(seconds);
             }
             redrawing.askForSamples();

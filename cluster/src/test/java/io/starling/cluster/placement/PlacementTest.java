@@ -69,6 +69,40 @@ class PlacementTest {
     }
 
     @Test
+    void noHostInheritsMostOfAnothersBoxes() {
+        var cluster = new ModelCluster(SEED, 3, 4);
+        cluster.traffic.city(0, 2e6, 1e5);
+        cluster.settle();
+        List.of("n3", "n4").forEach(node -> cluster.start(node, node, "z0"));
+        cluster.settle();
+
+        for (Member host : cluster.members.values()) {
+            List<Member> heirs = cluster.boxes().values().stream()
+                    .filter(twins -> twins.stream()
+                            .anyMatch(twin ->
+                                    twin.getShare() > 0 && cluster.ownerOf(twin).equals(host)))
+                    .flatMap(twins -> twins.stream().filter(twin -> twin.getShare() == 0))
+                    .map(cluster::ownerOf)
+                    .toList();
+            assertThat(heirs).allMatch(heir -> Collections.frequency(heirs, heir) <= Math.ceil(heirs.size() / 4.0));
+        }
+    }
+
+    @Test
+    void aHostThatIsAboutToRestartKeepsItsSpares() {
+        var cluster = new ModelCluster(SEED, 5, 4);
+        cluster.traffic.city(0, 2e6, 1e5);
+        cluster.settle();
+        Member stopping = cluster.members.values().iterator().next();
+        int regions = cluster.regionsOf(stopping).size();
+
+        stopping.drain = Drain.BRIEF;
+        cluster.run(5);
+
+        assertThat(cluster.regionsOf(stopping)).hasSize(regions);
+    }
+
+    @Test
     void aFleetTakesAsManyHostsAsItIsWorth() {
         var cluster = new ModelCluster(SEED, 150, 1, 3, 3);
         cluster.traffic.city(0, 8e4, 6e3);
