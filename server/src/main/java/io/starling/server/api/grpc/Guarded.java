@@ -26,6 +26,9 @@ import java.util.function.Supplier;
  * heap, so the entries of a large message are counted first.
  */
 final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T>> {
+    /** An entry takes two bytes at least. Counting takes longer than parsing, and a lost gateway's watches would wait for it. */
+    private static final int UNCOUNTED_BYTES = 2 * Limits.MESSAGE_ENTRIES;
+
     private final boolean mayDefer;
     private final Reader<T> reader;
     private final Descriptor type;
@@ -64,7 +67,7 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
     public Incoming<T> parse(InputStream stream) {
         try {
             boolean packed = Packed.is(stream);
-            if (!packed && stream.available() <= (mayDefer ? Parsing.TINY_BYTES : 2 * Limits.MESSAGE_ENTRIES)) {
+            if (!packed && stream.available() <= (mayDefer ? Parsing.TINY_BYTES : UNCOUNTED_BYTES)) {
                 T message = reader.read(stream);
                 return Incoming.atOnce(() -> message);
             }
@@ -97,7 +100,7 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
                         .withDescription("the message unpacks to over the limit of " + Limits.MESSAGE_BYTES + " bytes")
                         .asRuntimeException();
             }
-            if (bytes.length > Parsing.SMALL_BYTES
+            if (bytes.length > UNCOUNTED_BYTES
                     && entries(CodedInputStream.newInstance(bytes), type) > Limits.MESSAGE_ENTRIES) {
                 throw new BadInput("the message is over the limit of " + Limits.MESSAGE_ENTRIES
                         + " strings and nested messages; send it as several");
