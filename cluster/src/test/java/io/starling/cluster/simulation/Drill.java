@@ -77,10 +77,10 @@ final class Drill {
         cluster.prices.chargeForYouth();
     }
 
-    /** From now on each second is a span, which comes with its messages and its busiest actors. */
-    void trace(BiConsumer<Span, String> reader) {
+    /** From now on each period is a span, which comes with its messages and its busiest actors. */
+    void trace(long periodNanos, BiConsumer<Span, String> reader) {
         counts.take();
-        world.after(SECOND, () -> {
+        world.after(periodNanos, () -> {
             String busiest = world.nodes().stream()
                     .flatMap(node -> node.actors().stream())
                     .sorted(Comparator.comparingDouble(actor -> -actor.busy()))
@@ -88,8 +88,10 @@ final class Drill {
                     .map(actor -> "%s/%d %.2f"
                             .formatted(actor.self().node(), actor.self().slot(), actor.busy()))
                     .collect(joining(", "));
-            reader.accept(endSpan(world.nanos() / SECOND + " s"), "    " + counts.take() + "\n    busiest: " + busiest);
-            trace(reader);
+            reader.accept(
+                    endSpan("%.1f s".formatted(world.nanos() / 1e9)),
+                    "    " + counts.take() + "\n    busiest: " + busiest);
+            trace(periodNanos, reader);
         });
     }
 

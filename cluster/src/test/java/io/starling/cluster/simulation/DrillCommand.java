@@ -1,5 +1,6 @@
 package io.starling.cluster.simulation;
 
+import io.starling.cluster.sim.World;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -45,8 +46,16 @@ final class DrillCommand implements Callable<Integer> {
     @Option(names = "--region-nodes", description = "Lets only so many nodes have regions.")
     int regionNodes = Integer.MAX_VALUE;
 
-    @Option(names = "--trace", description = "Prints a row for each second, with its messages and busiest actors.")
-    boolean trace;
+    @Option(names = "--cores", description = "Of each of the first 27 machines.")
+    int cores = Layout.USUAL_LARGE_CORES;
+
+    @Option(
+            names = "--trace",
+            paramLabel = "MS",
+            arity = "0..1",
+            fallbackValue = "1000",
+            description = "Prints a row for each such period, with its messages, started parts and busiest actors.")
+    int traceMillis;
 
     public static void main(String[] args) {
         System.exit(new CommandLine(new DrillCommand()).execute(args));
@@ -86,12 +95,12 @@ final class DrillCommand implements Callable<Integer> {
                 "a second",
                 "a second",
                 "at");
-        var drill = new Drill(seed, new Layout(nodes, regionNodes), standsFor);
+        var drill = new Drill(seed, new Layout(nodes, regionNodes, cores), standsFor);
         Consumer<Drill.Span> printer =
-                trace ? span -> System.out.println("That was: " + span.what()) : DrillCommand::print;
-        if (trace) {
-            drill.trace((second, details) -> {
-                print(second);
+                traceMillis > 0 ? span -> System.out.println("That was: " + span.what()) : DrillCommand::print;
+        if (traceMillis > 0) {
+            drill.trace(World.millis(traceMillis), (period, details) -> {
+                print(period);
                 System.out.println(details);
             });
         }

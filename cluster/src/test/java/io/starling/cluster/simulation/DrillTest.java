@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five nodes at the full load, coarsely modelled. All times are simulated. */
@@ -25,12 +26,19 @@ class DrillTest {
 
     @Test
     @ExpectedToFail(
-            value = "A lost leader of five leaves some results stale (journal 576)",
+            value = "Machines of four cores start a lost leader's queries too late (journal 590)",
             withExceptions = AssertionError.class)
     void aLostLeaderMakesNothingStale() {
         for (int seed = 1; seed <= 4; seed++) {
             assertCost(new Drill(seed, new Layout(5), STANDS_FOR), "lose:leader", 0, 500);
         }
+    }
+
+    /** These are the machines that the sizing guide advises, and each client has enough queries for a stream to every gateway. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aLostLeaderAndItsReturnMakeNothingStaleOnEightCores(int seed) {
+        assertCost(new Drill(seed, new Layout(5, 5, 8), STANDS_FOR / 2), "lose:leader", 0, 500);
     }
 
     private static void assertCost(Drill drill, String mishap, long mostStaleMillis, long mostWriteMillis) {

@@ -6,11 +6,13 @@ import java.util.Set;
 
 /**
  * The machines of a {@link Drill}, like those of the measurements in {@code docs/sizing.md}. They are in three zones.
- * The first 27 have four cores and one node. The others have two cores, and share the rest of the nodes.
+ * The first 27 are large, and have one node. The others have two cores, and share the rest of the nodes.
  *
  * @param regionNodes unless it is all of them, roles are pinned: 15 nodes do the rest, so many have regions, and the others idle
  */
-record Layout(int nodes, int regionNodes) {
+record Layout(int nodes, int regionNodes, int largeCores) {
+    static final int USUAL_LARGE_CORES = 4;
+
     private static final int LARGE_MACHINES = 27;
     private static final int MOST_MACHINES = 200;
     private static final int GATEWAYS = 6;
@@ -18,7 +20,7 @@ record Layout(int nodes, int regionNodes) {
     private static final int CENTRAL_NODES = 15;
 
     Layout(int nodes) {
-        this(nodes, nodes);
+        this(nodes, nodes, USUAL_LARGE_CORES);
     }
 
     int machines() {
@@ -30,7 +32,7 @@ record Layout(int nodes, int regionNodes) {
     }
 
     int coresOf(int machine) {
-        return machine < LARGE_MACHINES ? 4 : 2;
+        return machine < LARGE_MACHINES ? largeCores : 2;
     }
 
     /** Nodes that share a small machine run without the optimizing compiler. */

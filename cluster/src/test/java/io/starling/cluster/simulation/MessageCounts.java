@@ -7,14 +7,24 @@ import io.starling.cluster.wire.Envelope;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 
-/** Counts the messages between nodes by their kind. */
+/** Counts the messages between nodes by their kind, and the parts that each host is told to start. */
 final class MessageCounts {
     private static final int SHOWN = 10;
 
     private final Map<String, Integer> counts = new HashMap<>();
 
+    private final Map<String, Integer> starts = new TreeMap<>();
+
     void add(Address from, Address to, Envelope message) {
+        if (!Wire.isRelay(to)) {
+            Wire.weigh(message, (cargo, bytes) -> {
+                if (cargo == Cargo.QUERIES) {
+                    starts.merge(to.node(), 1, Integer::sum);
+                }
+            });
+        }
         if (!from.node().equals(to.node())) {
             counts.merge(kindOf(from, to, message), 1, Integer::sum);
         }
@@ -27,7 +37,9 @@ final class MessageCounts {
                 .limit(SHOWN)
                 .map(entry -> entry.getValue() + " " + entry.getKey().toLowerCase(Locale.ROOT))
                 .collect(joining(", "));
+        text += "\n    parts started: " + starts;
         counts.clear();
+        starts.clear();
         return text;
     }
 
