@@ -24,6 +24,9 @@ final class Reach {
     /** A reach this many times the ideal is worth a new placing. */
     private static final double WASTEFUL = 3;
 
+    /** Parts that have been put off each cost a search, and hold up the result. */
+    private static final double WASTEFUL_WHILE_WAITING = 2;
+
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
     private static final int[] CELL_SHIFTS = {15, 20, 25};
 
@@ -37,7 +40,7 @@ final class Reach {
         UNCERTAIN
     }
 
-    /** Recent ideal reaches by cell and search: half of the key's hash, then the metres as a float. */
+    /** Recent ideal reaches by cell and kind of search: half of the key's hash, then the metres for a {@link #scale} of 1. */
     private long[] guesses = new long[0];
 
     /** How many members a merge needs to keep. */
@@ -169,6 +172,21 @@ final class Reach {
                 : Verdict.EXACT;
     }
 
+    /** Narrows the ideal reach of a plan that waits for some parts, if the others already show that it reaches far too wide. */
+    static boolean narrowByWholeParts(Plan plan, PartTable table) {
+        int k = plan.search.k;
+        double lastMeters = Double.POSITIVE_INFINITY;
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            if (table.isWhole(part) && !table.isDisplaced(part) && table.count(part) >= k) {
+                lastMeters = Math.min(lastMeters, table.lastMeters(part));
+            }
+        }
+        double idealMeters = lastMeters * (1 + 1 / Math.sqrt(k)) + SLACK_METERS;
+        boolean wasteful = plan.reachMeters > WASTEFUL_WHILE_WAITING * idealMeters;
+        plan.idealMeters = wasteful ? idealMeters : plan.idealMeters;
+        return wasteful;
+    }
+
     /** No object that the parts have not reported is among the k nearest within this. NaN if a displaced part has some. */
     private static double clearMeters(Plan plan, PartTable table) {
         double clearMeters = plan.clearMeters;
@@ -209,7 +227,7 @@ final class Reach {
             long hash = hash(plan, CELL_SHIFTS[i]);
             long guess = guesses[(int) hash & (GUESSES - 1)];
             if (guess >>> 32 == hash >>> 32) {
-                return Float.intBitsToFloat((int) guess);
+                return scale(plan) * Float.intBitsToFloat((int) guess);
             }
         }
         return 0;
@@ -226,12 +244,22 @@ final class Reach {
         for (int shift : CELL_SHIFTS) {
             long hash = hash(plan, shift);
             guesses[(int) hash & (GUESSES - 1)] =
-                    hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) plan.idealMeters));
+                    hash >>> 32 << 32 | Float.floatToIntBits(Math.nextUp((float) (plan.idealMeters / scale(plan))));
         }
     }
 
+    /** Among evenly spread matches, the ideal reach goes with this. */
+    private static double scale(Plan plan) {
+        return Math.sqrt(plan.search.k) + 1;
+    }
+
+    /** Each rider may exclude other ids and look to another time, which hardly changes how far the matches are. */
     private static long hash(Plan plan, int shift) {
+        Search search = plan.search;
         long cell = (long) (plan.lonE7 >> shift) << 32 ^ (plan.latE7 >> shift) << 8 ^ shift;
-        return HashCommon.murmurHash3(HashCommon.murmurHash3(cell) + plan.search.encoded.hashCode());
+        long kind = (long) search.filter.hashCode() << 32
+                ^ Double.hashCode(search.limitMeters)
+                ^ Integer.numberOfLeadingZeros(search.k);
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(cell) + kind);
     }
 }
