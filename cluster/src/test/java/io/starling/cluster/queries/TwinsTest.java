@@ -11,9 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cluster.bounds.Boxes;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.wire.Envelope;
 import io.starling.model.geo.Box;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -246,6 +249,30 @@ class TwinsTest {
         });
         rig.world.runFor(millis(90));
         assertThat(answers).hasSize(2);
+    }
+
+    @Test
+    void aOneShotQueryLeavesTheSpareAloneWhileItsHostIsOnlyBusy() {
+        Rig rig = new Rig(6, OBJECTS).withTwins();
+        Set<String> ordered = new HashSet<>();
+        rig.world.network().tap((from, to, message) -> {
+            Installs.in(message).forEach(install -> ordered.add(to.node()));
+            Envelope.Builder busy = message.toBuilder();
+            if (message.getRegion().hasFrame()) {
+                busy.getRegionBuilder().getFrameBuilder().setLoad(1);
+            }
+            return busy.build();
+        });
+        new CheckingSubscriber(rig, true).watch("rider", nearest(0, 1), false, 0);
+        rig.world.runFor(millis(100));
+
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        rig.world.runFor(millis(20));
+        callers.ask(rig, nearest(0, 1));
+        healAfter(rig, 70);
+
+        assertThat(callers.outcomes).containsExactly("answered");
+        assertThat(ordered).containsExactly("h0");
     }
 
     private static void healAfter(Rig rig, int millis) {

@@ -173,6 +173,11 @@ public final class HostLink {
         return room;
     }
 
+    /** Whether it had no time to spare when it last spoke. */
+    boolean isSaturated() {
+        return Strain.isSaturatedAt(hostLoad);
+    }
+
     boolean hasInstallsToSend() {
         return installs.size() + orders.getPullsCount() > 0;
     }

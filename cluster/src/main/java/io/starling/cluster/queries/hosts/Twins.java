@@ -34,15 +34,20 @@ public record Twins(Box box, List<Route> routes) {
         return true;
     }
 
-    /** For a query that is answered once: the region itself, or a twin that is known to be a cut or more ahead. */
+    /**
+     * For a query that is answered once: the region itself, or a twin that is known to be a cut or more ahead. A spare would
+     * build grids for it, and match every update for seconds. So it is not called on while the host is busy and only a little late.
+     */
     public Route quickerThan(Route route, long nowNanos) {
         if (!route.link.delay.isLagging()) {
             return route;
         }
-        long leadNanos = route.link.delay.overdueNanos(nowNanos) - route.link.delay.graceNanos() / 2;
+        long graceNanos = route.link.delay.graceNanos();
+        long leadNanos = route.link.delay.overdueNanos(nowNanos) - graceNanos / 2;
         routes.forEach(twin -> twin.link.ask());
-        Route quicker =
-                find(twin -> leadNanos > twin.link.delay.mostNanos(nowNanos) + twin.link.delay.doubtNanos(nowNanos));
+        boolean onlyBusy = route.link.isSaturated() && route.link.delay.lateNanos(nowNanos) < graceNanos;
+        Route quicker = find(twin -> (twin.parts > 0 || !onlyBusy)
+                && leadNanos > twin.link.delay.mostNanos(nowNanos) + twin.link.delay.doubtNanos(nowNanos));
         return quicker == null ? route : quicker;
     }
 
