@@ -13,6 +13,7 @@ import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionRecord;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,7 +23,7 @@ import java.util.function.Function;
 
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
- * So rounds are longer where there are many hosts. Neither load nor lateness changes that.
+ * So rounds are longer where there are many hosts, and while most hosts have little time to spare.
  */
 final class Pace {
     private static final long USUAL_MILLIS = 8;
@@ -45,6 +46,12 @@ final class Pace {
     private static final int IDLE_NODES_PER_HOST = 8;
 
     private static final long MOST_MILLIS = 100;
+    /** Rounds are joined in twos while most hosts have under half of this to spare, and in threes under a third. */
+    private static final double AMPLE_SPARE_SHARE = 0.4;
+
+    /** To join longer ones would save little, and a one-shot query takes several. */
+    private static final long MOST_JOINED_MILLIS = 20;
+
     /** A host that keeps up reports a snapshot that is at most about this old. */
     private static final long USUAL_LAG_MICROS = 150_000;
 
@@ -57,19 +64,24 @@ final class Pace {
     private long roundMillis;
     private HostLag latest = HostLag.getDefaultInstance();
     private boolean mostAreLate;
+    private double usualSpareShare = 1;
 
     /**
-     * Whole milliseconds, so that it seldom changes. It follows from the replicated state alone, so a new leader keeps it.
-     * Silent and lately lost hosts count too, since the rest have no time for more rounds just then.
+     * A multiple of the plain round, so that gateways which have yet to hear of a change still beat as a round begins.
      */
     long roundNanos(Configuration configuration) {
         if (version != configuration.version()) {
             version = configuration.version();
             roundMillis = roundMillis(configuration);
         }
-        return MILLISECONDS.toNanos(roundMillis);
+        double joined = Math.min(AMPLE_SPARE_SHARE / usualSpareShare, (double) MOST_JOINED_MILLIS / roundMillis);
+        return MILLISECONDS.toNanos(roundMillis) * Math.max(1, (int) joined);
     }
 
+    /**
+     * Whole milliseconds, so that it seldom changes. It follows from the replicated state alone, so a new leader keeps it.
+     * Silent and lately lost hosts count too, since the rest have no time for more rounds just then.
+     */
     private static long roundMillis(Configuration configuration) {
         List<NodeRecord> nodes = configuration.recentMembers();
         long boxes = configuration.regions().stream()
@@ -118,13 +130,24 @@ final class Pace {
         return Math.max(0, node.lagMicros(timeOffsetMicros) - USUAL_LAG_MICROS);
     }
 
+    void onReports(List<HostReport> hosts) {
+        double[] spare = hosts.stream()
+                .filter(host -> host.getRegionsCount() > 0)
+                .mapToDouble(host -> Math.max(0, 1 - host.getBusy()))
+                .sorted()
+                .toArray();
+        usualSpareShare = spare.length == 0 ? 1 : spare[spare.length / 2];
+    }
+
     void review(Configuration configuration, Roll roll, long timeOffsetMicros) {
         Map<Peer, HostLag> lagByHost = new HashMap<>();
+        List<HostReport> reports = new ArrayList<>();
         for (NodeRecord member : configuration.members()) {
             Contact node = roll.of(member).orElse(null);
             if (node != null && member.getHealth() != NodeRecord.Health.SILENT) {
                 HostReport host = node.host();
                 if (host != null) {
+                    reports.add(host);
                     // A host that its queries make late ends the dearest, and refusing writes would not help it.
                     lagByHost.put(
                             member.getPeer(),
@@ -137,6 +160,7 @@ final class Pace {
                 }
             }
         }
+        onReports(reports);
         Map<String, HostLag> lagByBox = new HashMap<>();
         for (RegionRecord record : configuration.regions()) {
             HostLag lag = lagByHost.get(record.getRegion().getOwner());

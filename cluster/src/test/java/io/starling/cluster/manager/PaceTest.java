@@ -4,12 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.HostReport;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.RegionReport;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PaceTest {
@@ -61,6 +64,33 @@ class PaceTest {
         join(200, node -> "127.0.0.1:" + (7000 + node));
 
         assertThat(roundMillis()).isEqualTo(80);
+    }
+
+    @Test
+    void roundsAreJoinedWhileMostHostsHaveLittleTimeToSpare() {
+        join(5, node -> "machine-" + node + ":7001");
+        long plain = roundMillis();
+
+        assertThat(roundMillisAt(0.5f, 0.6f, 0.7f, 1, 1)).isEqualTo(plain);
+        assertThat(roundMillisAt(0.5f, 0.6f, 0.85f, 1, 1)).isEqualTo(2 * plain);
+        assertThat(roundMillisAt(0.5f, 0.6f, 0.7f, 0.7f, 0.7f)).isEqualTo(plain);
+    }
+
+    @Test
+    void longRoundsAreNeverJoined() {
+        join(1000, node -> "machine-" + node + ":7001");
+
+        assertThat(roundMillisAt(1, 1, 1)).isEqualTo(47);
+    }
+
+    private long roundMillisAt(float... busy) {
+        pace.onReports(IntStream.range(0, busy.length)
+                .mapToObj(host -> HostReport.newBuilder()
+                        .setBusy(busy[host])
+                        .addRegions(RegionReport.getDefaultInstance())
+                        .build())
+                .toList());
+        return roundMillis();
     }
 
     private void join(int nodes, IntFunction<String> nameOf) {
