@@ -53,6 +53,8 @@ final class Delivery {
             deliver(plan, snapshot, bytes, offset, length, !whole);
         } else if (whole) {
             concludeNearest(plan, snapshot, usual, bytes, offset, length);
+        } else if (Reach.retreat(plan, table)) {
+            placer.interrupt(plan, snapshot, Upset.NARROWED);
         }
     }
 

@@ -27,6 +27,9 @@ final class Reach {
     /** Parts that have been put off each cost a search, and hold up the result. */
     private static final double WASTEFUL_WHILE_WAITING = 2;
 
+    /** And at this many times, a plan that cannot go on anyway does not wait for its far parts. */
+    private static final double CLOSING_IN = 1.2;
+
     /** Cells of about 400 m, 12 km and 400 km. The last is too coarse for a first guess. */
     private static final int[] CELL_SHIFTS = {15, 20, 25};
 
@@ -185,6 +188,37 @@ final class Reach {
         boolean wasteful = plan.reachMeters > WASTEFUL_WHILE_WAITING * idealMeters;
         plan.idealMeters = wasteful ? idealMeters : plan.idealMeters;
         return wasteful;
+    }
+
+    /**
+     * Takes a plan that a region has put off, and returns whether it should start again from its own box. That is so if
+     * its matches were closing in. They are then likely to be multiplying, and its far parts would change ever faster for
+     * a result that is seldom whole, and that they soon have no share in.
+     */
+    static boolean retreat(Plan plan, PartTable table) {
+        NearestMerge merge = plan.merge;
+        int k = plan.search.k;
+        if (plan.exploring || plan.parts == 1 || merge == null || merge.size() < k) {
+            return false;
+        }
+        double idealMeters = Math.min(plan.idealMeters, merge.meters(k - 1) * (1 + 1 / Math.sqrt(k)));
+        if (plan.reachMeters <= Math.max(2 * UNKNOWN_METERS, CLOSING_IN * idealMeters) || !isFullAtHome(plan, table)) {
+            return false;
+        }
+        plan.idealMeters = UNKNOWN_METERS;
+        plan.exploring = true;
+        plan.wastefulChanges = 0;
+        return true;
+    }
+
+    /** Then a try there tells how far to look, if it fails. */
+    private static boolean isFullAtHome(Plan plan, PartTable table) {
+        for (int part = plan.firstPart; part != NONE; part = table.next(part)) {
+            if (table.route(part).box.contains(plan.lonE7, plan.latE7)) {
+                return table.count(part) >= plan.search.k;
+            }
+        }
+        return false;
     }
 
     /** No object that the parts have not reported is among the k nearest within this. NaN if a displaced part has some. */
