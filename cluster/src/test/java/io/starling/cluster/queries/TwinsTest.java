@@ -257,11 +257,7 @@ class TwinsTest {
         Set<String> ordered = new HashSet<>();
         rig.world.network().tap((from, to, message) -> {
             Installs.in(message).forEach(install -> ordered.add(to.node()));
-            Envelope.Builder busy = message.toBuilder();
-            if (message.getRegion().hasFrame()) {
-                busy.getRegionBuilder().getFrameBuilder().setLoad(1);
-            }
-            return busy.build();
+            return withLoad(message, 1);
         });
         new CheckingSubscriber(rig, true).watch("rider", nearest(0, 1), false, 0);
         rig.world.runFor(millis(100));
@@ -273,6 +269,29 @@ class TwinsTest {
 
         assertThat(callers.outcomes).containsExactly("answered");
         assertThat(ordered).containsExactly("h0");
+    }
+
+    @Test
+    void partsGoHomeWhileAllHostsAreBusyButOnTime() {
+        Rig rig = new Rig(6, OBJECTS).withTwins();
+        rig.world.network().tap((from, to, message) -> withLoad(message, 0.8f));
+        watchAreas(rig);
+        List<Integer> before = rig.parts();
+
+        rig.world.network().hold(Rig.LEDGER, "h0");
+        healAfter(rig, 400);
+        assertThat(rig.parts()).isNotEqualTo(before);
+        rig.world.runFor(millis(3000));
+
+        assertThat(rig.parts()).isEqualTo(before);
+    }
+
+    private static Envelope withLoad(Envelope message, float load) {
+        Envelope.Builder changed = message.toBuilder();
+        if (message.getRegion().hasFrame()) {
+            changed.getRegionBuilder().getFrameBuilder().setLoad(load);
+        }
+        return changed.build();
     }
 
     private static void healAfter(Rig rig, int millis) {

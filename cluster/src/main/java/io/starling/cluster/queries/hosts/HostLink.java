@@ -173,6 +173,10 @@ public final class HostLink {
         return room;
     }
 
+    public boolean hasAmpleTime() {
+        return Strain.spareAt(hostLoad, false) > 0;
+    }
+
     /** Whether it had no time to spare when it last spoke. */
     boolean isSaturated() {
         return Strain.isSaturatedAt(hostLoad);

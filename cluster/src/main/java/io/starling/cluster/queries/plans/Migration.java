@@ -150,9 +150,11 @@ final class Migration {
     private boolean canLeave(Plan plan, Route route, @Nullable Route home, long nowNanos) {
         if (home != null && route.isServing()) {
             double load = plan.trouble == null ? 0 : plan.trouble.load();
+            // Under a hard load no host has ample time. Parts that waited for it would keep both twins matching.
+            boolean settlesForLess = load == 0 && !route.link.hasAmpleTime();
             return home.link.isTrusted(nowNanos)
                     && canTakeOver(plan, route, home, nowNanos)
-                    && home.link.takeTime(load, false, nowNanos);
+                    && home.link.takeTime(load, settlesForLess, nowNanos);
         }
         List<Twins> boxes = hosts.map().tile(plan.boxesNeeded());
         boolean ready = !boxes.isEmpty();
