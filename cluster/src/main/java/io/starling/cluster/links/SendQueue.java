@@ -96,10 +96,11 @@ public final class SendQueue<M> {
                 line.carry(Integer.MAX_VALUE);
             }
         }
-        setFull(live.pump(roundTrip.unloadedNanos(), 0, trustedBytes, nowNanos), nowNanos);
+        boolean calm = !full && !roundTrip.isLate();
+        setFull(live.pump(roundTrip.unloadedNanos(), 0, trustedBytes, calm, nowNanos), nowNanos);
         if (!isResting(nowNanos)) {
             // If all of a rest counted, the window would grow to make up for it.
-            repair.pump(roundTrip.leastNanos() + restNanos / 2, roundTrip.queuedNanos(), 0, nowNanos);
+            repair.pump(roundTrip.leastNanos() + restNanos / 2, roundTrip.queuedNanos(), 0, false, nowNanos);
         }
     }
 
@@ -258,13 +259,19 @@ public final class SendQueue<M> {
             this.window = window;
         }
 
-        /** Returns whether something is left waiting for the window. */
-        boolean pump(long roundTripNanos, long queuedNanos, int moreBytes, long nowNanos) {
+        /**
+         * Returns whether something is left waiting for the window. A receipt costs both ends more than a message does, so
+         * a calm link asks for few. What it has put off asking for has most likely arrived, and takes no room.
+         */
+        boolean pump(long roundTripNanos, long queuedNanos, int moreBytes, boolean calm, long nowNanos) {
             if (turns.isEmpty()) {
                 return false;
             }
             long mostBytes = moreBytes + window.bytes(roundTripNanos, queuedNanos, nowNanos);
             long leastAskBytes = (Math.min(TRUSTED_BYTES, moreBytes) + (long) window.leastBytes) / 2;
+            long putOffBytes = Math.max(0, unaskedBytes - leastAskBytes);
+            leastAskBytes = calm ? Math.max(leastAskBytes, (mostBytes - moreBytes) / 2) : leastAskBytes;
+            mostBytes += putOffBytes;
             for (int passedOver = 0; passedOver < turns.size() && flyingBytes < mostBytes; ) {
                 // A small first piece shows how long the link takes without this sender's own queue.
                 long askBytes = full && flyingBytes == 0

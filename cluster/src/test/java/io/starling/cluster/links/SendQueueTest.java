@@ -56,6 +56,29 @@ class SendQueueTest implements SendQueue.Wire<String> {
         }
     }
 
+    @Test
+    void aCalmLinkAsksForFewReceiptsAndWhatItHasPutOffHoldsNothingBack() {
+        var queue = new SendQueue<>(this, new FullLinks(0), "b");
+        int asked = 0;
+        for (int now = 1; now <= 1007; now++) {
+            flow.onQueued(BYTES_PER_MILLI);
+            queue.add(flow, "", BYTES_PER_MILLI, () -> false);
+            queue.pump(millis(now));
+            queue.onReceipt(new Receipt(asks, 0, false), millis(now));
+            asked += asks;
+            asks = 0;
+            assertThat(flow.backlog()).isZero();
+        }
+        assertThat(asked).isBetween(40, 120);
+
+        // By now the window has shrunk to its least.
+        flow.onQueued(BYTES_PER_MILLI);
+        queue.add(flow, "", BYTES_PER_MILLI, () -> false);
+        queue.pump(millis(5000));
+        assertThat(flow.backlog()).isZero();
+        assertThat(asks).isOne();
+    }
+
     @Override
     public void ask(boolean late) {
         asks++;
