@@ -3,14 +3,10 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.shards.Masks;
-import io.starling.cluster.wire.CopiesAt;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.Holdings;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the cutter what this node has on disk. The cutter is whoever sent the newest step. */
@@ -79,14 +75,7 @@ final class CutterLink {
                         .setShards(batch.synced);
             }
         }
-        Map<Long, Long> shardsByStep = new TreeMap<>();
-        for (ShardCopy copy : copies) {
-            if (copy.stored != ShardCopy.NONE && !copy.lacksEvents) {
-                shardsByStep.merge(copy.stored, Masks.of(copy.shard), Masks::or);
-            }
-        }
-        shardsByStep.forEach((step, shards) ->
-                holdings.addStored(CopiesAt.newBuilder().setStep(step).setShards(shards)));
+        holdings.addAllStored(copies.stored());
         var message = CutMessage.newBuilder()
                 .setCluster(cluster)
                 .setIncarnation(env.incarnation())

@@ -3,13 +3,15 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CopiesAt;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The copies that a node has, in the order of their shards. They may be added and removed during an iteration. */
@@ -47,18 +49,29 @@ final class ShardCopies implements Iterable<ShardCopy> {
 
     /** Those that have not taken this step, but for the stranded ones. */
     List<CopiesAt> behind(long step) {
-        Map<Long, Long> shardsByStep = new TreeMap<>();
+        return groupBy(copy -> !copy.stranded && copy.step < step ? copy.step : ShardCopy.NONE);
+    }
+
+    /** The steps that they would reach after a power cut. */
+    List<CopiesAt> stored() {
+        return groupBy(copy -> copy.lacksEvents ? ShardCopy.NONE : copy.stored);
+    }
+
+    /** In the order of the steps, and without those that have none. */
+    private List<CopiesAt> groupBy(ToLongFunction<ShardCopy> stepOf) {
+        var shardsByStep = new Long2LongAVLTreeMap();
         for (ShardCopy copy : all) {
-            if (!copy.stranded && copy.step < step) {
-                shardsByStep.merge(copy.step, Masks.of(copy.shard), Masks::or);
-            }
+            shardsByStep.addTo(stepOf.applyAsLong(copy), Masks.of(copy.shard));
         }
-        return shardsByStep.entrySet().stream()
-                .map(at -> CopiesAt.newBuilder()
-                        .setStep(at.getKey())
-                        .setShards(at.getValue())
-                        .build())
-                .toList();
+        shardsByStep.remove(ShardCopy.NONE);
+        List<CopiesAt> groups = new ArrayList<>();
+        for (Long2LongMap.Entry at : shardsByStep.long2LongEntrySet()) {
+            groups.add(CopiesAt.newBuilder()
+                    .setStep(at.getLongKey())
+                    .setShards(at.getLongValue())
+                    .build());
+        }
+        return groups;
     }
 
     /** They need the steps after this one. */

@@ -60,6 +60,9 @@ final class SharedLog {
     private long loggedBytes;
     private long syncs;
 
+    /** At the last tick. To add them up for each sync would touch every table. */
+    private long tableBytes;
+
     /**
      * Goes on in a new segment, so that nothing is ever written behind a torn tail.
      *
@@ -97,6 +100,7 @@ final class SharedLog {
         slowSyncs.add(
                 syncing && syncNanos() > SLOW_SYNC_NANOS ? 1 : 0, Math.min(IDLE_SYNC_NANOS, env.nanos() - tickNanos));
         tickNanos = env.nanos();
+        tableBytes = copies.tableBytes();
         wanted |= env.nanos() - syncStartNanos > IDLE_SYNC_NANOS && copies.count() > 0;
     }
 
@@ -216,6 +220,6 @@ final class SharedLog {
     private boolean isSegmentFull() {
         return segmentBytes >= MOST_SEGMENT_BYTES
                 || (syncStartNanos - segmentStartNanos >= LEAST_SEGMENT_NANOS
-                        && segmentBytes >= LEAST_SEGMENT_BYTES + copies.tableBytes() / 10);
+                        && segmentBytes >= LEAST_SEGMENT_BYTES + tableBytes / 10);
     }
 }

@@ -49,6 +49,10 @@ final class RequestQueue {
     }
 
     private static int bytesOf(List<Piece> request) {
-        return request.stream().mapToInt(piece -> piece.rows.bytes()).sum();
+        int sum = 0;
+        for (int i = 0; i < request.size(); i++) {
+            sum += request.get(i).rows.bytes();
+        }
+        return sum;
     }
 }

@@ -8,6 +8,7 @@ import io.starling.cluster.sources.WatermarkTimes;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
@@ -27,7 +28,7 @@ public final class Timeline {
     private final LongArrayList snapshots = new LongArrayList();
     private final LongArrayList arrivedNanos = new LongArrayList();
     private final LongArrayList coveredNanos = new LongArrayList();
-    private final ObjectArrayList<Cut> watermarks = new ObjectArrayList<>();
+    private final ObjectArrayList<Watermarks> watermarks = new ObjectArrayList<>();
 
     private final LongArrayList doubtNanos = new LongArrayList();
 
@@ -66,7 +67,7 @@ public final class Timeline {
         snapshots.add(cut.getSnapshot());
         arrivedNanos.add(env.nanos());
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
-        watermarks.add(cut);
+        watermarks.add(new Watermarks(cut.getWatermarkFrom(), Map.copyOf(cut.getWatermarkNanosMap())));
         doubtNanos.add(cut.getDoubtNanos());
     }
 
@@ -160,14 +161,16 @@ public final class Timeline {
 
     /** A cut's watermark holds for the snapshot before it too. A space without sources is as fresh as the cut. */
     private long watermarkNanos(int space, int cut) {
-        long own = watermarkOr(watermarks.get(cut), space, arrivedNanos.getLong(cut));
-        boolean followed =
-                cut + 1 < watermarks.size() && watermarks.get(cut + 1).getWatermarkFrom() == snapshots.getLong(cut);
-        return followed ? watermarkOr(watermarks.get(cut + 1), space, own) : own;
+        long own = watermarks.get(cut).nanosOr(space, arrivedNanos.getLong(cut));
+        boolean followed = cut + 1 < watermarks.size() && watermarks.get(cut + 1).from == snapshots.getLong(cut);
+        return followed ? watermarks.get(cut + 1).nanosOr(space, own) : own;
     }
 
-    private static long watermarkOr(Cut cut, int space, long otherwise) {
-        return cut.getWatermarkNanosCount() == 0 ? otherwise : cut.getWatermarkNanosOrDefault(space, otherwise);
+    /** A cut's, by space. Each look at an empty map of the message itself would make garbage. */
+    private record Watermarks(long from, Map<Integer, Long> nanos) {
+        long nanosOr(int space, long otherwise) {
+            return nanos.isEmpty() ? otherwise : nanos.getOrDefault(space, otherwise);
+        }
     }
 
     private int cutsThrough(long snapshot) {
