@@ -39,6 +39,7 @@ final class ActorRunner {
 
     private final ThreadPlatform platform;
     private final Queue<Runnable> mail = PlatformDependent.newMpscQueue();
+    private final LongTurns longTurns = new LongTurns(new YoungCollections()::count, System.nanoTime());
     private final AtomicLong mailBytes = new AtomicLong();
     private final AtomicBoolean swamped = new AtomicBoolean();
     private Actor actor = (from, message) -> {};
@@ -47,7 +48,6 @@ final class ActorRunner {
     private volatile @Nullable Thread ownThread;
     private volatile boolean apart;
     private volatile boolean recalled;
-    private volatile long longTurnNanos = System.nanoTime() - Long.MAX_VALUE / 2;
 
     ActorRunner(ThreadPlatform platform, Address self, ActorLoop loop) {
         this.platform = platform;
@@ -129,7 +129,7 @@ final class ActorRunner {
     }
 
     boolean hadLongTurnSince(long nanos) {
-        return longTurnNanos - nanos > 0;
+        return longTurns.anySince(nanos);
     }
 
     /** The thread that has the actor, if that is its own. */
@@ -164,16 +164,14 @@ final class ActorRunner {
         if (mail.isEmpty() && timers.delayNanos(beganNanos) > 0) {
             return;
         }
+        longTurns.beforeTurn(beganNanos);
         workload.begin();
         try {
             turn(beganNanos);
         } catch (Throwable failure) {
             platform.fail(name, failure);
         }
-        long now = workload.end();
-        if (now - beganNanos > Sharing.LONG_TURN_NANOS) {
-            longTurnNanos = now;
-        }
+        longTurns.afterTurn(beganNanos, workload.end());
     }
 
     private void turn(long beganNanos) {
