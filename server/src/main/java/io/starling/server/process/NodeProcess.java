@@ -10,7 +10,6 @@ import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
 import io.starling.server.net.Tls;
 import io.starling.server.runtime.HeapWatch;
-import io.starling.server.runtime.SharedPauses;
 import io.starling.server.runtime.Slots;
 import io.starling.server.runtime.ThreadPlatform;
 import io.starling.server.transport.Transport;
@@ -43,7 +42,6 @@ public final class NodeProcess {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(thread.getName(), failure));
 
         HeapSizer.start(!config.listeners().nodes().getAddress().isLoopbackAddress());
-        SharedPauses.start();
     }
 
     /** Starts the node, which joins its cluster in the background. */

@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Makes G1 collect its young generation. No call does only that, so this fills it with arrays that die at once. */
 final class YoungCollections {
-    private static final int FILLER_BYTES = 256 << 10;
+    private static final int FILLER_BYTES = 64 << 10;
 
     /** None under another collector. */
     private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans().stream()
@@ -18,12 +18,8 @@ final class YoungCollections {
 
     void bringOnNext() {
         for (long before = count(); !collectors.isEmpty() && count() == before; ) {
-            addFiller();
+            filler = new byte[FILLER_BYTES];
         }
-    }
-
-    void addFiller() {
-        filler = new byte[FILLER_BYTES];
     }
 
     long count() {
