@@ -15,8 +15,11 @@ final class Sharing {
 
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final double FULL = 0.6;
-    private static final double ROOMY = 0.5;
+
+    /** Rounds come at an even pace, so little queues even on a thread that is this busy. A busy thread is also seldom woken. */
+    private static final double FULL = 0.85;
+
+    private static final double ROOMY = 0.75;
 
     private final Workload loop;
     private final List<ActorRunner> actors;
