@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads that may work on a host's regions. Only the host's own does, unless there is enough to wake others for. */
 final class Crew {
-    /** A helper costs a wake-up, which is small beside this much work. */
+    /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work at least. */
     private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
 
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -93,7 +93,7 @@ final class Crew {
         }
 
         int threads() {
-            return (int) Math.min(Math.min(hands.length, regions.size()), 1 + recentNanos / NANOS_PER_THREAD);
+            return (int) Math.min(Math.min(hands.length, regions.size()), Math.max(1, recentNanos / NANOS_PER_THREAD));
         }
 
         /** Runs the task for the regions that have been added, and forgets them. */

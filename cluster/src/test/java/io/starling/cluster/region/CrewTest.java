@@ -68,7 +68,8 @@ class CrewTest {
     @Test
     void helpersAreWokenOnlyWhileThereIsMuchWork() {
         assertThat(rounds(5, 200_000)).isEqualTo(1);
-        assertThat(rounds(2, 600_000)).isEqualTo(3);
+        assertThat(rounds(2, 600_000)).isEqualTo(2);
+        assertThat(rounds(2, 900_000)).isEqualTo(3);
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         assertThat(rounds(10, 200_000)).isEqualTo(1);
     }
