@@ -75,13 +75,24 @@ class ThreadPlatformTest {
 
     @Test
     void anActorWithLongTurnsLeavesTheSharedThreadAndReturnsWithItsMessagesInOrder() throws Exception {
+        var collections = new YoungCollections();
+        long collected = collections.count();
         try (var large = new TestNode("test", TestNode.freeName(), null, 4)) {
             Probe host = large.spawn(Address.FIRST_HOST);
             Probe writes = large.spawn(Address.WRITES);
             Probe remote = node.spawn(Address.QUERIES);
             host.keepSending(remote.env.self());
-            host.env.execute(
-                    () -> Uninterruptibles.sleepUninterruptibly(Duration.ofNanos(2 * Sharing.LONG_TURN_NANOS)));
+            // A turn that may have met a collection does not count.
+            for (long before = -1; before != collected; ) {
+                before = collected;
+                CompletableFuture.runAsync(
+                                () -> Uninterruptibles.sleepUninterruptibly(
+                                        Duration.ofNanos(2 * Sharing.LONG_TURN_NANOS)),
+                                host.env::execute)
+                        .get();
+                collected = CompletableFuture.supplyAsync(collections::count, host.env::execute)
+                        .get();
+            }
             awaitThread(host, "host-0");
 
             var release = new CompletableFuture<Void>();
