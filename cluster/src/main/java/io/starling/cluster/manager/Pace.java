@@ -26,13 +26,8 @@ import java.util.function.Function;
  * So rounds are longer where there are many hosts, and while most hosts have little time to spare.
  */
 final class Pace {
-    private static final long USUAL_MILLIS = 8;
-
-    /** Shorter rounds cost as much again, and no longer shorten the longest waits. */
-    private static final long LEAST_MILLIS = 6;
-
-    /** Rounds are shorter than usual only while each host has so much time in them, on all its cores together. */
-    private static final long CORE_MILLIS_PER_HOST = 40;
+    /** On five nodes at 2M reports a second, 6 would take 4 ms off every wait for half a core more. See journal 600. */
+    private static final long LEAST_MILLIS = 8;
 
     /** The cost goes with hosts over length, and the wait with the length. This gives 16 ms for 200 and 47 for 1,000. */
     private static final double MILLIS_FOR_ONE_HOST = 0.47;
@@ -100,9 +95,7 @@ final class Pace {
         int cores = Math.min(coresBy(NodeRecord::getMachine, nodes), coresBy(Pace::addressOf, nodes));
         long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
         long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
-        long least = Math.max(
-                LEAST_MILLIS, Math.min(USUAL_MILLIS, CORE_MILLIS_PER_HOST * Math.max(1, able) / Math.max(1, cores)));
-        return Math.min(MOST_MILLIS, Math.max(least + forCores, forHosts));
+        return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
     }
 
     private static int coresBy(Function<NodeRecord, String> place, List<NodeRecord> nodes) {

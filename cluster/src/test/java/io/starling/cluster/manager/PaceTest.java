@@ -20,14 +20,14 @@ class PaceTest {
     private final Pace pace = new Pace();
 
     @Test
-    void aFewLargeMachinesHaveShorterRounds() {
+    void aFewLargeMachinesHaveTheShortestRounds() {
         join(5, node -> "machine-" + node + ":7001");
 
-        assertThat(roundMillis()).isEqualTo(6);
+        assertThat(roundMillis()).isEqualTo(8);
     }
 
     @Test
-    void nodesWithFewCoresEachDoNot() {
+    void soHaveAFewNodesOnOneMachine() {
         join(3, node -> "127.0.0.1:" + (7000 + node));
 
         assertThat(roundMillis()).isEqualTo(8);
