@@ -69,6 +69,20 @@ class HeadcountTest {
     }
 
     @Test
+    void equalLargeNodesHaveEveryRoleWithoutALoadAndKeepIt() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
+        cluster.publicNodes = 10;
+        IntStream.range(0, 10).forEach(node -> cluster.start(node, 2));
+
+        cluster.await(s -> gateways(s).size() == 10 && ledgerNodes(s).size() == 10 && s.getProblemsCount() == 0);
+        cluster.world.runFor(millis(35_000));
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(gateways(status)).hasSize(10);
+        assertThat(ledgerNodes(status)).hasSize(10);
+    }
+
+    @Test
     void fullLinksSpreadBothRolesButOneSlowPeerDoesNot() {
         var cluster = zoned(12);
         report(cluster, beat -> beat.getVitalsBuilder().addBacklogged("slow"));

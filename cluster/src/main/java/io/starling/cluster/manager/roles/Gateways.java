@@ -32,13 +32,15 @@ public final class Gateways {
     private final Roll roll;
     private final Headcount headcount;
     private final Map<Peer, Long> usedNanos = new HashMap<>();
+    private int needed;
     private int count;
 
     public Gateways(Configuration configuration, Roll roll, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
         headcount = new Headcount(LEAST, nowNanos);
-        count = Math.max(LEAST, listed().size());
+        needed = Math.max(LEAST, listed().size());
+        count = needed;
     }
 
     /** A new process has the duty of the one before it. A new node stands by if there are enough gateways. */
@@ -88,7 +90,8 @@ public final class Gateways {
         if (Spread.count(pinned, NodeRecord::getMachine) >= 3) {
             return pinned;
         }
-        count = headcount.review(count, 1, listed(), fit, this::load, situation);
+        needed = headcount.review(needed, 1, listed(), fit, this::load, situation);
+        count = headcount.widen(needed, listed(), fit, situation);
         return Spread.pick(
                 fit.isEmpty() ? able : fit,
                 seats(),

@@ -9,7 +9,7 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * How many nodes should be gateways, or keep copies. Each of them costs every cut more messages, so their number follows
- * the load and not the size of the cluster. Under enough load, equal nodes all have every role.
+ * the load and the size of the nodes, and not that of the cluster. Under enough load, equal nodes all have every role.
  */
 final class Headcount {
     private static final double SHRINK_BELOW = 0.25;
@@ -39,7 +39,7 @@ final class Headcount {
     }
 
     /**
-     * Returns the number that there should be now.
+     * Returns the number that the load asks for.
      *
      * @param step it changes to a multiple of this
      * @param loadOfNode is 1 for a node that has as much as it should take, with room for a burst and for a lost peer
@@ -60,13 +60,27 @@ final class Headcount {
                 load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
         reviewedNanos = nowNanos;
         if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
-            int wanted = (int) Math.ceil(next * Math.max(1.5, load) / step);
+            int wanted = (int) Math.ceil(widen(next, holders, able, situation) * Math.max(1.5, load) / step);
             next = Math.max(next, Math.min(wanted, most(holders, able) / step) * step);
         } else if (load < SHRINK_BELOW && nowNanos - resizedNanos > SHRINK_NANOS) {
             next = Math.max(least, (next - 1) / step * step);
         }
         resizedNanos = next == Math.max(least, count) ? resizedNanos : nowNanos;
         return next;
+    }
+
+    /**
+     * Returns the number that there should be. Where all nodes have threads for more messages, a role spreads further
+     * before any load asks for it. To spread it later takes capacity just when there is none.
+     */
+    int widen(int count, List<NodeRecord> holders, Collection<NodeRecord> able, Situation situation) {
+        int threads = able.stream()
+                .mapToInt(NodeRecord::getHosts)
+                .filter(hosts -> hosts > 0)
+                .min()
+                .orElse(1);
+        int wide = Math.min(least * threads, able.size());
+        return Math.max(count, situation.calm() ? wide : Math.min(wide, holders.size()));
     }
 
     /** The load of a node whose link or disk is full. Nothing tells by how much, nor how near it is before that. */

@@ -68,13 +68,14 @@ final class LedgerNodes {
                 ? Replicas.COPIES
                 : 1;
         double rows = Replicas.COPIES * writesPerSecond() / Math.max(1, holders.size());
-        int count = Math.min(
+        int needed = Math.min(
                 Shards.COUNT,
                 headcount.review(
                         configuration.ledgerNodes(), step, holders, able, node -> load(node, rows), situation));
-        if (count != configuration.ledgerNodes()) {
-            change.setLedgerNodes(count);
+        if (needed != configuration.ledgerNodes()) {
+            change.setLedgerNodes(needed);
         }
+        int count = Math.min(Shards.COUNT, headcount.widen(needed, holders, able, situation));
         Set<String> newGateways = Set.copyOf(Spread.names(
                 change.getJoinedList().stream().filter(Configuration::isGateway).toList()));
         List<NodeRecord> nodes = Spread.pick(
