@@ -13,6 +13,9 @@ final class Crew {
     /** A helper costs a wake-up and starts on cold caches, so each thread must have this much work at least. */
     private static final long NANOS_PER_THREAD = TimeUnit.MICROSECONDS.toNanos(1500);
 
+    /** A host that is busier than this takes a helper for less, too. */
+    private static final double PRESSED = 0.7;
+
     private static final long CPU_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** It may touch nothing but its region and its sink. */
@@ -93,7 +96,8 @@ final class Crew {
         }
 
         int threads() {
-            return (int) Math.min(Math.min(hands.length, regions.size()), Math.max(1, recentNanos / NANOS_PER_THREAD));
+            long shares = recentNanos / NANOS_PER_THREAD + (env.busy() > PRESSED ? 1 : 0);
+            return (int) Math.min(Math.min(hands.length, regions.size()), Math.max(1, shares));
         }
 
         /** Runs the task for the regions that have been added, and forgets them. */

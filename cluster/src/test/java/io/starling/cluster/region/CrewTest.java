@@ -25,6 +25,7 @@ class CrewTest {
     private Crew.Shift shift;
     private int cores = 4;
     private long nanos;
+    private float busy;
     private long nanosPerRegion;
     private int threadsUsed;
 
@@ -35,6 +36,11 @@ class CrewTest {
             @Override
             public long nanos() {
                 return nanos;
+            }
+
+            @Override
+            public float busy() {
+                return busy;
             }
 
             @Override
@@ -72,6 +78,13 @@ class CrewTest {
         assertThat(rounds(2, 900_000)).isEqualTo(3);
         assertThat(rounds(2, 20_000_000)).isEqualTo(4);
         assertThat(rounds(10, 200_000)).isEqualTo(1);
+    }
+
+    @Test
+    void aBusyHostTakesAHelperForLessWork() {
+        busy = 0.8f;
+        assertThat(rounds(5, 200_000)).isEqualTo(1);
+        assertThat(rounds(2, 600_000)).isEqualTo(3);
     }
 
     @ParameterizedTest
