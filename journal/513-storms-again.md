@@ -30,7 +30,7 @@ I gave the put-off queries a queue of their own behind the new ones, and let a g
 | With | 0.00003%, 0.02%, 0.19% | 134, 142, 280 |
 | With, and put-off queries also get what upkeep leaves of its time | 17%, 0.007% | 2,458, 189 |
 
-The runs differ more than the builds do, and I could not explain the 17%. So neither is kept. They deserve a trial at the full load.
+The runs differ more than the builds do, and I could not explain the 17%. So neither is kept. The third row is ca5da2bf, which 237df880 takes out again. [612](612-how-far-to-look.md) tried it once more.
 
 ## What is left
 
