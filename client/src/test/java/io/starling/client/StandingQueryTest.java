@@ -302,6 +302,26 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void takesTheWordOfAnOverdueWriteFromAnotherGatewayWhileItsOwnIsSilent() {
+        home.silent = true;
+        pass(50);
+        Progress.Builder stale = streamOf(spare).progress(snapshot).setStale(true);
+        streamOf(spare).send(WatchFrame.newBuilder().setProgress(stale));
+        time.advance(10);
+        expect();
+
+        streamOf(spare).send(WatchFrame.newBuilder().setProgress(stale.setStaleBefore(snapshot)));
+        time.settle();
+        assertThat(query.result().stale()).isTrue();
+        time.advance(10);
+        expect("stale");
+
+        home.silent = false;
+        pass(50);
+        expect("fresh");
+    }
+
+    @Test
     void staysPutWhileTheWholeClusterPauses() {
         stuck.addAll(both);
         pass(2000);

@@ -66,6 +66,21 @@ class PongsTest {
         assertThat(subscriber.progress.getEverywhere()).isTrue();
     }
 
+    @Test
+    void progressNamesTheSnapshotsThatMayLackAnOverdueWrite() {
+        var subscriber = new CheckingSubscriber(rig);
+        rig.world.runFor(millis(200));
+        long before = subscriber.progress.getSnapshot();
+        assertThat(subscriber.progress.getStaleBefore()).isZero();
+
+        rig.shedding = true;
+        rig.world.runFor(millis(200));
+        rig.shedding = false;
+        rig.world.runFor(millis(200));
+
+        assertThat(subscriber.progress.getStaleBefore()).isStrictlyBetween(before, subscriber.progress.getSnapshot());
+    }
+
     private void pingFor(CheckingSubscriber subscriber, int pings) {
         for (int i = 0; i < pings; i++) {
             subscriber.submit(WatchOp.newBuilder().setPing(pingedNanos.size()));

@@ -16,9 +16,16 @@ final class Freshness {
     private long[] untilNanos = new long[64];
     private int size;
 
+    private long staleBefore;
+
+    /** A pong may have passed a write while nobody heard its gateway. Any stream can bring the word that it has failed. */
+    void onStaleBefore(long snapshot) {
+        staleBefore = Math.max(staleBefore, snapshot);
+    }
+
     void onPong(long snapshot, long pingedNanos) {
         long until = pingedNanos + NANOS;
-        if (floor(until - 1) <= snapshot) {
+        if (floorByPongs(until - 1) <= snapshot) {
             return;
         }
         int kept = 0;
@@ -44,6 +51,10 @@ final class Freshness {
 
     /** The oldest snapshot that is fresh at this time, or the highest number if none is. */
     long floor(long nowNanos) {
+        return Math.max(staleBefore, floorByPongs(nowNanos));
+    }
+
+    private long floorByPongs(long nowNanos) {
         for (int at = 0; at < size; at++) {
             if (untilNanos[at] > nowNanos) {
                 return snapshots[at];

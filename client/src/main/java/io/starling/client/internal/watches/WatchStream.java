@@ -315,6 +315,7 @@ final class WatchStream extends Link {
     }
 
     private void onPong(Progress progress) {
+        watcher.freshness.onStaleBefore(progress.getStaleBefore());
         long pingedNanos = pings.onPong(progress.getPong(), loop.now());
         if (pingedNanos != Pings.NEVER) {
             watcher.freshness.onPong(progress.getSnapshot(), pingedNanos);

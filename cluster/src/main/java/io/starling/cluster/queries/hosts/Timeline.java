@@ -145,6 +145,11 @@ public final class Timeline {
         return cut == snapshots.size() ? Long.MAX_VALUE : snapshots.getLong(cut);
     }
 
+    /** Earlier snapshots are stale at every gateway, even at one that cannot say so any more. */
+    public long staleBefore() {
+        return lastShedding;
+    }
+
     /** Whether the cluster refuses writes because it is overloaded. */
     public boolean isShedding() {
         return shedding;

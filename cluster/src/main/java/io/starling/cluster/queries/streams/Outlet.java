@@ -199,6 +199,7 @@ final class Outlet {
             if (last && progress != null) {
                 long pong = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
                 progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(space, nowNanos));
+                progress.setStaleBefore(timeline.staleBefore());
                 rest.setProgress(
                         progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pong));
             }
