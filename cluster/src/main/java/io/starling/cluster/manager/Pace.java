@@ -40,6 +40,9 @@ final class Pace {
     /** So many nodes in reserve take as much of a core as one host. */
     private static final int IDLE_NODES_PER_HOST = 8;
 
+    /** More hosts than this would fill a core with their rounds alone. */
+    private static final int MOST_HOSTS_PER_CORE = 8;
+
     private static final long MOST_MILLIS = 100;
     /** Rounds are joined in twos while most hosts have under half of this to spare, and in threes under a third. */
     private static final double AMPLE_SPARE_SHARE = 0.4;
@@ -83,19 +86,37 @@ final class Pace {
                 .map(RegionRecord::getPath)
                 .distinct()
                 .count();
-        long able = nodes.stream()
+        long able = hostsAmong(nodes);
+        // Each host that is not in reserve has a box or more.
+        long hosts = Math.min(able, boxes);
+        long sharing = hosts + (able - hosts) / IDLE_NODES_PER_HOST;
+        int cores = coresOf(nodes);
+        long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
+        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
+        return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
+    }
+
+    /**
+     * Hosts that are called up on shared cores compile for so long that all results turn stale. So they work from the start,
+     * unless they are too many for that.
+     */
+    static boolean suitsAReserve(Configuration configuration) {
+        List<NodeRecord> nodes = configuration.recentMembers();
+        double perCore = (double) hostsAmong(nodes) / coresOf(nodes);
+        return perCore <= 1 || perCore > MOST_HOSTS_PER_CORE;
+    }
+
+    private static long hostsAmong(List<NodeRecord> nodes) {
+        return nodes.stream()
                 .filter(node -> node.getHosts() > 0)
                 .map(Configuration::name)
                 .distinct()
                 .count();
-        // Each host that is not in reserve has a box or more.
-        long hosts = Math.min(able, boxes);
-        long sharing = hosts + (able - hosts) / IDLE_NODES_PER_HOST;
-        // The nodes of a local cluster each pose as a machine, but their address gives them away.
-        int cores = Math.min(coresBy(NodeRecord::getMachine, nodes), coresBy(Pace::addressOf, nodes));
-        long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
-        long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
-        return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
+    }
+
+    /** The nodes of a local cluster each pose as a machine, but their address gives them away. */
+    private static int coresOf(List<NodeRecord> nodes) {
+        return Math.min(coresBy(NodeRecord::getMachine, nodes), coresBy(Pace::addressOf, nodes));
     }
 
     private static int coresBy(Function<NodeRecord, String> place, List<NodeRecord> nodes) {

@@ -66,6 +66,7 @@ final class Regions {
         placement.onLateness(lateness);
         twins = shareWithTwins() < (twins ? NO_TWINS_FROM_SHARE : TWINS_AGAIN_SHARE);
         placement.allowTwins(twins);
+        placement.allowReserve(Pace.suitsAReserve(configuration));
         round = placement.plan(
                 configuration.regions(),
                 configuration.lastRegion(),

@@ -66,9 +66,9 @@ final class Costs {
     /** How many times longer rows take in a copy that has queries. */
     private double servingFactor = 1;
 
-    Costs(Draft draft) {
+    Costs(Draft draft, Reserve reserve) {
         this.draft = draft;
-        reserve = new Reserve(draft);
+        this.reserve = reserve;
     }
 
     void measure(double seconds) {

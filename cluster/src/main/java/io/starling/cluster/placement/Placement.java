@@ -12,7 +12,8 @@ import java.util.Set;
  */
 public final class Placement {
     private final Draft draft = new Draft();
-    private final Costs costs = new Costs(draft);
+    private final Reserve reserve = new Reserve(draft);
+    private final Costs costs = new Costs(draft, reserve);
     private final Budget budget;
     private final Lifecycle lifecycle = new Lifecycle(draft);
     private final Siting siting = new Siting(draft);
@@ -90,6 +91,11 @@ public final class Placement {
     /** It holds from the next round on. */
     public void onLateness(Lateness now) {
         lateness = now;
+    }
+
+    /** Without one, all hosts work however small the load is. It holds from the next round on. */
+    public void allowReserve(boolean allowed) {
+        reserve.allow(allowed);
     }
 
     /** Whether the hosts have the memory for a second region of each box. It holds from the next round on. */

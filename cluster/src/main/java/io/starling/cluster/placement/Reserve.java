@@ -33,10 +33,15 @@ final class Reserve {
     private static final double SURPLUS_SECONDS = 300;
 
     private final Draft draft;
+    private double leastThreads = LEAST_THREADS;
     private double surplusSeconds;
 
     Reserve(Draft draft) {
         this.draft = draft;
+    }
+
+    void allow(boolean allowed) {
+        leastThreads = allowed ? LEAST_THREADS : Double.POSITIVE_INFINITY;
     }
 
     void review(double seconds) {
@@ -50,7 +55,7 @@ final class Reserve {
         double cores = draft.workers.stream().mapToDouble(Worker::usedCores).sum();
         double needed = Math.max(objects / OBJECTS_PER_THREAD, cores / CPU_PER_THREAD);
         // After a restart, only the number of boxes tells what the load was.
-        double least = Math.max(LEAST_THREADS, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES);
+        double least = Math.max(leastThreads, known ? 0 : draft.tiles.size() - Costs.SPARE_BOXES);
         double wanted = Math.max(least, 2 * needed);
         double working = threadsOf(Worker::works);
         surplusSeconds = known && working > 2 * wanted ? surplusSeconds + seconds : 0;

@@ -157,6 +157,16 @@ class PlacementTest {
     }
 
     @Test
+    void withoutAReserveASmallFleetGetsAllHostsForGood() {
+        var cluster = new ModelCluster(SEED, 100, 1, 5, 3);
+        cluster.placement.allowReserve(false);
+        cluster.traffic.city(0, 8e4, 6e3);
+        cluster.await(15, () -> loadedMembers(cluster).size() == 100);
+        cluster.run(330);
+        assertThat(loadedMembers(cluster)).hasSize(100);
+    }
+
+    @Test
     void aFewDearQueriesCallUpTheReserve() {
         var cluster = new ModelCluster(SEED, 100, 1);
         cluster.traffic.city(0, 8e4, 0);
