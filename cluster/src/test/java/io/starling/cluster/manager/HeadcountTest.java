@@ -83,6 +83,24 @@ class HeadcountTest {
     }
 
     @Test
+    void rolesDrawBackOnceSmallNodesJoinEvenUnderAnotherLeader() {
+        var cluster = new TestCluster(List.of(name(0), name(1), name(2)));
+        cluster.publicNodes = 16;
+        IntStream.range(0, 10).forEach(node -> cluster.start(node, 2));
+        String leader = cluster.await(s -> gateways(s).size() == 10 && s.getProblemsCount() == 0)
+                .getLeader();
+        cluster.world.nodes().forEach(node -> node.busy(slot -> slot == Address.QUERIES ? 0.2f : 0));
+        cluster.world.node(leader).pause();
+        cluster.world.runFor(millis(500));
+        cluster.world.node(leader).resume();
+        cluster.await(s -> !s.getLeader().equals(leader) && gateways(s).size() == 10);
+
+        IntStream.range(10, 16).forEach(cluster::start);
+
+        cluster.await(s -> gateways(s).size() == 8 && ledgerNodes(s).size() == 6);
+    }
+
+    @Test
     void fullLinksSpreadBothRolesButOneSlowPeerDoesNot() {
         var cluster = zoned(12);
         report(cluster, beat -> beat.getVitalsBuilder().addBacklogged("slow"));

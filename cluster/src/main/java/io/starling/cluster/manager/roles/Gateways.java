@@ -38,7 +38,7 @@ public final class Gateways {
     public Gateways(Configuration configuration, Roll roll, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
-        headcount = new Headcount(LEAST, nowNanos);
+        headcount = new Headcount(configuration, LEAST, nowNanos);
         needed = Math.max(LEAST, listed().size());
         count = needed;
     }

@@ -2,6 +2,7 @@ package io.starling.cluster.manager.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Collection;
 import java.util.List;
@@ -24,6 +25,7 @@ final class Headcount {
      */
     private static final int ROLES = 3;
 
+    private final Configuration configuration;
     private final int least;
     private double load;
     private long resizedNanos;
@@ -32,7 +34,8 @@ final class Headcount {
 
     private long reviewedNanos;
 
-    Headcount(int least, long nowNanos) {
+    Headcount(Configuration configuration, int least, long nowNanos) {
+        this.configuration = configuration;
         this.least = least;
         resizedNanos = nowNanos;
         reviewedNanos = nowNanos;
@@ -55,13 +58,16 @@ final class Headcount {
         double[] loads = holders.stream().mapToDouble(loadOfNode).sorted().toArray();
         load += ((loads.length == 0 ? 0 : loads[(loads.length - 1) / 2]) - load) / SMOOTHING_ROUNDS;
         int next = Math.max(least, count);
+        int most = Math.max(least, most(holders, able));
         // Work that a fault makes is no reason to begin copying.
         excessNanos =
                 load > 1 && situation.calm() ? excessNanos + load * load * (double) (nowNanos - reviewedNanos) : 0;
         reviewedNanos = nowNanos;
         if (excessNanos > GROW_NANOS && nowNanos - resizedNanos > GROW_NANOS) {
             int wanted = (int) Math.ceil(widen(next, holders, able, situation) * Math.max(1.5, load) / step);
-            next = Math.max(next, Math.min(wanted, most(holders, able) / step) * step);
+            next = Math.max(next, Math.min(wanted, most / step) * step);
+        } else if (situation.calm() && next > most && load * next < most) {
+            next = most; // Small nodes have joined after the large ones.
         } else if (load < SHRINK_BELOW && nowNanos - resizedNanos > SHRINK_NANOS) {
             next = Math.max(least, (next - 1) / step * step);
         }
@@ -74,7 +80,7 @@ final class Headcount {
      * before any load asks for it. To spread it later takes capacity just when there is none.
      */
     int widen(int count, List<NodeRecord> holders, Collection<NodeRecord> able, Situation situation) {
-        int threads = able.stream()
+        int threads = configuration.members().stream()
                 .mapToInt(NodeRecord::getHosts)
                 .filter(hosts -> hosts > 0)
                 .min()

@@ -34,7 +34,7 @@ final class LedgerNodes {
     LedgerNodes(Configuration configuration, Roll roll, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
-        headcount = new Headcount(LEAST, nowNanos);
+        headcount = new Headcount(configuration, LEAST, nowNanos);
         chosen = Set.copyOf(configuration.keepers());
     }
 
