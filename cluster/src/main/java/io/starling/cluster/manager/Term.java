@@ -152,7 +152,14 @@ final class Term {
         if (beat.getCluster() != 0 && beat.getCluster() != configuration.cluster()) {
             send(node, MemberMessage.newBuilder().setForeign(configuration.cluster()));
         } else {
+            boolean tookView = roll.of(node)
+                    .filter(contact -> beat.getView() > contact.beat().getView())
+                    .isPresent();
             roll.onHeartbeat(node, beat, env.nanos());
+            if (tookView
+                    && roll.of(node).filter(contact -> lacksView(node, contact)).isPresent()) {
+                poll(node, false);
+            }
             if (beat.hasLedger()) {
                 soleVoter.onLedger(node, beat.getLedger(), news);
             }
@@ -314,15 +321,23 @@ final class Term {
                 .setStep(news.getStep())
                 .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                 .addAllVoters(news.getVotersList());
-        roll.of(node)
-                .ifPresent(contact -> views.newerThan(node, contact.beat().getView())
-                        .ifPresent(view -> poll.setView(view)
-                                .setIncarnation(contact.node().getPeer().getIncarnation())));
+        roll.of(node).filter(contact -> lacksView(node, contact)).ifPresent(contact -> addView(poll, node, contact));
         NodeRecord member = configuration.member(node);
         if (member != null && Configuration.isGateway(member)) {
             addAges(poll);
         }
         send(node, MemberMessage.newBuilder().setPoll(poll));
+    }
+
+    /** One view is on its way at a time. A gateway's is large, and polls that queued behind repeats would find it silent. */
+    private boolean lacksView(String node, Contact contact) {
+        return !contact.awaitsView() && views.hasNewerThan(node, contact.beat().getView());
+    }
+
+    private void addView(Poll.Builder poll, String node, Contact contact) {
+        poll.setView(views.newerThan(node, contact.beat().getView()).orElseThrow())
+                .setIncarnation(contact.node().getPeer().getIncarnation());
+        contact.onViewSent(poll.getSentNanos());
     }
 
     private void addAges(Poll.Builder poll) {

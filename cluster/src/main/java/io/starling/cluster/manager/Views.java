@@ -62,12 +62,18 @@ final class Views {
 
     /** The member's view, unless it has that already. A gateway's is large, so it gets the changes where they are known. */
     Optional<View> newerThan(String node, long version) {
+        return after(node, version).map(view -> build(view, version));
+    }
+
+    boolean hasNewerThan(String node, long version) {
+        return after(node, version).isPresent();
+    }
+
+    private Optional<Versioned> after(String node, long version) {
         if (byNode.isEmpty()) {
             update();
         }
-        return Optional.ofNullable(byNode.get(node))
-                .filter(view -> view.version > version)
-                .map(view -> build(view, version));
+        return Optional.ofNullable(byNode.get(node)).filter(view -> view.version > version);
     }
 
     /** Works out the views anew, and returns the members whose view has changed. */

@@ -16,6 +16,7 @@ import io.starling.cluster.wire.ShardRecord;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,9 @@ public final class Configuration {
     private static final int MOST_DRAIN_REQUESTS = 1_000;
 
     private final Map<String, NodeRecord> members = new TreeMap<>();
+    /** The same, since a leader looks up every member many times in each round. */
+    private Map<String, NodeRecord> membersByHash = Map.of();
+
     private final Map<Long, RegionRecord> regions = new TreeMap<>();
 
     /** Oldest first. */
@@ -133,6 +137,7 @@ public final class Configuration {
         if (change.getRemovedCount() + change.getJoinedCount() > 0) {
             change.getRemovedList().forEach(members::remove);
             change.getJoinedList().forEach(node -> members.put(name(node), node));
+            membersByHash = new HashMap<>(members);
             gateways =
                     members.values().stream().filter(Configuration::isGateway).toList();
         }
@@ -186,12 +191,12 @@ public final class Configuration {
     }
 
     public @Nullable NodeRecord member(String name) {
-        return members.get(name);
+        return membersByHash.get(name);
     }
 
     /** Whether this very process is a member. */
     public boolean isMember(String name, long incarnation) {
-        NodeRecord member = members.get(name);
+        NodeRecord member = member(name);
         return member != null && member.getPeer().getIncarnation() == incarnation;
     }
 

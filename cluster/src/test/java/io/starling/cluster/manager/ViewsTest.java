@@ -3,12 +3,15 @@ package io.starling.cluster.manager;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.cluster.agent.HeldView;
+import io.starling.cluster.sim.World;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.View;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +19,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewsTest {
+    @Test
+    void aMemberOnALongWayIsSentNoViewTwice() {
+        var cluster = new TestCluster(3);
+        String far = cluster.await(status -> true).getLeader().equals("n1") ? "n2" : "n1";
+        cluster.world.network().lengthen(far, cluster.await(status -> true).getLeader(), World.millis(300));
+        List<Long> versions = new ArrayList<>();
+        cluster.world.network().tap((from, to, message) -> {
+            if (to.node().equals(far) && message.getMember().getPoll().hasView()) {
+                versions.add(message.getMember().getPoll().getView().getVersion());
+            }
+            return message;
+        });
+
+        cluster.start(3);
+        cluster.world.runFor(World.millis(3000));
+
+        assertThat(versions).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    }
+
     @Test
     void aGatewayIsToldOfNoRegionOfAProcessThatAnotherHasFollowed() {
         var change = Reconfiguration.newBuilder()

@@ -33,6 +33,11 @@ public final class Contact {
     private long answeredNanos;
     private long roundTripNanos;
 
+    /** Whether the poll that was sent at this time, with a view, may still be on its way. */
+    private boolean awaitsView;
+
+    private long viewSentNanos;
+
     long pollNanos;
 
     Contact(long pollNanos) {
@@ -42,6 +47,8 @@ public final class Contact {
     }
 
     void onHeartbeat(Heartbeat next, boolean ofThisTerm, long nowNanos) {
+        awaitsView &= next.getNode().getPeer().equals(node().getPeer())
+                && (!ofThisTerm || next.getPolledNanos() - viewSentNanos < 0);
         beat = next;
         heardNanos = nowNanos;
         storedNanos = waitsForDisk() ? storedNanos : nowNanos;
@@ -52,6 +59,16 @@ public final class Contact {
         }
         Arrays.fill(copies, null);
         next.getLedger().getCopiesList().forEach(copy -> copies[copy.getShard()] = copy);
+    }
+
+    public void onViewSent(long pollSentNanos) {
+        awaitsView = true;
+        viewSentNanos = pollSentNanos;
+    }
+
+    /** Polls arrive in order, so an answer to the view's poll or a later one shows that the view has come, or is lost. */
+    public boolean awaitsView() {
+        return awaitsView;
     }
 
     /** Whether it has answered a poll that was sent since then, which proves the way there and back. */

@@ -10,11 +10,11 @@ import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -30,7 +30,7 @@ public final class Roll {
     private final Configuration configuration;
     private final RandomGenerator random;
     private final long term;
-    private final Map<String, Contact> contacts = new TreeMap<>();
+    private final Map<String, Contact> contacts = new LinkedHashMap<>();
 
     /** Silence counts from here at the earliest, since before that the leader may have been the one that was away. */
     private long listeningNanos;
