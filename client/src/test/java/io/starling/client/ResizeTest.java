@@ -133,6 +133,20 @@ class ResizeTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void whereAnswersTakeLongAStreamThatKeepsComingMayLagByMore() {
+        watchAtFour();
+        gateways.forEach(gateway -> gateway.unansweredPings = 2);
+        pass(1000);
+
+        fallBehind(gateways.get(0), 250);
+        pass(1000);
+        assertThat(gateways.get(0).queries()).isEqualTo(QUERIES / 4);
+
+        fallBehind(gateways.get(0), 250);
+        assertThat(gateways.get(0).queries()).isZero();
+    }
+
+    @Test
     void theFirstGatewayThatIsBackAfterAnOutageDoesNotGetAllQueries() {
         watchAtFour();
         for (int millis = 0; millis < 3000; millis += 100) {
@@ -183,6 +197,13 @@ class ResizeTest extends TwoGateways implements WatchListener {
         gateways.forEach(gateway -> gateway.scripted.status = ScriptedGateway.cluster("c", nodes));
     }
 
+    private void fallBehind(Gateway gateway, int millis) {
+        for (int round = 0; round < millis / ROUND_MILLIS; round++) {
+            gateway.lagRounds++;
+            pass(ROUND_MILLIS);
+        }
+    }
+
     private void pass(int millis) {
         for (int round = 0; round < millis / ROUND_MILLIS; round++) {
             for (int moves = 0; moves < queries.size() / 200; moves++) {
@@ -207,7 +228,7 @@ class ResizeTest extends TwoGateways implements WatchListener {
         boolean draining;
         boolean mute;
         int unansweredPings;
-        private final int lagRounds;
+        int lagRounds;
         private final Map<Subscriber, Stream> streams = new HashMap<>();
 
         Gateway(ScriptedGateway scripted, int lagRounds) {

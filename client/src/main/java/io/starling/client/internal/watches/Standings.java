@@ -134,12 +134,14 @@ final class Standings {
         long lagNanos = lagNanos(stream);
         boolean moves = loop.awakeNanos() - stream.reachedAwakeNanos < Front.LOST_NANOS
                 && pongLagNanos(stream) < Front.LOST_NANOS;
+        // One whose frames keep coming is behind a full link, and a flight would make the other links as full.
+        double roundTrips = now - stream.heardNanos() < Front.LATE_NANOS / 2 && stream.isFresh(now) ? 3 : 0.75;
         return lagNanos >= (moves ? SLOW_NANOS : Front.LOST_NANOS)
                 && streams.stream()
                         .anyMatch(other -> other != stream
                                 && other.isFresh(now)
                                 && lagNanos(other) < Front.LATE_NANOS
-                                && lagNanos >= other.pings.roundTripNanos() * 3 / 4);
+                                && lagNanos >= (long) (roundTrips * (double) other.pings.roundTripNanos()));
     }
 
     /** One that was slow to answer before its silence is more likely busy than gone. */
