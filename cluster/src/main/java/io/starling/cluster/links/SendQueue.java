@@ -1,6 +1,5 @@
 package io.starling.cluster.links;
 
-import io.starling.cluster.env.Address;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -202,16 +201,9 @@ public final class SendQueue<M> {
         int offset;
 
         long held;
-        int turn;
 
         Line(Flow flow) {
             this.flow = flow;
-        }
-
-        /** Results merge while they wait, and writes are lost. So results take only every third turn. */
-        boolean takesTurn() {
-            turn = (turn + 1) % 3;
-            return turn == 0 || flow.to().slot() != Address.QUERIES;
         }
 
         void add(M message, int bytes) {
@@ -288,7 +280,7 @@ public final class SendQueue<M> {
                 Line line = turns.remove();
                 if ((swampedSlots & bitOf(line.flow.to().slot())) != 0) {
                     passedOver++;
-                } else if (turns.isEmpty() || line.takesTurn()) {
+                } else {
                     passedOver = 0;
                     line.flow.onWindow(mostBytes);
                     int bytes = line.carry(Math.max(LEAST_PIECE_BYTES, Math.min(askBytes, mostBytes - flyingBytes)));
