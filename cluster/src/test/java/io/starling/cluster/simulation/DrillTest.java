@@ -38,7 +38,16 @@ class DrillTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void aLostLeaderAndItsReturnMakeNothingStaleOnEightCores(int seed) {
-        assertCost(new Drill(seed, new Layout(5, 5, 8), STANDS_FOR / 2), "lose:leader", 0, 500);
+        assertCost(onEightCores(seed), "lose:leader", 0, 500);
+    }
+
+    @Test
+    void aGatewayThatCannotReachTheLeaderIsLeftInTime() {
+        assertCost(onEightCores(13), "cut:leader:host", 0, 500);
+    }
+
+    private static Drill onEightCores(int seed) {
+        return new Drill(seed, new Layout(5, 5, 8), STANDS_FOR / 2);
     }
 
     private static void assertCost(Drill drill, String mishap, long mostStaleMillis, long mostWriteMillis) {

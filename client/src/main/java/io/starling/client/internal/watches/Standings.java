@@ -43,6 +43,8 @@ final class Standings {
     /** Streams that were late together catch up one after another. The last get as long for that as the trouble lasted. */
     private long catchingUpNanos;
 
+    private long usualAnsweredNanos = Pings.NEVER;
+
     /** The last word of the gateway that was lost last. */
     private long lostNanos = Pings.NEVER;
 
@@ -60,7 +62,8 @@ final class Standings {
         long now = loop.now();
         flights.earn(FLEEING_PER_TICK * (queries + FEW_QUERIES));
         snapshots.reach(median(stream -> stream.reached));
-        pongs.reach(median(stream -> stream.pings.answeredNanos()));
+        usualAnsweredNanos = median(stream -> stream.pings.answeredNanos());
+        pongs.reach(usualAnsweredNanos);
         boolean mostAreLate = 2
                         * streams.stream()
                                 .filter(stream -> stream.speaks(now) && !stream.isFresh(now))
@@ -120,8 +123,10 @@ final class Standings {
         lostNanos = Math.max(lostNanos, Math.min(stream.heardNanos(), now - MUTE_NANOS));
     }
 
+    /** A gateway that hears no cuts holds up all pongs until it is sealed. That wait has used up its leeway. */
     private long pongLagNanos(WatchStream stream) {
-        return pongs.lagNanos(stream.pings.answeredNanos()) - PONG_LEEWAY_NANOS;
+        long answeredNanos = stream.pings.answeredNanos();
+        return Math.min(pongs.lagNanos(answeredNanos), usualAnsweredNanos - answeredNanos - PONG_LEEWAY_NANOS);
     }
 
     /** One stream may always go, since with few gateways it has more than the share. */
