@@ -154,11 +154,6 @@ public final class FeedReader {
         return skipTo > position;
     }
 
-    /** Whether the snapshot that {@link #next} gave last is only an anchor on the way through a backlog. */
-    public boolean isCatchingUp() {
-        return position < mergeTo;
-    }
-
     /** Whether more rows wait than one node may send at once. */
     public boolean isBacklogged() {
         return queuedBytes() > windowBytes;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Divides a host's time. At each snapshot the regions with queries come first, and the spare ones follow once the
  * results have left. Searches get a few milliseconds then. The rest of them, and the loading of new regions, go on in
- * slices between snapshots. A backlog counts as one snapshot, or that work would make a late host later. If even the upkeep is too much, the dearest parts are ended.
+ * slices between snapshots. If even the upkeep is too much, the dearest parts are ended.
  */
 final class PartServer {
     private static final Logger LOG = LoggerFactory.getLogger(PartServer.class);
@@ -64,7 +64,6 @@ final class PartServer {
     private long searchNanos;
     private long upkeepNanos;
     private boolean unfinishedSnapshot;
-    private boolean catchingUp;
     private long ticks;
 
     PartServer(Env env, Long2ObjectMap<HostedRegion> regions, Crew crew, long heapBytes) {
@@ -122,11 +121,8 @@ final class PartServer {
     /**
      * Takes the regions with queries to the snapshot, and returns whether any region has become ready with it. The
      * results leave when the turn ends, so all else waits for {@link #finishSnapshot}.
-     *
-     * @param inBacklog whether a later snapshot follows at once
      */
-    boolean reach(long next, boolean inBacklog) {
-        catchingUp = inBacklog;
+    boolean reach(long next) {
         long beganNanos = env.nanos();
         snapshot = next;
         fed.accept(next);
@@ -134,9 +130,7 @@ final class PartServer {
         for (GatewaySession session : sessions.all()) {
             session.frame.moveTo(next);
         }
-        if (!catchingUp) {
-            startParts();
-        }
+        startParts();
         boolean readied = false;
         for (HostedRegion region : regions.values()) {
             readied |= region.becomeReadyAt(next);
@@ -156,7 +150,7 @@ final class PartServer {
         return readied;
     }
 
-    /** Begins a turn. If the last one reached a snapshot, this does the rest of that. Returns whether it has served too. */
+    /** Begins a turn. If the last one reached a snapshot, this does the rest of that, serves, and returns true. */
     boolean finishSnapshot() {
         if (!unfinishedSnapshot) {
             return false;
@@ -171,10 +165,8 @@ final class PartServer {
         if (strain.review(now)) {
             shed();
         }
-        if (!catchingUp) {
-            serve();
-        }
-        return !catchingUp;
+        serve();
+        return true;
     }
 
     /** Takes the place of {@link #serve} while the regions are between snapshots, and applies a slice of what has come. */
@@ -249,7 +241,7 @@ final class PartServer {
             return 0;
         }
         int working = shift.threads();
-        searchNanos = catchingUp ? 0 : Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * working / shift.size());
+        searchNanos = Math.max(LEAST_SEARCH_NANOS, SEARCH_NANOS_PER_TURN * working / shift.size());
         shift.run();
         for (GatewaySession session : sessions.all()) {
             session.afterSettling();

@@ -102,7 +102,7 @@ public final class RegionHost implements Actor {
                 server.serve();
             }
         } else if (!server.approach(nextSnapshot)) {
-            reportDue |= server.reach(nextSnapshot, feeds.isCatchingUp());
+            reportDue |= server.reach(nextSnapshot);
             nextSnapshot = 0;
         }
         keepWithinHeap();
