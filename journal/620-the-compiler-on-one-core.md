@@ -33,6 +33,21 @@ Then four hosts each had one real core, and one was frozen at 64 s. One run each
 
 A thread that wakes gets its core from the compiler soon enough, so no priority is needed. The flag for that also warns every user but root, and would starve the first compiler too.
 
+## On 200 machines
+
+One run at the full load, whose answers were not checked. The variants ran side by side, and were measured about 90 s after the load began. The figures are ms a second for each machine.
+
+| Flags | Machines | The rounds | Compiling | All |
+|---|---|---|---|---|
+| As before | 44 | 92 | 2 | 102 |
+| Optimizing early | 90 | 66 | 13 | 86 |
+| And the serial collector | 42 | 63 | 9 | 79 |
+
+The serial collector was not kept, since a node with one core may have a large heap, and would stop for all of it.
+
+The p99 was 80 to 90 ms in most odd seconds, and 100 to 140 in even ones. No timer of ours was found to do that. On the small machines, the collector's pauses that began 0.8 s after an even second took 12 ms
+at the median and not 4, and 29 of the 38 longest began between 0.75 and 0.9 s. Our threads stand still in a pause, so we take it that something outside the nodes used all machines at that moment. It was not identified.
+
 ## What it costs
 
 About 7 s more of compiling, which a host earns back in five minutes. A run that ends a minute after the load began shows no gain.
@@ -48,3 +63,6 @@ Among 1,000 nodes five or six share a core, which would then compile for 45 s, a
 | 50 | 22.2 | 0.8 |
 | 90, three levels deep | 22.1 | 1.1 |
 | 90 | 21.3 | 1.6 |
+
+Among 1,000 real nodes, inlining of up to 50 bytes gave 0.256 cores a machine against 0.273, and a quarter of the thresholds 0.252. But a mere larger first heap gave 0.257, so that is within the noise.
+Both would lengthen the cold start, and neither was kept.
