@@ -22,6 +22,11 @@ They were not measured apart. Before them the joining took 16%, the walks 15% an
 | 196; 16 ms | 0.28 | 0.28 |
 | 4; 8 ms | 0.09 | 0.08 |
 
+## On 200 machines
+
+In one run with 1,000 nodes, results left the gateways 19 ms after the hosts had them. Once warm, the p99 was about 190 ms for 280, with 0.01% stale, on 67 cores. None of 17,778 answers was wrong.
+That does not show what these changes gave, because **15 gateways were at work by mistake**, each about half busy. The large nodes had joined first, so the role spread over them, and a new leader kept that number. That is mended.
+
 ## Tried or reckoned, and not kept
 
 | Option | Result |

@@ -6,6 +6,7 @@ On 200 machines the large nodes took five cores more than with 0.5.0, and packin
 
 **That guess was wrong.** In `FeedBenchmark` a ledger node's whole feed takes about 200 ns for each update, or 0.4 cores in the cluster. The part that is encoded for each piece is a twelfth of that.
 That run had 12 gateways where 0.5.0 had 8, each of about a core with its compiler, and 0.7 cores of relaying had moved from small nodes to large ones. The ledger's own 1.3 cores more are still unexplained.
+In a later profile on 200 machines, applying took a third of its threads, routing a fifth, and encoding and sending the feeds a ninth.
 
 ## What was there
 
@@ -24,8 +25,3 @@ Two runs each, in turn, with 11 shards on four threads. The figures are ns for e
 | 333; 47 ms | 268, 259 | 265, 271 | 537, 521 | 381, 415 |
 
 The copy costs the ledger what the pieces did. The feed's bytes fall by 7 to 10%.
-
-## The reserve
-
-Its early call ([520](520-a-reserve-of-hosts.md)) was compared with no reserve in the placement's model, with a fleet that joins as the bench's does. All 1,000 hosts had their boxes at 5 s and 7% of the fleet, against 1 s.
-No box had over 6,000 objects until then. In the first minute 2,358 regions were built, against 2,628, and among 200 nodes 709 against 648. So it was left as it is. The model has no cold code.
