@@ -51,10 +51,13 @@ Some settings were also switched every two seconds within a run. Such a phase va
 ## What was kept
 
 - **The ledger stays on the rounds' thread until that is 85% busy,** not 60%. It is the best trade by far: half a core, for under half a millisecond at the median and 1 to 2 at the p99. A wake-up costs about 55 µs.
+  At 0.3 of the load on ten cores, the host stays there too. In one pair of runs that took the median from 17.1 to 19.4 ms, and saved no cores that could be told from noise. Other work starved a second pair, whose p99 was 216 ms at 60% and 595 at 85%, with 2.6% stale.
 - **A collection no longer sends an actor away** from that thread. Its pause made a turn look long. At 60% that cost only 300 wake-ups a second, but half of the pauses would now hit a turn of the ledger.
 - **A host rounds its number of threads down,** unless it is over 70% busy. At this load that gives what 3 ms gave, by calculation. A share of 3 ms would have slowed the start of many queries after a loss, since their slices are just as long.
-- **Rounds of 8 ms.** This is a real loss: 6 ms take 3.5 off the median and 4 off the p99, for 0.4 cores on a quiet machine. But no scenario may be dearer than in 0.5.0, and neither length reaches a p99 of 30 ms. `Pace.LEAST_MILLIS` is the one constant.
+- **Rounds of 8 ms.** This is a real loss: 6 ms take 3.5 off the median and 4 off the p99, for 0.4 cores on a quiet machine. With 6 the p99 is 30 to 32 there, which is about the goal. But that no scenario is dearer than in 0.5.0 comes first. `Pace.LEAST_MILLIS` is the one constant.
 - **Less bookkeeping for each sync and cut,** which was 1.5% of the profile. It was not timed alone.
+
+By these figures all of it together takes about 9.6 + 2.1 cores, with a p99 of about 36 ms. That combination was not run.
 
 ## What gained nothing
 
@@ -70,3 +73,9 @@ In `WritePathBenchmark`, where applying a row takes 180 ns. The changes of code 
 ## What is left
 
 Twice the floor is still half of what the load takes. No method outside the index has 2%. Of the 17,600 wake-ups, the voters have 3,600, the public ports 3,400, the rounds' threads 2,800, the logs 2,600, the hosts 2,600 and their helpers 1,400.
+
+## Memory
+
+It is unchanged, at 8.2 to 8.6 GB a minute into the load. A node has a heap of 1,370 MB, of which 1,165 are old. The collector's tables take 116 more, and classes and code 95.
+At a quarter of the load, a full collection left 255 MB of 370 to 420. The rest is what arrays had left behind as they grew in the warm-up. A marking had found it, but G1 frees it over eight collections, and never
+in regions that are over 70% live. So perhaps 1 GB in five nodes could be had for longer pauses, which was not tried. 5 GB takes a smaller layout of the data.
