@@ -163,7 +163,8 @@ final class Stepper {
             job.steps.add(next);
             fences.store.beforeStep(next, (batch, results) -> outcomes.add(batch, next.step.getSnapshot(), results));
             bytes += (long) BYTES_PER_EXPIRY * copy.table.fences.chores();
-            bytes += next.work(copy.shard) + (long) BYTES_PER_EXPIRY * copy.table.expiring(next.step.getSnapshot());
+            bytes += copy.table.fences.withJudging(next.work(copy.shard));
+            bytes += (long) BYTES_PER_EXPIRY * copy.table.expiring(next.step.getSnapshot());
             newestSnapshot = Math.max(newestSnapshot, next.step.getSnapshot());
         }
         if (!job.steps.isEmpty()) {

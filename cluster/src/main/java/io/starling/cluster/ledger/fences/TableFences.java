@@ -34,6 +34,10 @@ public final class TableFences {
 
     private static final int VISIT_WEIGHT = 64;
 
+    // What judging adds to a report, in reports without fences.
+    private static final long WORK_PER_VISIT = 10;
+    private static final long MOST_WORK = 3;
+
     private final Fleet fleet;
     private final Judge judge;
     private final Scan scan = new Scan();
@@ -112,6 +116,14 @@ public final class TableFences {
     /** About how many slots and timers the next step will look at. */
     public int chores() {
         return scan.met < judge.seen || hasDueTimers() ? chores : 0;
+    }
+
+    /** Adds to the work of some rows about what judging them takes, which grows with the visits for each object. It decides no event. */
+    public long withJudging(long work) {
+        return work
+                + work
+                        * Math.min(WORK_PER_VISIT * visitCount(), MOST_WORK * fleet.slots())
+                        / Math.max(1, fleet.slots());
     }
 
     /** Comes first in each step. The timers of leaves go by the served time, which leaves out the downtime. */
