@@ -28,8 +28,9 @@ Nothing wrong.
 
 | Run | Events | |
 |---|---|---|
-| `verify/campaign`, five nodes, two spaces with the same ids: two kills, two pauses, a paused majority, a kill of all, and an empty, an old, a corrupt and a cut-off disk | 41,340 | 981 writes stayed in doubt, fences changed 586 times, readers resumed elsewhere 374 times, and 799 lists of members were checked. |
-PARTITIONS
+| `verify/campaign`, five nodes, two spaces with the same ids: two kills, two pauses, a paused majority, a kill of all, and an empty, an old, a corrupt and a truncated disk | 41,340 | 981 writes stayed in doubt, fences changed 586 times, readers resumed elsewhere 374 times, and 799 lists of members were checked. |
+| `verify/partitions`, five nodes: `isolate split stray deaf pause` | 6,902 | |
+| The rolling upgrade of the CI, up to its last restart of all nodes | 27,288 | |
 | The buses of [450](450-reading-events-at-the-gateway.md) again, against a plain script: 45,385 fixes, five at a time past 200 circles, on three nodes | 41,876 | The reader was away for a minute, in which 70% of the fixes came, and went on at another node. |
 
-The campaign's time ran out while it was checking, so I checked its two records afterwards with `verify --check`. That took two minutes each on a busy machine.
+The time for the campaign and the upgrade ran out while they were checking, so I checked their records afterwards with `verify --check`.
