@@ -35,3 +35,20 @@ Single runs of 0adcccea in three zones, 3 ms apart, with unchecked answers. The 
 | A role starts with its least number for each thread of the smallest node | Kept. Nodes of eight cores start with up to 24 ledger nodes and 32 gateways. Among many small nodes nothing changes. |
 
 It costs cores where six ledger nodes would have done: about a fifth more, by 560.
+
+The first version judged by the holders' threads, and a new leader took the gateways that it found for needed ones. Large nodes start first, so 1,000 nodes then kept 15 gateways ([661](661-the-last-runs-on-many-machines.md)). A role now draws back when small nodes join.
+
+## 45 machines
+
+Single runs with unchecked answers, on the same machines. They began with 24 ledger nodes and 32 gateways. The hosts withheld 8 to 9 cores.
+
+| `--density` | Rounds | Messages a second from a node | Writes | p50 and p99, ms | Stale | Server cores |
+|---|---|---|---|---|---|---|
+| 6 | 8 ms (45d30a88) | 11,000 to 14,000 | 7% refused | 500 to 700, and over 850 | 99% | 147 |
+| 6 | Half a millisecond for each gateway and ledger node | 7,000 to 10,000 | 0.02% refused | 310, 510 | 53 to 87% | 129 |
+| 4 | The same | 3,000 to 7,000 | All applied | 135, 230 | 8 to 29%, mostly at two of the eight clients | 80 |
+
+Every gateway has a batch for every ledger node in each round, and an exchange with every host. So rounds now grow with those roles. Clusters of up to eight nodes, and those with many small ones, keep theirs.
+
+At density 6 the leader's cutter took 0.72 of a core. At 4, two fifths of the voters' time went on searching the ledger nodes' lists of batches, which are now indexed by log. That has not been timed.
+What gives way next is the fixed cost of a ledger node: with one or two copies its thread took 0.4 of a core, and with eight 0.6. Ten times the load would need gateways that send their batches through fewer nodes. That was not built.

@@ -23,7 +23,7 @@ import java.util.function.Function;
 
 /**
  * How long a round is. A round wakes every stage on cold caches and costs each host two messages, whatever it carries.
- * So rounds are longer where there are many hosts, and while most hosts have little time to spare.
+ * So rounds are longer where there are many hosts, gateways or ledger nodes, and while most hosts have little time to spare.
  */
 final class Pace {
     /** On five nodes at 2M reports a second, 6 would take 4 ms off every wait for half a core more. See journal 600. */
@@ -33,6 +33,9 @@ final class Pace {
     private static final double MILLIS_FOR_ONE_HOST = 0.47;
 
     private static final double GROWTH_WITH_HOSTS = 2.0 / 3;
+
+    /** Each gateway and each ledger node has messages for most other nodes in every round. */
+    private static final double MILLIS_PER_CENTRAL_ROLE = 0.5;
 
     /** Where hosts share a core, each must have its turn in every round, with time to spare. */
     private static final long MILLIS_PER_HOST_OF_CORE = 3;
@@ -93,7 +96,9 @@ final class Pace {
         int cores = coresOf(nodes);
         long forHosts = Math.round(MILLIS_FOR_ONE_HOST * Math.pow((double) hosts, GROWTH_WITH_HOSTS));
         long forCores = MILLIS_PER_HOST_OF_CORE * Math.max(0, sharing - cores) / Math.max(1, cores);
-        return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, forHosts));
+        long forRoles = (long) (MILLIS_PER_CENTRAL_ROLE
+                * (configuration.gateways().size() + configuration.keepers().size()));
+        return Math.min(MOST_MILLIS, Math.max(LEAST_MILLIS + forCores, Math.max(forHosts, forRoles)));
     }
 
     /**

@@ -36,6 +36,18 @@ class PaceTest {
     }
 
     @Test
+    void manyGatewaysLengthenTheRound() {
+        join(40, node -> "machine-" + node + ":7001");
+        assertThat(roundMillis()).isEqualTo(8);
+
+        var ports = Reconfiguration.newBuilder();
+        configuration.members().forEach(node -> ports.addJoined(node.toBuilder().setApi("api")));
+        configuration.apply(ports.build());
+
+        assertThat(roundMillis()).isEqualTo(20);
+    }
+
+    @Test
     void aNewLeaderThatHasHeardNobodyKeepsTheRound() {
         join(1000, node -> "machine-" + node + ":7001");
 
