@@ -89,7 +89,7 @@ final class Laggards {
             Masks.forEach(behind, shard -> knownSteps[shard]++);
             for (WriterRun run : step.getWritersList()) {
                 batches += run.getThrough() - run.getAfter();
-                for (long number = run.getAfter() + 1; number <= run.getThrough(); number++) {
+                for (long number = run.getAfter() + 1; behind != 0 && number <= run.getThrough(); number++) {
                     Masks.forEach(behind & ~backlog.heldShards(run.getWriter(), number), shard -> counts[shard]++);
                 }
             }

@@ -8,6 +8,8 @@ import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.Holdings;
 import io.starling.cluster.wire.Step;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class LedgerDisks {
         boolean reported;
         long incarnation;
         Holdings holdings = Holdings.getDefaultInstance();
+        final Long2ObjectOpenHashMap<List<HeldBatch>> batchesByLog = new Long2ObjectOpenHashMap<>();
 
         /** How far its copies were behind the cuts when it last reported. */
         List<Lag> lags = List.of();
@@ -43,11 +46,8 @@ final class LedgerDisks {
         long shards;
 
         long shardsOf(long log, long number) {
-            for (int i = 0; i < holdings.getBatchesCount(); i++) {
-                HeldBatch batch = holdings.getBatches(i);
-                if (batch.getNumber() - batch.getEarlier() <= number
-                        && number <= batch.getNumber()
-                        && batch.getWriter() == log) {
+            for (HeldBatch batch : batchesByLog.getOrDefault(log, List.of())) {
+                if (batch.getNumber() - batch.getEarlier() <= number && number <= batch.getNumber()) {
                     return batch.getShards();
                 }
             }
@@ -97,6 +97,12 @@ final class LedgerDisks {
         disk.reported = true;
         disk.incarnation = incarnation;
         disk.holdings = holdings;
+        disk.batchesByLog.clear();
+        for (HeldBatch batch : holdings.getBatchesList()) {
+            disk.batchesByLog
+                    .computeIfAbsent(batch.getWriter(), log -> new ArrayList<>(1))
+                    .add(batch);
+        }
         disk.lags = holdings.getBehindList().stream().map(this::lagOf).toList();
     }
 
