@@ -86,17 +86,19 @@ final class Checkpoints {
     void save(int shard, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
         fences.beforeCheckpoint(shard, lane);
         saving++;
-        lane.submit(() -> write(imageWriter, shard, step, snapshot, parts.get()), () -> {
+        long enoughBytes = sliceBytes;
+        lane.submit(() -> write(imageWriter, shard, step, snapshot, parts.get(), enoughBytes), () -> {
             saving--;
             then.run();
         });
     }
 
     /** Blocks until the whole checkpoint is on disk. */
-    static void write(CheckpointWriter writer, int shard, long step, long snapshot, List<ImagePart> parts) {
+    static void write(
+            CheckpointWriter writer, int shard, long step, long snapshot, List<ImagePart> parts, long sliceBytes) {
         writer.add(head(shard, step, snapshot));
         for (ImagePart part : parts) {
-            if (!writer.add(part)) {
+            if (!writer.add(part) || writer.bytes() >= sliceBytes) {
                 writer.writeSlice();
             }
         }

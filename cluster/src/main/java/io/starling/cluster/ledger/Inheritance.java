@@ -98,6 +98,7 @@ public final class Inheritance {
                 copy.shard,
                 copy.step,
                 copy.snapshot,
-                TableImage.partsOf(copy.table));
+                TableImage.partsOf(copy.table),
+                Long.MAX_VALUE);
     }
 }

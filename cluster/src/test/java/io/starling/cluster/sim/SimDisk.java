@@ -26,6 +26,8 @@ public final class SimDisk implements Disk {
     private Runnable onPowerFailure = () -> {};
 
     /** A disk that belongs to no node. */
+    private int largestWrite;
+
     public SimDisk() {
         this(() -> false);
     }
@@ -65,6 +67,10 @@ public final class SimDisk implements Disk {
 
     public long bytes() {
         return files.values().stream().mapToLong(SimFile::size).sum();
+    }
+
+    public int largestWrite() {
+        return largestWrite;
     }
 
     public long syncs() {
@@ -170,6 +176,7 @@ public final class SimDisk implements Disk {
             byte[] bytes = new byte[from.remaining()];
             from.get(bytes);
             written += bytes.length;
+            largestWrite = Math.max(largestWrite, bytes.length);
             change((contents, random, tear) -> {
                 int split = tear ? random.nextInt(bytes.length + 1) : 0;
                 if (tear && random.nextBoolean()) {
