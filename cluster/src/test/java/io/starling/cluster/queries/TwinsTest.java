@@ -286,29 +286,6 @@ class TwinsTest {
         assertThat(rig.parts()).isEqualTo(before);
     }
 
-    @Test
-    void partsThatCanWaitBeginToMoveGently() {
-        Rig rig = new Rig(6, OBJECTS);
-        rig.changesPerCut = 0;
-        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
-        for (int i = 0; i < 3000; i++) {
-            subscriber.watch("q" + i, nearest(0, 1, 100), false, 0);
-        }
-        rig.world.runFor(millis(200));
-        List<Integer> batches = new ArrayList<>();
-        rig.world.network().tap((from, to, message) -> {
-            if (!Installs.in(message).isEmpty()) {
-                batches.add(Installs.in(message).size());
-            }
-            return message;
-        });
-
-        rig.replace(rig.firstBox(), rig.firstBox());
-        rig.world.runUntil(() -> batches.size() == 3, millis(1000));
-
-        assertThat(batches).containsExactly(12, 24, 30);
-    }
-
     private static Envelope withLoad(Envelope message, float load) {
         Envelope.Builder changed = message.toBuilder();
         if (message.getRegion().hasFrame()) {

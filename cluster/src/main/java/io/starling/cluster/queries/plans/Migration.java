@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * pace, and a late one is given nothing.
  *
  * <p>Parts on a host that is avoided are <em>rescued</em> as fast as its twins start them, and only for as long as those
- * outrun it. All other moves can wait, and go at a slow pace: off retiring regions, to new shares, back to a host that is
+ * outrun it. All other moves can wait, and go at one slow pace: off retiring regions, to new shares, back to a host that is
  * well again, and to a narrower reach.
  */
 final class Migration {
@@ -29,12 +29,6 @@ final class Migration {
 
     private static final int LOOKS_PER_MOVE = 5;
 
-    /** A region's first parts take ten times as long to start, since it has yet to learn which grids they need. */
-    private static final int DOUBLINGS_TO_FULL_PACE = 4;
-
-    /** A plan that has no result for longer is about to be stale. */
-    private static final int MOST_TURNS_TO_START = 3;
-
     private final Env env;
     private final Hosts hosts;
     private final Placer placer;
@@ -43,12 +37,6 @@ final class Migration {
     private int slot;
     private boolean wantsPass;
     private int budget;
-    private int mostMoves;
-
-    /** The last plan of an earlier turn, which tells whether the regions keep up. */
-    private @Nullable Plan witness;
-
-    private int turnsWaited;
     private long dueNanos;
 
     Migration(Env env, Hosts hosts, Placer placer) {
@@ -75,7 +63,6 @@ final class Migration {
         if (now - dueNanos >= 0) {
             dueNanos = now + TURN_NANOS;
             budget = Math.min(0, budget) + Math.max(LEAST_PARTS_PER_TURN, table.slots() / TURNS_TO_MOVE_ALL);
-            adjustPace();
             if (slot != 0 || wantsPass) {
                 bringHome(publisher, now);
             }
@@ -87,17 +74,6 @@ final class Migration {
         boolean may = budget > 0 && placer.snapshots.lastHost(plan).isAtEase(env.nanos());
         budget -= may ? plan.parts : 0;
         return may;
-    }
-
-    private void adjustPace() {
-        boolean arrived = witness != null && (witness.isLive() || witness.state() == Plan.State.IDLE);
-        if (witness == null || arrived || ++turnsWaited == MOST_TURNS_TO_START) {
-            mostMoves = arrived ? 2 * mostMoves : mostMoves / 2;
-            witness = null;
-            turnsWaited = 0;
-        }
-        int fewest = Math.max(LEAST_PARTS_PER_TURN, budget >> DOUBLINGS_TO_FULL_PACE);
-        mostMoves = Math.min(budget, Math.max(fewest, mostMoves));
     }
 
     private void rescue(Publisher publisher, long nowNanos) {
@@ -131,8 +107,8 @@ final class Migration {
             slot = 0;
             return;
         }
-        for (int looks = 0, most = LOOKS_PER_MOVE * budget, kept = budget - mostMoves;
-                slot < table.slots() && budget > kept && placer.queue.hasBudget() && looks < most;
+        for (int looks = 0, most = LOOKS_PER_MOVE * budget;
+                slot < table.slots() && budget > 0 && placer.queue.hasBudget() && looks < most;
                 slot++) {
             Route route = table.routeAt(slot);
             if (route == null || settled.contains(route) || table.plan(slot).once) {
@@ -146,7 +122,6 @@ final class Migration {
             }
             if (plan.isLive() && canLeave(plan, route, home, nowNanos)) {
                 budget -= move(plan, home, Upset.MOVED, publisher);
-                witness = turnsWaited == 0 ? plan : witness;
             } else {
                 wantsPass = true;
                 looks += LOOKS_PER_MOVE;
