@@ -16,7 +16,7 @@ Each figure is the seconds from a fault's end to the last tenth of a second with
 | The same; a run each | Disks, links, CPU | 0 | | | | | 0.7, **4.1**, 0 |
 
 So 23 of 35 cases met the target: all 12 pauses, 5 of 6 squeezes, 2 of 3 bursts and 4 of 14 restarts. The 18 under CPU and the 11 under disks were at most a thousandth of the queries for 0.2 s.
-The last four restarts cost 1, 12, 18 and 9 city-seconds.
+The last four restarts cost 1, 12, 18 and 9 city-seconds. The third came while the node of the second had no regions yet.
 
 Squeezes of 10 s applied 83% under CPU, 64% under disks and 40% under links. Copies were whole within 26 s, except that one restart under CPU was not whole when the next fault came after 15 s.
 Most builds had added logging, and two also sampled the stacks of long turns.
