@@ -62,3 +62,18 @@ So much was withheld that they show no gain and no loss. Two limits are clear, t
 
 - **The compilers.** Within 1.5 s each node throws away 120 to 150 optimized methods, and the four survivors' compilers take up to six cores. With `PerMethodTrapLimit=0` they took as many. A lower priority was not kept, since it has one run and might starve a cold node's compiler.
 - **The client.** In two runs that were short of cores, nearly all results stayed stale for 0.4 and 3 s after the servers were on time again. The client's one thread for results seems to have been working off its backlog. A gateway merges only once megabytes wait, which is seconds of results.
+
+## Where that leaves each fault
+
+`benchmarks/faults FAULT -- --scale 1 --warmup 28` ran once for each row on 52d49f3d, with seeds 59031 to 59035. The host withheld about 1 s from each, and none of 109,723 checked answers was wrong. **Every row misses the target.**
+
+| Fault | City-seconds | Longest spell, ms | Longest write, ms |
+|---|---|---|---|
+| `one-way:gateway-ledger` | 0.07 | 719 | 109 |
+| `freeze:leader` | 0.44 | 1,227 | 544 |
+| `slow:regions` | 0.78 | 2,236 | 198 |
+| `join` | 0.0001 | 182 | 106 |
+| `roll`, until three nodes had settled | 0.0003 | 164 | 206 |
+
+The frozen leader's run met the waits from 1.7 s on, also during repair. It ended at 16 s, when nine shards still lacked their third copy.
+No older build ran in turn, and 55b1d4cd once did better (above). The broken link cost more than in the one run of [490](490-a-lost-leader-hop-by-hop.md), which has not been looked into.
