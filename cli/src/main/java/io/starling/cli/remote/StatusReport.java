@@ -236,7 +236,9 @@ final class StatusReport {
         if (node.getVoter()) {
             roles.add(node.getName().equals(cluster.getLeader()) ? "leader" : "voter");
         }
-        if (!node.getApi().isEmpty()) {
+        // A gateway that is lost or leaves has the flag too, so that clients avoid it.
+        boolean unlisted = node.getStandby() && (node.getSilentMs() >= LATE_MS || node.getDraining());
+        if (!node.getApi().isEmpty() && !unlisted) {
             roles.add(node.getStandby() ? "standby" : "gateway");
         }
         return List.of(

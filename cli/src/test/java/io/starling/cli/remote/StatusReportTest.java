@@ -67,6 +67,18 @@ class StatusReportTest {
         assertThat(report(20)).contains("and about 1,200 like it", "0.34%");
     }
 
+    @Test
+    void doesNotSayThatADeadOrDrainingGatewayStandsBy() {
+        NodeStatus.Builder node = cluster.getNodesBuilder(0).setStandby(true);
+        assertThat(report(20)).contains("standby");
+
+        node.setSilentMs(3000);
+        assertThat(report(20)).contains("silent 3000 ms").doesNotContain("standby");
+
+        node.clearSilentMs().setDraining(true);
+        assertThat(report(20)).contains("draining").doesNotContain("standby");
+    }
+
     private String report(int rows) {
         return new StatusReport(cluster.build(), rows).text();
     }
