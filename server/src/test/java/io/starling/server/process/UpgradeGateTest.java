@@ -22,7 +22,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(TestNode.PATIENCE_SECONDS)
 class UpgradeGateTest {
@@ -46,14 +45,14 @@ class UpgradeGateTest {
         }
     }
 
+    /** Releases up to 0.5.0 hang up like this, and share no wire with later ones. LevelsTest has rolling upgrades. */
     @Test
-    @ExpectedToFail(value = "other-13: there is no rolling upgrade", withExceptions = AssertionError.class)
-    void aNodeStartsBesideNodesOfAnEarlierRelease() throws IOException {
+    void soDoesASeedOfANodeWithoutAVote() throws IOException {
         try (var earlier = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             new Thread(() -> hangUpAfterPreface(earlier)).start();
             assertThat(obstacle(List.of("127.0.0.1:" + earlier.getLocalPort()), List.of())
                             .orElse(""))
-                    .doesNotContain("another release");
+                    .contains("another release runs on");
         }
     }
 
