@@ -155,7 +155,11 @@ final class Rig {
     }
 
     void mirror(Box box) {
-        swaps.add(new Swap(List.of(), List.of(build(box, anyHost()))));
+        mirror(box, anyHost());
+    }
+
+    void mirror(Box box, String host) {
+        swaps.add(new Swap(List.of(), List.of(build(box, host))));
         publishView();
     }
 

@@ -4,6 +4,9 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchOp;
+import io.starling.cluster.bounds.Boxes;
+import io.starling.model.geo.Box;
 import io.starling.model.geo.Degrees;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +14,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries for a tag that comes and goes. {@code -Dseed=N} and {@code -Dseeds=N} run other seeds. */
 class ScoutsTest {
@@ -107,6 +111,68 @@ class ScoutsTest {
         subscriber.stream.close();
         rig.world.runFor(millis(1000));
         assertThat(parts(rig)).isZero();
+    }
+
+    @Test
+    void aTagThatComesReachesMoreQueriesThanOneTurnChecks() {
+        Rig rig = new Rig(3, 8);
+        rig.changesPerCut = 0;
+        CheckingSubscriber subscriber = watchingOdd(rig, 20_000);
+        int results = subscriber.results;
+
+        rig.town.report(0, 0, 0, "odd");
+        for (int ping = 1; ping <= 10; ping++) {
+            subscriber.submit(WatchOp.newBuilder().setPing(ping));
+            rig.world.runFor(millis(5));
+        }
+
+        assertThat(rig.world.runUntil(() -> subscriber.results == results + 20_000, millis(500)))
+                .isTrue();
+    }
+
+    /** New regions never hear of a tag that has just gone, but a late host still answers at snapshots that had it. */
+    @ParameterizedTest(name = "late from {0} ms after the split began")
+    @ValueSource(ints = {0, 20, 40, 60, 80, 100, 120, 140, 160, 180, 200, 220, 240, 260, 280})
+    void aLateHostGivesNoResultFromBeforeABoxWasSplit(int lateFromMillis) {
+        Rig rig = new Rig(1, 8);
+        rig.changesPerCut = 0;
+        Box far = rig.firstBox();
+        Box home = Boxes.from(Boxes.from(Box.GLOBE, true, far.east() + 1), false, far.north() + 1);
+        rig.mirror(home, "h2"); // So the scout can do without h3, where some of the queries stay.
+        rig.world.runFor(millis(500));
+        rig.town.report(0, 0, 0, "odd");
+        CheckingSubscriber subscriber = watchingOdd(rig, 80);
+
+        rig.replace(far, () -> "h1", Boxes.below(far, true, 1), Boxes.from(far, true, 1));
+        rig.world.runFor(millis(lateFromMillis));
+        rig.world.network().hold(Rig.LEDGER, "h3");
+        rig.world.runFor(millis(20));
+        rig.town.report(0, 0, 0, "free");
+        rig.world.runFor(millis(150));
+        rig.world.network().heal();
+        rig.world.runFor(millis(300));
+
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    /** Each query also wants a tag of its own, so that no two have the same filter. */
+    private static CheckingSubscriber watchingOdd(Rig rig, int queries) {
+        CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);
+        for (int i = 0; i < queries; i++) {
+            subscriber.watch("q" + i, wanting("odd", "odd" + i), false, 0);
+            rig.world.runFor(i < 30 ? millis(30) : 0);
+        }
+        assertThat(rig.world.runUntil(subscriber::allFresh, millis(3000))).isTrue();
+        return subscriber;
+    }
+
+    /** The nearest to the town's north-east corner that has any of the tags. */
+    private static Query wanting(String... tags) {
+        double corner = Degrees.fromE7(Town.STEP_E7 * Town.STEPS);
+        Query.Builder query = Query.newBuilder();
+        query.getFilterBuilder().addAllAny(List.of(tags));
+        query.getNearestBuilder().setLon(corner).setLat(corner).setK(3);
+        return query.build();
     }
 
     private void runFaults(long seed, int oddKinds) {

@@ -49,6 +49,7 @@ final class Town {
     private final Row[] rows;
     private final Map<Integer, List<String>> moreTags = new HashMap<>();
     private final List<Row> relabeled = new ArrayList<>();
+    private final List<Row> scripted = new ArrayList<>();
     private final Map<Long, Row[]> history = new HashMap<>();
 
     Town(SplittableRandom random, int objects, long snapshot) {
@@ -73,6 +74,12 @@ final class Town {
             watcher.placed(row.key, true, true, row.lon, row.lat);
         }
         relabeled.clear();
+        for (Row row : scripted) {
+            Row old = rows[row.key];
+            rows[row.key] = new Row(row.key, row.lon, row.lat, old.seq + 1, snapshot, row.tag, 0);
+            watcher.placed(row.key, true, true, old.lon, old.lat);
+        }
+        scripted.clear();
         for (int i = 0; i < changes; i++) {
             Row old = rows[random.nextInt(rows.length)];
             boolean jump = random.nextInt(10) == 0;
@@ -101,6 +108,11 @@ final class Town {
 
     void lengthenTagsSouthWestOf(int cornerE7) {
         Stream.of(rows).filter(row -> row.lon < cornerE7 && row.lat < cornerE7).forEach(relabeled::add);
+    }
+
+    /** With the next cut, the object reports this place and tag. */
+    void report(int key, int lonE7, int latE7, String tag) {
+        scripted.add(new Row(key, lonE7, latE7, 0, 0, tag, 0));
     }
 
     int place() {

@@ -14,7 +14,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +121,29 @@ class HeldWritesTest {
                 .isNotEmpty()
                 .allSatisfy(doubtNanos -> assertThat(doubtNanos).isGreaterThan(millis(stallMillis - 10)));
         assertThat(doubts.lastEntry().getValue()).isZero();
+    }
+
+    /** The gateway has answered nothing since the stall began, so only the open write can tell it how long that is. */
+    @Test
+    void aWriteBehindItsObjectCountsWhileTheFirstIsStillUnanswered() {
+        world.runFor(millis(15_000));
+        StarlingClient client = cluster.connect(ClientOptions::servers);
+        world.runFor(millis(1000));
+        var doubtNanos = new LongAccumulator(Math::max, 0);
+        long startNanos = world.nanos();
+        world.network().tap((from, to, message) -> {
+            doubtNanos.accumulate(message.getCut().getDoubtNanos());
+            return message.getLedger().hasOutcomes() ? null : message;
+        });
+
+        for (int call = 0; call < 30; call++) {
+            write(client, 1, 1, false);
+            write(client, 1000, 1, false); // Other cars keep the cuts coming.
+            world.runFor(millis(10));
+            assertThat(doubtNanos.get())
+                    .as("after %d calls", call + 1)
+                    .isGreaterThan(world.nanos() - startNanos - millis(30));
+        }
     }
 
     private void standStill() {
