@@ -4,7 +4,7 @@
 
 **Cause.** A pong may pass a write that waits in a gateway which nobody hears. That much cannot be helped, since the gateway may be dead. The verdict went on that nothing reaches the subscriber afterwards, if its own gateway then stalls.
 That holds for a subscriber with one connection. But the subscriber in 573 was the Java client, which keeps at least two streams. Once the write's gateway had woken and handed its debt over, the other gateways called all results stale. The client applied that only to the queries on their streams, and trusted the old pong for the rest.
-So a system could tell this case apart, and it was a bug.
+So a system could tell this case apart, and it was a bug. It was not [the only one](bug-no-leader-to-audit-a-debt.md).
 
 **Fix.** Progress now has `stale_before`: the newest snapshot at which a failed write was overdue. The client calls earlier snapshots stale on all its streams, which is the rule that each gateway already had. `StandingQueryTest` and `PongsTest` each have a case that fails without it.
 

@@ -11,6 +11,6 @@
 
 **Fix.** A sealed gateway's doubts now hold pongs back for as long as it is heard. They age from the arrival of the beat: without that, one pong in the test still passed the write by 11 ms. `DoubtsTest` fails without either part.
 
-The second row is the standing assumption about nodes that nobody hears, which now says how long such a pong is trusted. By their times, the four spells of 573 are of that kind, so they can still occur. (That was wrong: see [the correction](bug-client-ignored-its-spare-stream.md).)
+The second row is the standing assumption about nodes that nobody hears, which now says how long such a pong is trusted. By their times, the four spells of 573 are of that kind, so they can still occur. (That was wrong: they were two bugs, [in the client](bug-client-ignored-its-spare-stream.md) and [in the cluster](bug-no-leader-to-audit-a-debt.md).)
 
 **Cost.** Writes that fail at a slow gateway now delay pongs until their retries have been checked.

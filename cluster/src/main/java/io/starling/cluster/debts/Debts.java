@@ -8,6 +8,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Envelope;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -239,6 +240,13 @@ public final class Debts {
             send(message);
         }
         way.review(RESEND_NANOS);
+        if (way.isSearching() && !handed.isEmpty() && unsent.isEmpty()) { // No leader may be there to audit them.
+            env.send(
+                    new Address(env.self().node(), Address.QUERIES),
+                    Envelope.newBuilder()
+                            .setDebts(DebtMessage.getDefaultInstance())
+                            .build());
+        }
     }
 
     private void send(DebtMessage.Builder message) {

@@ -57,6 +57,10 @@ final class WayToLeader {
         }
     }
 
+    boolean isSearching() {
+        return searching;
+    }
+
     /** Returns whether this is another way, so that what went by the last may be lost. */
     boolean onAnswer(Address from) {
         boolean changed = searching && !from.equals(way);

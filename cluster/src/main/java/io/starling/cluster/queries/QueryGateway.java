@@ -59,6 +59,7 @@ public final class QueryGateway implements Actor, QueryPort {
     private final Env env;
     private final Account ofDefault;
     private final Timeline timeline;
+    private final UnauditedDebts unaudited;
     private final ReadBarrier barrier;
     private final Mailbox mailbox;
     private final Hosts hosts;
@@ -91,6 +92,7 @@ public final class QueryGateway implements Actor, QueryPort {
         this.ofDefault = ofDefault;
         this.env = env;
         timeline = new Timeline(env);
+        unaudited = new UnauditedDebts(env, timeline);
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);
         hosts = new Hosts(env, timeline);
@@ -146,6 +148,7 @@ public final class QueryGateway implements Actor, QueryPort {
         switch (message.getBodyCase()) {
             case VIEW -> onView(message.getView());
             case CUT -> onCut(message.getCut());
+            case DEBTS -> newsDue |= unaudited.onWord(from, message);
             case REGION -> onHostMessage(from, message);
             case LEDGER -> {
                 if (message.getLedger().hasFences()) {
@@ -218,7 +221,7 @@ public final class QueryGateway implements Actor, QueryPort {
 
     private void onView(View view) {
         timeline.lease.onView(view);
-
+        unaudited.onView(view);
         hosts.onView(view, plans);
         follows.onView(view);
         fences.onView(view);

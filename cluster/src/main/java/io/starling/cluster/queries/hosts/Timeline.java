@@ -145,6 +145,17 @@ public final class Timeline {
         return cut == snapshots.size() ? Long.MAX_VALUE : snapshots.getLong(cut);
     }
 
+    public boolean haveCutsStopped(long nowNanos) {
+        return snapshots.isEmpty() || nowNanos - arrivedNanos.topLong() > graceNanos();
+    }
+
+    /** Every snapshot so far may lack an overdue write. Returns whether that is news. */
+    public boolean markAllStale() {
+        long before = lastShedding;
+        lastShedding = Math.max(before, newest() + 1);
+        return lastShedding > before;
+    }
+
     /** Earlier snapshots are stale at every gateway, even at one that cannot say so any more. */
     public long staleBefore() {
         return lastShedding;
