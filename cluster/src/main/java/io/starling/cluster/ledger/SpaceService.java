@@ -41,7 +41,7 @@ final class SpaceService {
     void onAsk(Address from, SpacesAsk ask) {
         full = Set.copyOf(ask.getFullList());
         Spaces spaces = store.catalog.spaces;
-        var news = SpaceNews.newBuilder().setVersion(spaces.version());
+        var news = SpaceNews.newBuilder().setVersion(spaces.version()).setIncarnation(ask.getIncarnation());
         for (ShardCopy copy : copies) {
             news.setSnapshot(Math.max(news.getSnapshot(), store.covers(copy) ? copy.snapshot : 0));
         }

@@ -63,7 +63,9 @@ final class Census {
 
     void onNews(Address from, SpaceNews news) {
         boolean answers = news.getSnapshot() != 0;
-        if (answers && news.getVersion() > accounts.version()) {
+        if (answers && news.getIncarnation() != env.incarnation()) {
+            return;
+        } else if (answers && news.getVersion() > accounts.version()) {
             accounts.replace(news);
         } else if (news.getVersion() > heardVersion) {
             send(from.node(), SpacesAsk.newBuilder());
@@ -114,10 +116,10 @@ final class Census {
 
     private void send(String node, SpacesAsk.Builder ask) {
         accounts.all().stream().filter(Account::isFull).forEach(account -> ask.addFull(account.number));
+        ask.setVersion(accounts.version()).setIncarnation(env.incarnation());
         Mail.toLedger(
                 env,
                 node,
-                LedgerMessage.newBuilder()
-                        .setSpaces(SpaceMessage.newBuilder().setAsk(ask.setVersion(accounts.version()))));
+                LedgerMessage.newBuilder().setSpaces(SpaceMessage.newBuilder().setAsk(ask)));
     }
 }

@@ -24,10 +24,9 @@ public final class SimDisk implements Disk {
     private long syncs;
     private int powerFailsAtSync;
     private Runnable onPowerFailure = () -> {};
-
-    /** A disk that belongs to no node. */
     private int largestWrite;
 
+    /** A disk that belongs to no node. */
     public SimDisk() {
         this(() -> false);
     }

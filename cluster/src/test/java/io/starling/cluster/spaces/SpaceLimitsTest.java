@@ -243,6 +243,33 @@ class SpaceLimitsTest {
         assertThat(applied(write("b", "small", 10, 30))).isEqualTo(10);
     }
 
+    @Test
+    void aRestartedGatewayIgnoresWhatTheLedgerSaysToItsPreviousProcess() {
+        write("a", "other", 0, 60);
+        world.runFor(millis(1_000));
+        List<Runnable> lateAnswers = new ArrayList<>();
+        world.network().tap((from, to, message) -> {
+            if (from.node().equals("b")
+                    && to.node().equals("a")
+                    && message.getLedger().getSpaces().hasNews()) {
+                lateAnswers.add(() -> world.node("b").env(from.slot()).send(to, message));
+                return null;
+            }
+            return message;
+        });
+        assertThat(world.runUntil(() -> !lateAnswers.isEmpty(), millis(2_000))).isTrue();
+        world.network().tap((from, to, message) -> message);
+
+        world.node("a").crash();
+        nodes.start("a", NODES);
+        world.runFor(millis(1));
+        lateAnswers.forEach(Runnable::run);
+        awaitReady();
+
+        assertThat(nodes.ports("a").spaces().find("other")).isPresent();
+        assertThat(use("other").getIds()).isEqualTo(60);
+    }
+
     private void awaitReady() {
         assertThat(world.runUntil(
                         () -> NODES.stream()
