@@ -74,7 +74,7 @@ final class Partings {
     }
 
     private static void part(Connection connection, Served served, long waitedNanos) {
-        if (waitedNanos > (connection.isPaced() ? MOST_NANOS : GRACE_NANOS)) {
+        if (!connection.isSpared() && waitedNanos > (connection.isPaced() ? MOST_NANOS : GRACE_NANOS)) {
             connection.unsafe().close(connection.voidPromise());
         } else if (!served.told) {
             served.told = true;

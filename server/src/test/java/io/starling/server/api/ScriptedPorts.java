@@ -9,6 +9,8 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.RecoverRequest;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.WatchRequest;
@@ -43,6 +45,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
     final BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
+    final BlockingQueue<Reply<RecoverReply>> recoveries = new LinkedBlockingQueue<>();
     final CountDownLatch streamClosed = new CountDownLatch(1);
     final AtomicLong nowNanos = new AtomicLong();
     volatile LongSupplier clock = nowNanos::get;
@@ -203,6 +206,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public Optional<Unready> unready() {
         return outage.map(reason -> new Unready(Unready.Cause.OUTAGE, reason, nanos()));
+    }
+
+    @Override
+    public void recover(RecoverRequest request, Reply<RecoverReply> reply) {
+        recoveries.add(reply);
     }
 
     @Override

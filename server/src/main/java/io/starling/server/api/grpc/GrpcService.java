@@ -256,6 +256,7 @@ public final class GrpcService {
     }
 
     private void recover(RecoverRequest request, Call<?> call) {
+        call.connection().spare();
         ports.admin().recover(request, call.reply(reply -> answer(call, reply)));
     }
 

@@ -50,6 +50,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private final Pace pace;
     private boolean paced = true;
     private volatile boolean stranger = true;
+    private volatile boolean spared;
     private boolean givingWay;
     private boolean hasTurn;
     private boolean crowdedOut;
@@ -86,6 +87,15 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     public boolean isPaced() {
         return paced;
+    }
+
+    /** For one whose call no other node can answer. A node that sends its callers away lets that call end first. */
+    public void spare() {
+        spared = true;
+    }
+
+    public boolean isSpared() {
+        return spared;
     }
 
     public boolean hasLiveWriter() {
