@@ -15,15 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of a CSV file that become fields. */
 final class FieldColumns {
-    /** Its comma may be the decimal sign, or separate thousands. */
-    private static final Pattern AMBIGUOUS = Pattern.compile("[-+\u2212]?[1-9]\\d{0,2},\\d{3}");
+    /** A comma here may be the decimal sign, or separate thousands. So may a point, in a row with decimal commas. */
+    private static final Pattern AMBIGUOUS = Pattern.compile("[-+\u2212]?[1-9]\\d{0,2}[,.]\\d{3}");
 
+    private final Header header;
     private final List<String> columns;
 
     /** By the field's name. */
     private final Map<String, Integer> places = new LinkedHashMap<>();
 
     FieldColumns(Header header, CsvOptions options) {
+        this.header = header;
         columns = header.names();
         if (options.fields.size() > Limits.FIELDS) {
             throw BadInput.of("--field is given %d times, over the limit of %d", options.fields.size(), Limits.FIELDS);
@@ -53,7 +55,11 @@ final class FieldColumns {
         var fields = FieldValues.newBuilder();
         places.forEach((field, place) -> {
             String text = cell(row, place);
-            if (Cells.isNumber(text) && !AMBIGUOUS.matcher(text).matches()) {
+            if (isAmbiguous(text, row)) {
+                throw BadInput.of(
+                        "%s is %s, which may have three decimals or separate thousands. Add a fourth decimal, or leave out the separator",
+                        BadInput.quote(columns.get(place)), BadInput.quote(text));
+            } else if (Cells.isNumber(text)) {
                 fields.putValues(field, Cells.number(text));
             } else if (!Cells.isNoValue(text)) {
                 throw BadInput.of(
@@ -67,6 +73,11 @@ final class FieldColumns {
     /** What one row's fields take in memory. */
     int bytesPerRow() {
         return places.isEmpty() ? 0 : Room.NAME_BYTES + 80 * places.size();
+    }
+
+    private boolean isAmbiguous(String text, CSVRecord row) {
+        return AMBIGUOUS.matcher(text).matches()
+                && (text.contains(",") || header.cell(row, Column.LAT).contains(","));
     }
 
     private int placeOf(String column) {

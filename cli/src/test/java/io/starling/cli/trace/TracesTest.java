@@ -414,6 +414,16 @@ class TracesTest {
         assertThatThrownBy(() -> read(HEADER, true)).hasMessageContaining("--field needs one column");
     }
 
+    @Test
+    void aPointMaySeparateThousandsBesideDecimalCommas() throws IOException {
+        options.fields = List.of("km");
+        String start = "id;time;lat;lon;km\na;1711036805;";
+
+        assertThatThrownBy(() -> read(start + "52,5;13,4;12.345\n", false))
+                .hasMessageContainingAll("Line 2", "km", "thousands");
+        assertThat(dryRun(start + "52.5;13.4;12.345\n", StandardCharsets.UTF_8)).contains("\"km\":12.345");
+    }
+
     private List<String> tagsOf(String cell) throws IOException {
         String csv = "id,time,lat,lon,tags\na,1711036805,1,2,\"" + cell.replace("\"", "\"\"") + "\"";
         return ((Step.Fix) read(csv, false).get(0)).tags().getValuesList();
