@@ -38,3 +38,17 @@ Only gateways get the whole map, and a new leader sent it again with every poll 
 In the next run no live node was found silent. It had both fixes, so their shares are not known.
 
 What is left is presumably the manager. Warm, it takes half a core among 1,000 nodes. A new leader's is cold, and the polls that renew the leases wait behind its planning. They need a thread of their own, which was not built.
+
+## Machines of 8 cores
+
+One run each of bf46d1d0, after a warm-up of 50 to 60 s. The bench had five to twelve machines, and was not the limit. The hosts withheld 1.5 to 3.3 cores. No write was refused, and none of 96,080 checked answers was wrong.
+
+| Machines | Load | p50 and p99, ms | Ack p99 | Stale | Server cores |
+|---|---|---|---|---|---|
+| 5 | `--density 1.5` | 82, 152 | 96 | Next to none, but 1.1 city-seconds in the warm-up | 17.4 |
+| 5 | The full load. The leader is frozen for 5 s, and writes are retried. | About 42 and 64 before the fault | 144 | 1.06 city-seconds, and a spell of 1.8 s | 12.4 before it |
+| 9 | `shortage` | 54, 200 | 68 | 0.17% | 20.3 |
+| 9 | `mixed` 54544 | 57, 91 | 68 | None | 20.2 |
+| 15 | `--density 3` | 84, 138 | 96 | Next to none | 44.3 |
+
+The last run's final count lacked 1,185 of 12 million objects, each of which the oracle allowed to be absent by then. A run of 15 at density 2 did not start, for a fault of the script.
