@@ -23,6 +23,7 @@ class DoubtsTest {
         senders.apply(Arrays.copyOf(fleet("car", cars, 1), cars - 1));
 
         for (int ms = 0; !senders.stale; ms += Senders.STEP_MS) {
+            assertThat(ms).as("how long results have passed for fresh").isLessThan(1000);
             assertThat(senders.pongAgeNanos()).isGreaterThanOrEqualTo(millis(ms));
             run(Senders.STEP_MS);
         }
@@ -49,6 +50,7 @@ class DoubtsTest {
         run(2 * Senders.STEP_MS);
 
         for (int ms = 2 * Senders.STEP_MS; !senders.stale; ms += Senders.STEP_MS) {
+            assertThat(ms).as("how long results have passed for fresh").isLessThan(1000);
             assertThat(senders.pongAgeNanos()).isGreaterThanOrEqualTo(millis(ms));
             run(Senders.STEP_MS);
         }
