@@ -110,8 +110,8 @@ final class LedgerRecovery {
             copies.trim(backlog, mostBacklogBytes, batch -> true);
             logged.onSynced(record, offset);
             logged.forgetThrough(backlog.base());
-            // Until the first step is dropped, a copy that is founded further on may need them all.
-            if (backlog.bytes() > mostBacklogBytes / 2 && backlog.base().getNumber() > 0) {
+            // While the first step is kept, a copy that is founded further on may need them all.
+            if (backlog.bytes() > mostBacklogBytes / 2 && backlog.head().getKept() > 0) {
                 backlog.shedThrough(copies.needsAfter(), batch -> true);
             }
             return !record.getLast();

@@ -574,13 +574,9 @@ class LedgerTest {
         cluster.finish();
     }
 
-    @Test
-    void aReplayKeepsInMemoryOnlyWhatItHasRoomForAndServesTheRestFromTheLog() {
-        var world = new World(1);
-        SimDisk disk = world.node("a").disk(Address.LEDGER);
+    private static void logLargeSteps(SimDisk disk, int first, int last) {
         var log = new SegmentWriter(disk);
-        int steps = 200;
-        for (int step = 1; step <= steps; step++) {
+        for (int step = first; step <= last; step++) {
             // No second copy has stored more than the first step, so a peer may ask for any other.
             var record = LogRecord.newBuilder().setFormat(DiskFormat.CURRENT).setSegment(1);
             record.addFactsBuilder().setFounded(1);
@@ -603,6 +599,26 @@ class LedgerTest {
                             .setThrough(step));
             log.write(List.of(record.build()), null, new long[1]);
         }
+    }
+
+    @Test
+    void aReplayStaysWithinItsRoomIfTheLogBeginsAfterWhatALaggardNeeds() {
+        SimDisk disk = new World(1).node("a").disk(Address.LEDGER);
+        logLargeSteps(disk, 20, 200);
+        var recovery = new LedgerRecovery(disk, 1, 1 << 20);
+
+        recovery.run(Retention.DEFAULT);
+
+        assertThat(recovery.backlog.head().getNumber()).isEqualTo(200);
+        assertThat(recovery.backlog.bytes()).isLessThanOrEqualTo(1 << 20);
+    }
+
+    @Test
+    void aReplayKeepsInMemoryOnlyWhatItHasRoomForAndServesTheRestFromTheLog() {
+        var world = new World(1);
+        SimDisk disk = world.node("a").disk(Address.LEDGER);
+        int steps = 200;
+        logLargeSteps(disk, 1, steps);
         var recovery = new LedgerRecovery(disk, 1, 1 << 20);
 
         recovery.run(Retention.DEFAULT);
