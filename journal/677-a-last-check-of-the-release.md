@@ -16,6 +16,9 @@ It was then stopped under that load, once with SIGTERM and once with SIGKILL. Th
 | The backup, restored into a new cluster | It equals the model at one snapshot. |
 | Claims sent again with their keys | The first outcome for 0.5.0, after a stop of 13 and 16 minutes. Older releases' keys age during a stop, and had lapsed. Those of 734aa1fd held through a stop of one minute. |
 
+After a late change to the replay of logs, new killed folders and backups of c3cea62 and 1cdd3ac7 passed the same checks on e6bb4dc7.
+The keys of c3cea62 were then six minutes old, and gave `unknown` [by design](bugs/bug-limit-3-keys-of-format-1.md), which the changelog now says.
+
 ## Programs and the manual
 
 | Run | Result |
