@@ -1,6 +1,6 @@
 # A restarted gateway knew no spaces
 
-**Found** by simulation seed 7030126 on bf46d1d0, in which a space never served again. No release has this bug.
+**Found** by simulation seed 7030126 on bf46d1d0, in which a space never served again. In 6631096 on 2dd2885e it struck all three gateways, after a power cut. No release has this bug.
 
 **Cause.** A gateway asks the ledger for the spaces twice a second, and says which version it has. The answer leaves out what it knows.
 A ledger node was paused with such a question waiting, and answered once the gateway had restarted. The new process saw a higher version with an empty list, and took that for the list.
