@@ -27,5 +27,6 @@ so start from this list of the decisions that hold today. [bugs/](bugs) has a fi
 | Checks of 0.6.0 | [The full load](350-what-the-fixes-of-0-6-0-cost.md), [a burst](375-stale-after-a-burst.md), [members](370-trying-places-and-founding.md), [data and clocks](371-independent-test-of-data-and-clocks.md), [refusals and clients](372-freshness-and-clients-tried.md), [Kafka](373-an-independent-try-of-sources.md), [seeds](374-sweeps-after-the-protocol-changes.md), [earlier bugs](376-earlier-bugs-tried-again.md), [histories](378-histories-after-the-last-fixes.md) |
 | Checks of flow control and fences | [The full load](464-the-full-load-with-flow-control.md), [late answers](470-are-late-answers-exact.md), [histories under caps](472-histories-under-caps.md), [fences](474-fences-under-faults.md), [seeds](475-fresh-seeds-after-flow-control.md), [upgrades and stops](476-a-check-of-upgrades-and-stops.md) |
 | Checks of later features and failover | [Spaces, fields, batches and recovery](570-new-features-together.md), [histories](573-histories-after-quicker-failover.md) |
+| The last check of 0.6.0 | [Figures](680-where-0-6-0-stands.md), [histories](670-the-last-check-of-histories.md), [earlier bugs](673-the-published-scripts-on-0-6-0.md), [seeds](675-the-last-sweeps-of-0.6.0.md), [rules without a test](676-three-rules-without-a-test.md), [old data and programs](677-a-last-check-of-the-release.md) |
 
 Entries below 100 date from a design in which each shard had a primary, and Raft came from a library.
