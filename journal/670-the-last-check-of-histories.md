@@ -38,6 +38,10 @@ Not checked: TLS and tokens as such, limits of size and memory, a space's limits
 | 5 | 5f190d29 | 5, with many threads | Cuts, a killed leader, pauses, capped links, surges | 593,144 | 84,569 |
 | 6 | e6bb4dc7 | As 3, alone on the cores | A zone without power, an old disk, paused relays | 255,542 | 78,969 |
 | 7 | bdd8e79e and 5f190d29 | 5 | A wiped disk, a kill, pauses, and `recover` twice | 47,901 | 44,888 |
+| 8 | e6bb4dc7 | 30, all with a public port | None, since results [stayed stale](bugs/bug-roles-spread-over-cores-that-are-shared.md) without any | 197,219 | 186,820 |
+| 9 | e6bb4dc7 | The same with `--hosts 1` | A node that stands by is cut off, then the leader with a minority, and a power cut | 127,339 | 160,025 |
+
+Runs 8 and 9 had the checks of run 4, and none was flagged.
 
 The checker skipped 140,000 further answers for lack of time, nearly all in run 5. It could not judge 22, for which a retry left open when late tags had applied.
 
