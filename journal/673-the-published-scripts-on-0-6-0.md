@@ -18,7 +18,7 @@ One found a regression, which is fixed: [a replay filled the heap](bugs/bug-repl
 
 | What shows | On 0.5.0 |
 |---|---|
-| A report to the leader got no reply while the other two nodes were frozen for 15 s, and was then present with an age of 341 ms. It showed in one run of five, on crowded cores. The cause is not known. | Shows, after `unknown` |
+| A report to the leader got no reply while the other two nodes were frozen for 15 s, and was then present with an age of 341 ms. It showed in 3 runs of 25, on crowded cores. [A fix](bugs/bug-a-write-outlives-a-stall.md) followed. | Shows, after `unknown` |
 | Marks that expire together left results stale for 5.1 s. No node ended. | Known to show |
 | With 1,180,000 ids followed, some new watches had no result for 25 s, in two runs of four. | Shows, at 1,120,000 |
 | A node on one core now has the optimizing compiler, by design (f450e0fe). The script expects it off. | Shows, and its young generation was too large |

@@ -116,6 +116,7 @@ final class Beats {
         long heldNanos = held.ageNanos(
                 log.longestWaitNanos(), env.nanos()); // So is what a sender has stopped holding back by now.
         requests.drainTo(log);
+        log.giveUpOverdue();
         log.send();
         long now = env.nanos();
         var beat = Beat.newBuilder()

@@ -242,8 +242,13 @@ final class GatewayLog {
         fail(env.nanos() - committedNanos < Debts.GRACE_NANOS ? PATIENCE_NANOS : 0, why);
     }
 
-    void expire() {
+    /** Comes before each beat too, which after a stall would let old writes apply as if they were new. */
+    void giveUpOverdue() {
         fail(PATIENCE_NANOS, "The ledger has not answered in time. A retry is safe.");
+    }
+
+    void expire() {
+        giveUpOverdue();
         if (log != null) {
             lanes.forEach(lane -> lane.shed(env.nanos()));
         } else {
