@@ -59,3 +59,27 @@ Four met the waits, where the goal is 19 of 20. Three more missed only the wait 
 
 **53525 collapsed** on a quiet host, and 2.4 million of its writes were never sent. It has 4.7 million objects in 484 towns, with tags on every report, and queries that move at once. It was not profiled.
 With 0.4.0, [nine of twenty](283-where-0-4-0-stands.md) other seeds were stale for over a quarter of the time. 0.5.0 was not run on these seeds.
+
+## Named scenarios
+
+At f5742fd9, with `--warmup 35 --seconds 15`. The time limit left out `awkward` and `depots`, and 0.5.0 did not run beside these.
+
+| Load, seed | Freshness p50 / p99 / p99.9 | Ack / one-shot / first answer, p99 | Stale | Not applied | Cores: servers, library, whole bench | GB | Checked | Withheld, s | The waits |
+|---|---|---|---|---|---|---|---|---|---|
+| `shortage` 62836 † | 196 / 4,224 / 6,758 | 810 / 4,608 / never | 42% | 5,084 | 13.6, 2.5, 4.5 | 11.0 | 19,895 | 330 | 9 missed |
+| `gates` 62837 † | 4,403 / never / never | never / never / never | 99% | 5,237,858 | 13.5, 2.0, 4.0 | 18.0 | 11,982 | 781 | 10 missed |
+| `fleets` 62838 † | never / never / never | never / never / never | 99% | 20,755,786 | 11.0, 1.4, 3.0 | 13.6 | 10,941 | 856 | 9 missed |
+| `fences` 62839 † | 2,458 / never / never | never / 1,165 / 3,149 | 99% | 10,189,255 | 14.7, 2.6, 4.9 | 17.1 | 14,827 | 747 | 10 missed |
+| `pulse` 62840 † | 10,701 / never / never | never / never / never | 99% | 12,666,296 | 14.9, 2.4, 5.1 | 20.2 | 5,185 | 692 | 9 missed |
+| `stadium` 62842 | 22 / 52 / 86 | 33 / 46 / 63 | 0 | 0 | 12.5, 2.4, 3.8 | 8.7 | 22,422 | 2 | Met |
+| `ahead` 62843 | 26 / 72 / 123 | 37 / 75 / 79 | 0 | 0 | 16.3, 2.5, 3.8 | 9.3 | 20,888 | 2 | 1 missed |
+
+**The first five broke down**, while the host withheld 13 to 31% of all CPU time. They show that Starling does not carry these loads on such a host, and not what it does on a quiet one.
+`fleets` applied only 27% of its reports. `fences` had 3.4 million events checked, whose p99 was 1,856 ms. `pulse` did not get fresh again, and had only half of the 10,000 answers checked that a run should have.
+On quieter hosts, earlier builds kept [`gates`, `fleets`](610-hard-loads-surveyed.md) and [`fences`](641-fences-at-the-full-load.md) fresh, but not `shortage`.
+
+Between `pulse` and `stadium`, `benchmarks/bytes -- --scale 1 --warmup 35 --seconds 60 --seed 62841` ran `rush` in three zones, with 203 s withheld.
+It had a p50 of 24, a p99 of 68 and a p99.9 of 138, on 10.2 + 2.3 cores and 11.0 GB. It missed two waits, nothing was stale or refused, and 41,723 answers were checked.
+A report took 184 bytes on the wire: 38 from clients, 28 in batches, 9 in feeds, 48 in results between nodes and 57 to clients. Of those, 63 crossed between zones. The disks took 50.
+
+Code that changed after f5742fd9, such as b04429f0, is in none of these runs.
