@@ -8,3 +8,6 @@
 **Fix.** Each beat first gives up what is overdue.
 
 **Cost.** One pass over the unanswered batches in each round.
+
+**Tried** by a model that did not write it. The late report showed in none of 64 runs, but neither did the leader's silence. Two of 192 writes got no reply at a follower, and did not apply.
+A recorded history on three nodes broke no promise. Two on five nodes were flagged before any fault, for members that the checker did not know. A second workload there uses the same tags, and a shorter control without it passed.
