@@ -9,9 +9,12 @@ import java.util.function.IntConsumer;
  */
 public final class Level {
     /** Earlier releases have only formats, and share a cluster with no other. */
-    private static final int FIRST = 5;
+    public static final int FIVE = 5;
 
-    private static final int NEWEST = 5;
+    /** Of release 0.7.0. */
+    public static final int SIX = 6;
+
+    private static final int NEWEST = 6;
 
     private final String release;
     private final int newest;
@@ -26,9 +29,9 @@ public final class Level {
         this.store = store;
     }
 
-    /** For a node that has no folder to mark. */
+    /** For a node that has no folder to mark. It could not remember a rise, so it is at the newest level already. */
     public static Level unstored() {
-        return new Level("", NEWEST, oldestOf(NEWEST), level -> {});
+        return new Level("", NEWEST, NEWEST, level -> {});
     }
 
     /** The newest level that this code knows. */
@@ -38,7 +41,7 @@ public final class Level {
 
     /** The oldest level at which a release runs, given its newest. */
     public static int oldestOf(int newest) {
-        return Math.max(FIRST, newest - 1);
+        return Math.max(FIVE, newest - 1);
     }
 
     /** Whether a release with this newest level can run at the other. */

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.DiskFormat;
@@ -29,7 +30,7 @@ class LaterFormatTest {
             later.getLedgerBuilder()
                     .getBatchesBuilder()
                     .getBatchesBuilderList()
-                    .forEach(batch -> batch.setFormat(DiskFormat.CURRENT + 1));
+                    .forEach(batch -> batch.setFormat(Level.ofThisRelease() + 1));
             return later.build();
         };
 
@@ -50,12 +51,12 @@ class LaterFormatTest {
                 .setWriter(1)
                 .setOpened(1)
                 .setNumber(1)
-                .setFormat(DiskFormat.CURRENT + 1)
+                .setFormat(Level.ofThisRelease() + 1)
                 .setShards(1)
                 .addEntries(ByteString.EMPTY);
         new SegmentWriter(disk).write(List.of(record.build()), null, new long[1]);
 
         assertThatThrownBy(() -> new LedgerRecovery(disk, 1, 1 << 20).run(Retention.DEFAULT))
-                .hasMessageContaining("from newer has format " + (DiskFormat.CURRENT + 1));
+                .hasMessageContaining("from newer has format " + (Level.ofThisRelease() + 1));
     }
 }

@@ -11,8 +11,8 @@ import io.starling.api.v1.Tags;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Entries;
@@ -243,7 +243,7 @@ final class WritePathBenchmark {
 
         @Override
         public int format(int entry) {
-            return DiskFormat.CURRENT;
+            return Level.ofThisRelease();
         }
 
         @Override

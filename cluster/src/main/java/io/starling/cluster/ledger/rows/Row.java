@@ -8,6 +8,7 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.model.FieldParser;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
@@ -64,7 +65,7 @@ public final class Row {
     private static final long MOST_TTL_MICROS = Limits.TTL_SECONDS * 1_000_000L;
 
     /** A row means what it meant in the release that logged it. Like the limit, this is set by the row's batch. */
-    public int format = DiskFormat.CURRENT;
+    public int format = Level.ofThisRelease();
 
     /** A {@link GrowthLimit}. */
     public int limit;

@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.Step;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,7 @@ class DowntimeTest {
     /** As in a replay, which does not let a table reach the steps that bring it no rows. */
     private static void step(TestTable of, long seconds, long downSeconds, long gapSeconds) {
         var step = Step.newBuilder()
+                .setLevel(Level.ofThisRelease())
                 .setSnapshot(of.snapshot + seconds * SECOND)
                 .setDownMicros(downSeconds * SECOND)
                 .setClockGapMicros(gapSeconds * SECOND);

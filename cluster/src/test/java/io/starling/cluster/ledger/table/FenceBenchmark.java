@@ -3,6 +3,7 @@ package io.starling.cluster.ledger.table;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.Ring;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.CommonRow;
@@ -78,6 +79,7 @@ final class FenceBenchmark {
         List<CommonRow> rows =
                 IntStream.range(0, puts).mapToObj(i -> fence(crossed)).toList();
         Step next = Step.newBuilder()
+                .setLevel(Level.ofThisRelease())
                 .setNumber(++step)
                 .setSnapshot(snapshot + 8_000)
                 .build();

@@ -6,6 +6,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.wire.CommonRow;
@@ -29,7 +30,10 @@ final class FencedTable {
 
     /** The next one, so much later. */
     Step.Builder after(long micros) {
-        return Step.newBuilder().setNumber(number + 1).setSnapshot(rows.snapshot + micros);
+        return Step.newBuilder()
+                .setLevel(Level.ofThisRelease())
+                .setNumber(number + 1)
+                .setSnapshot(rows.snapshot + micros);
     }
 
     /** Returns the step's events. */

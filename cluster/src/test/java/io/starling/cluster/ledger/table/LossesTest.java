@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -152,6 +153,7 @@ class LossesTest {
         survivor.table.onStep(
                 last,
                 Step.newBuilder()
+                        .setLevel(Level.ofThisRelease())
                         .setSnapshot(survivor.snapshot)
                         .setDownMicros(survivor.snapshot - last)
                         .build());

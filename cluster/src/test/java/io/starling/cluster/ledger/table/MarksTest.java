@@ -13,6 +13,7 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.Step;
 import io.starling.model.Limits;
 import java.util.List;
@@ -319,7 +320,10 @@ class MarksTest {
     private void step(int seconds) {
         table.table.onStep(
                 table.snapshot,
-                Step.newBuilder().setSnapshot(table.snapshot + seconds * SECOND).build());
+                Step.newBuilder()
+                        .setLevel(Level.ofThisRelease())
+                        .setSnapshot(table.snapshot + seconds * SECOND)
+                        .build());
         table.snapshot += seconds * SECOND;
         table.table.reach(table.snapshot, null);
     }

@@ -9,9 +9,9 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.LoneCopy;
 import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.simulation.FenceInputs;
 import io.starling.cluster.simulation.FieldInputs;
@@ -86,7 +86,7 @@ public final class RecordLog {
         return Step.newBuilder()
                 .setNumber(number)
                 .setSnapshot(other.snapshot)
-                .setLevel(DiskFormat.CURRENT)
+                .setLevel(Level.ofThisRelease())
                 .setDownMicros(recovers || number % 23 == 0 ? other.snapshot - copy.snapshot() : 0)
                 .setClockGapMicros(number / 20 == 5 ? 3600 * SECOND : 0)
                 .build();
@@ -114,7 +114,7 @@ public final class RecordLog {
         long ceiling = random.nextInt(5) == 0 ? copy.table.weight() + random.nextLong(-5_000, 10_000) : 1L << 30;
         int limit = GrowthLimit.of(ceiling, random.nextInt(8) > 0);
         return pack(writes(step))
-                .setFormat(DiskFormat.CURRENT)
+                .setFormat(Level.ofThisRelease())
                 .setLimit(random.nextInt(20) == 0 ? GrowthLimit.withoutReturns(limit) : limit)
                 .addAllCommon(common())
                 .build();

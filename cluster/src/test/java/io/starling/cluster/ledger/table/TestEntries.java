@@ -6,8 +6,8 @@ import io.starling.api.rows.Columns;
 import io.starling.api.rows.Legend;
 import io.starling.api.rows.RunWriter;
 import io.starling.api.rows.Sheet;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.wire.ShardExceptions;
@@ -26,7 +26,7 @@ final class TestEntries implements Entries {
     private final int limit;
 
     TestEntries(List<ByteString> entries, int limit) {
-        this(entries, DiskFormat.CURRENT, limit);
+        this(entries, Level.ofThisRelease(), limit);
     }
 
     TestEntries(List<ByteString> entries, int format, int limit) {

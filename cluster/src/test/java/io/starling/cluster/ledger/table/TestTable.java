@@ -7,10 +7,10 @@ import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.feed.ShardWatcher.Contents;
 import io.starling.cluster.ledger.rows.BatchLegend;
-import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -33,7 +33,7 @@ final class TestTable implements ShardWatcher {
     Table table = new Table(0, 1);
     long snapshot = 1_800_000_000 * SECOND;
     int limit = GrowthLimit.ANY;
-    int format = DiskFormat.CURRENT;
+    int format = Level.ofThisRelease();
 
     private final Applier applier = new Applier(this);
 
