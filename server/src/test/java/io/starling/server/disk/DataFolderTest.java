@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Level;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -82,8 +83,9 @@ class DataFolderTest {
 
     @Test
     void aLaterFormatAndACorruptIdentityAreToldApart() throws IOException {
-        Files.writeString(folder.resolve("identity"), "format=6\nanything");
-        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format 6");
+        int later = Level.ofThisRelease() + 1;
+        Files.writeString(folder.resolve("identity"), "format=" + later + "\nanything");
+        assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("has format " + later);
         Files.write(folder.resolve("identity"), new byte[] {0, -1, 3});
         assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
     }

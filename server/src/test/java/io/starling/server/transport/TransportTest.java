@@ -203,9 +203,9 @@ class TransportTest {
         assertThat(receiver.next().number()).isEqualTo(5);
     }
 
-    /** The release before levels, and the one after the next. */
+    /** The release before the last, and the one after the next. */
     @ParameterizedTest
-    @ValueSource(ints = {-1, 2})
+    @ValueSource(ints = {-2, 2})
     void anotherWireVersionIsTurnedAway(int distance) throws Exception {
         int version = Preface.VERSION + distance;
         TestNode node = start("test", null);
