@@ -312,10 +312,11 @@ public final class WriteRouter implements Actor, WritePort {
             }
         });
         long perSecond = rate.report(entrance.takeOffered());
-        if (!log.isIdle() || requests.bytes() > 0) {
+        boolean hasWork = !log.isIdle() || requests.bytes() > 0;
+        if (hasWork) {
             beats.want();
         }
-        if (!log.isIdle() || perSecond > 0) {
+        if (hasWork || perSecond > 0) {
             keepTicking();
         }
     }

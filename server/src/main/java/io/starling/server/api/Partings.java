@@ -3,6 +3,7 @@ package io.starling.server.api;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import io.starling.cluster.port.Ports;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Connection;
 import java.util.concurrent.TimeUnit;
@@ -15,8 +16,11 @@ final class Partings {
     /** For a new caller to make its request, and for a writer to read its refusals. */
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A request for the status takes two seconds to say whom the node waits for. */
-    private static final long MOST_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** A request for the status takes two seconds to say whom the node waits for, and a write three to be given up. */
+    private static final int MOST_SECONDS = 5;
+
+    private static final long MOST_NANOS = TimeUnit.SECONDS.toNanos(MOST_SECONDS);
+    private static final int LOOK_MS = 100;
 
     private static final AttributeKey<Served> SERVED = AttributeKey.valueOf("served");
 
@@ -28,6 +32,7 @@ final class Partings {
     private static final class Served {
         final long sinceNanos = System.nanoTime();
         boolean told;
+        boolean ending;
 
         Served(boolean told) {
             this.told = told;
@@ -75,10 +80,26 @@ final class Partings {
 
     private static void part(Connection connection, Served served, long waitedNanos) {
         if (!connection.isSpared() && waitedNanos > (connection.isPaced() ? MOST_NANOS : GRACE_NANOS)) {
-            connection.unsafe().close(connection.voidPromise());
+            if (!served.ending) {
+                served.ending = true;
+                connection.abortAfter(MOST_SECONDS);
+                hangUpOnceAnswered(connection, false);
+            }
         } else if (!served.told) {
             served.told = true;
             HttpApi.closeSoon(connection);
+        }
+    }
+
+    /** A close with unread input discards what the kernel has yet to send, so the last reply gets one more look's time. */
+    private static void hangUpOnceAnswered(Connection connection, boolean wasAnswering) {
+        boolean answering = OpenWrites.of(connection).stop("this node is sending its callers away. Try another node.");
+        if (connection.isOpen() && (answering || wasAnswering)) {
+            var unused = connection
+                    .eventLoop()
+                    .schedule(() -> hangUpOnceAnswered(connection, answering), LOOK_MS, TimeUnit.MILLISECONDS);
+        } else {
+            connection.unsafe().close(connection.voidPromise());
         }
     }
 }

@@ -13,6 +13,9 @@ public interface Body {
 
     void end() throws IOException;
 
+    /** Comes in place of the rest of a body of writes. It answers those that it has taken, and then gives this reason. */
+    default void stop(String reason) {}
+
     /** What it has taken and must still work through. With little of that, it runs on the event loop. */
     long begunBytes();
 

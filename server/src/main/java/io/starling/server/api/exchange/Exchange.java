@@ -11,6 +11,7 @@ import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.Workers;
@@ -65,6 +66,10 @@ public final class Exchange implements Budget.Holder {
     private volatile boolean offLoop;
     private volatile @Nullable Scope scope;
     private @Nullable Body body;
+    /** Set until a body of writes has ended or been stopped. */
+    private @Nullable OpenWrites openWrites;
+
+    private boolean stopped;
     private boolean sent;
     private boolean received;
     private boolean admitted;
@@ -194,6 +199,13 @@ public final class Exchange implements Budget.Holder {
         response.inviteBody();
     }
 
+    /** The same for a body that changes data. A node that sends its callers away stops it, and waits for the response. */
+    public void readWrites(Body reader) {
+        openWrites = OpenWrites.of(channel);
+        whenOver(openWrites.add(() -> run(NOTHING)));
+        read(reader);
+    }
+
     public boolean hasUnreadBody() {
         return !chunks.isEmpty();
     }
@@ -267,10 +279,15 @@ public final class Exchange implements Budget.Holder {
             run(NOTHING);
             return;
         }
+        if (body != null && openWrites != null && openWrites.stopped().isPresent()) {
+            body.stop(openWrites.stopped().get());
+            openWrites = null;
+            stopped = true;
+        }
         do {
             BodyQueue.Chunk chunk;
             while ((body == null || body.hungry()) && !isDone() && (chunk = chunks.take()) != null) {
-                if (body != null) {
+                if (body != null && !stopped) {
                     pass(chunk, body);
                 }
             }
@@ -286,11 +303,12 @@ public final class Exchange implements Budget.Holder {
         }
     }
 
-    private static void pass(BodyQueue.Chunk chunk, Body reader) throws IOException {
+    private void pass(BodyQueue.Chunk chunk, Body reader) throws IOException {
         if (chunk.arrival() != null) {
             reader.arriving(chunk.arrival());
         }
         if (chunk.bytes().length == 0) {
+            openWrites = null;
             reader.end();
         } else {
             reader.chunk(chunk.bytes());

@@ -11,6 +11,7 @@ import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.Workers;
@@ -45,6 +46,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Of the message that filled the transport, until there is room again. */
     private long stalledBytes;
 
+    private volatile Runnable onOver = () -> {};
     private int deferredMessages;
     private boolean halfClosed;
 
@@ -132,9 +134,22 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         }
     }
 
+    /** Has a node that sends its callers away wait for this call's end. See {@link OpenWrites#add}. */
+    final synchronized OpenWrites answerBeforeHangUp(Runnable wake) {
+        OpenWrites writes = OpenWrites.of(connection());
+        if (!closed) {
+            onOver = writes.add(wake);
+        }
+        return writes;
+    }
+
     /** Ends the call well, once all that waits has left. */
-    final synchronized void finish() {
-        lastWord = Status.OK;
+    final void finish() {
+        finish(Status.OK);
+    }
+
+    final synchronized void finish(Status status) {
+        lastWord = status;
         sendWaiting();
     }
 
@@ -225,6 +240,7 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             waiting.clear();
         }
         memory.close();
+        onOver.run();
         release();
     }
 

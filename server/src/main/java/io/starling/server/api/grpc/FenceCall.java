@@ -19,6 +19,7 @@ import io.starling.server.api.json.ByteBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,11 @@ final class FenceCall<T> extends SingleCall<T> {
     void change(FenceOps request) {
         if (request.getOpsCount() > FenceRules.OPS) {
             throw BadInput.of("the request is over the limit of %d operations; split it", FenceRules.OPS);
+        }
+        Optional<String> stopped = answerBeforeHangUp(this::drained).stopped();
+        if (stopped.isPresent()) {
+            fail(Status.UNAVAILABLE, stopped.get());
+            return;
         }
         workers.execute(() -> fences.change(
                 request.getOpsList(),

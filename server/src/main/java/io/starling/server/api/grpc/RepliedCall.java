@@ -1,6 +1,8 @@
 package io.starling.server.api.grpc;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A stream whose requests each get a reply. It stops reading while too many wait for theirs, or too many replies wait. */
@@ -19,6 +21,7 @@ abstract class RepliedCall<T> extends Call<T> {
     private Pause lastPause = Pause.NONE;
     private long pauses;
     private int unanswered;
+    private boolean starting;
     private boolean paused;
     private boolean halfClosed;
 
@@ -30,6 +33,11 @@ abstract class RepliedCall<T> extends Call<T> {
     /** Starts on what one message asks. */
     abstract void start(T message);
 
+    /** Why it must start on no further message, and end once the earlier ones have their replies. */
+    Optional<String> stopped() {
+        return Optional.empty();
+    }
+
     /** Returns where the one reply to a request of this weight goes. */
     final synchronized Consumer<ByteString> expectReply(int weight) {
         unanswered += weight;
@@ -38,8 +46,16 @@ abstract class RepliedCall<T> extends Call<T> {
 
     @Override
     final void take(T message) {
+        synchronized (this) {
+            if (stopped().isPresent()) {
+                finishIfAnswered();
+                return;
+            }
+            starting = true;
+        }
         start(message);
         synchronized (this) {
+            starting = false;
             if (!hasRoom()) {
                 paused = true;
                 pauses++;
@@ -86,8 +102,12 @@ abstract class RepliedCall<T> extends Call<T> {
         drained();
     }
 
-    private void finishIfAnswered() {
-        if (halfClosed && unanswered == 0) {
+    final synchronized void finishIfAnswered() {
+        if (starting || unanswered > 0) {
+            return;
+        } else if (stopped().isPresent()) {
+            finish(Status.UNAVAILABLE.withDescription(stopped().get()));
+        } else if (halfClosed) {
             finish();
         }
     }

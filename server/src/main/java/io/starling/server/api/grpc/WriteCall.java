@@ -14,11 +14,13 @@ import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -43,6 +45,7 @@ final class WriteCall extends RepliedCall<Writes> {
     private final Set<Role> roles;
     private final Writer writer;
     private final Copies copies;
+    private final OpenWrites open;
 
     WriteCall(Start start, WritePort writes, Set<Role> roles) {
         super(start, MOST_UNANSWERED);
@@ -50,6 +53,12 @@ final class WriteCall extends RepliedCall<Writes> {
         this.roles = roles;
         copies = copies();
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
+        open = answerBeforeHangUp(this::finishIfAnswered);
+    }
+
+    @Override
+    Optional<String> stopped() {
+        return open.stopped();
     }
 
     private static boolean isLive(Metadata headers) {

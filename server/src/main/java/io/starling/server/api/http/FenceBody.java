@@ -83,6 +83,12 @@ final class FenceBody implements Body, Lines.Taker {
     }
 
     @Override
+    public void stop(String reason) {
+        stopped = reason;
+        end();
+    }
+
+    @Override
     public void take(WriteDraft write) {
         throw new IllegalStateException("The reader of fences gives no writes");
     }

@@ -168,7 +168,7 @@ final class Routes {
                         ? new Route(
                                 POST,
                                 Role.WRITE,
-                                asked -> asked.read(
+                                asked -> asked.readWrites(
                                         new FenceBody(asked, asked.ports().fences(), spool)))
                         : new Route(GET, Role.READ, asked -> FenceCalls.list(asked, ""));
             case "/v1/events" -> new Route(GET, Role.READ, FenceCalls::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
@@ -199,6 +199,6 @@ final class Routes {
     }
 
     private void write(Exchange exchange) {
-        exchange.read(new WriteBody(exchange, exchange.ports().writes(), spool));
+        exchange.readWrites(new WriteBody(exchange, exchange.ports().writes(), spool));
     }
 }

@@ -174,6 +174,12 @@ final class WriteBody implements Body, Lines.Taker {
     }
 
     @Override
+    public void stop(String reason) {
+        stopped = reason;
+        end();
+    }
+
+    @Override
     public void take(WriteDraft write) {
         lines().add(write);
         write.addTo(REQUEST.get());

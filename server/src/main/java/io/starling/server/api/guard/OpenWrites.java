@@ -1,0 +1,51 @@
+package io.starling.server.api.guard;
+
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** The calls on one connection that bring writes. A node answers them before it hangs up. Any thread may call. */
+public final class OpenWrites {
+    private static final AttributeKey<OpenWrites> KEY = AttributeKey.valueOf("openWrites");
+
+    private final Set<Runnable> calls = new HashSet<>(0);
+    private volatile Optional<String> stopped = Optional.empty();
+
+    private OpenWrites() {}
+
+    public static OpenWrites of(Channel connection) {
+        if (connection.attr(KEY).get() == null) {
+            connection.attr(KEY).setIfAbsent(new OpenWrites());
+        }
+        return connection.attr(KEY).get();
+    }
+
+    /** Takes what makes a call look at {@link #stopped}, and returns what it runs once its last reply has left. */
+    public synchronized Runnable add(Runnable wake) {
+        calls.add(wake);
+        return () -> remove(wake);
+    }
+
+    private synchronized void remove(Runnable wake) {
+        calls.remove(wake);
+    }
+
+    /** Why calls must take no further write, answer those that they have taken, and end. */
+    public Optional<String> stopped() {
+        return stopped;
+    }
+
+    /** Returns whether any call has yet to end. */
+    public boolean stop(String reason) {
+        stopped = Optional.of(reason);
+        List<Runnable> open;
+        synchronized (this) {
+            open = List.copyOf(calls);
+        }
+        open.forEach(Runnable::run);
+        return !open.isEmpty();
+    }
+}
