@@ -16,6 +16,7 @@ import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.MemberMessage;
+import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.View;
 import io.starling.model.ClusterId;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ final class AdminCalls implements AdminPort {
     private final Map<Long, String> refusals = new HashMap<>();
     private volatile Duty duty = Duty.SERVING;
     private volatile long cluster;
+    private volatile boolean onlyDefault;
     private volatile String complaint = "";
 
     /** @param ownView says what this node holds, for when no leader gives a status */
@@ -50,6 +52,15 @@ final class AdminCalls implements AdminPort {
         this.leadership = leadership;
         this.founding = founding;
         this.rescue = rescue;
+    }
+
+    void onPoll(Poll poll) {
+        onlyDefault = poll.hasOnlyDefault() ? poll.getOnlyDefault() : onlyDefault;
+    }
+
+    @Override
+    public boolean hasOnlyDefault() {
+        return onlyDefault;
     }
 
     @Override

@@ -218,6 +218,7 @@ public final class Agent implements Actor {
         }
         poll = next.toBuilder().clearView().build();
         reach.onPoll(next);
+        admin.onPoll(next);
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());
         }

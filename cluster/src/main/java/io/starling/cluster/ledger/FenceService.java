@@ -123,6 +123,7 @@ final class FenceService {
             copy.setLacksEvents(repair.lackOf(copy.getShard()) != EventRepair.Lack.NOTHING);
             copy.getSizeBuilder().setHeld(copy.getSize().getHeld() + store.catalog.editions.weight() / copies.count());
         }
+        report.setOnlyDefault(store.catalog.spaces.all().isEmpty());
         if (store.catalog.step() > 0 && copies.count() > 0) {
             FenceReport.Builder fences = store.events
                     .describe(report.getFencesBuilder())

@@ -54,6 +54,7 @@ final class Term {
     private final ClusterTime time;
     private final Planner planner;
     private final Views views;
+    private final SpaceWatch spaces;
     private final SoleVoter soleVoter;
     private final ClusterMeters meters;
 
@@ -104,6 +105,7 @@ final class Term {
         lostDueNanos = now + LOST_POLL_NANOS;
         time = new ClusterTime(roll, news, now);
         views = new Views(configuration);
+        spaces = new SpaceWatch(news.getStep());
         soleVoter = new SoleVoter(configuration, env.notes(), settings.name(), news);
         // The cuts wait for the voters' answers, and for nothing else.
         news.getVotersList().forEach(voter -> poll(voter, false));
@@ -162,6 +164,7 @@ final class Term {
             }
             if (beat.hasLedger()) {
                 soleVoter.onLedger(node, beat.getLedger(), news);
+                spaces.onLedger(beat.getLedger());
             }
             hurried |= majorityNanos.isEmpty() || !news.hasTimeOffsetMicros();
         }
@@ -321,6 +324,7 @@ final class Term {
                 .setStep(news.getStep())
                 .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                 .addAllVoters(news.getVotersList());
+        spaces.onlyDefault().ifPresent(poll::setOnlyDefault);
         roll.of(node).filter(contact -> lacksView(node, contact)).ifPresent(contact -> addView(poll, node, contact));
         NodeRecord member = configuration.member(node);
         if (member != null && Configuration.isGateway(member)) {

@@ -46,6 +46,11 @@ public interface AdminPort {
         return 0;
     }
 
+    /** Whether a leader's last word was that there is no space but {@code default}. Any thread may ask. */
+    default boolean hasOnlyDefault() {
+        return false;
+    }
+
     /** Has the status list these words after this node's name, until they are replaced by none. Any thread may call. */
     default void complain(String words) {}
 

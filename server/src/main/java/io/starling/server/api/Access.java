@@ -49,7 +49,7 @@ public final class Access implements Authority {
 
     /** Throws {@link BadInput} for a bad line. */
     public static Access fromFile(Path file) throws IOException {
-        return new Access(new TokenFile(file), Set.of());
+        return new Access(new TokenFile(file, System::nanoTime), Set.of());
     }
 
     /** Throws {@link BadInput} for one that is no origin. */
@@ -66,11 +66,6 @@ public final class Access implements Authority {
     public boolean allowsOrigin(String origin, Channel connection) {
         Grants passer = LinkEnd.grantsOf(connection);
         return origins.contains(origin) && (passer == null || passer.origins().contains(origin));
-    }
-
-    @Override
-    public boolean hasSpaces() {
-        return tokens != null && tokens.hasSpaces();
     }
 
     @Override
@@ -106,14 +101,12 @@ public final class Access implements Authority {
         return shown == null ? "" : shown.keySet().stream().findAny().orElse("");
     }
 
-    /** Looks at the tokens file each second, until the result is shut down, and complains while it is not in force. */
+    /** Keeps looking at the tokens file, until the result is shut down, and complains of its faults. */
     public ScheduledExecutorService reportTo(AdminPort admin) {
         var timer = Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tokens", true));
-        Runnable look = () -> admin.complain(Optional.ofNullable(tokens)
-                .flatMap(TokenFile::complaint)
-                .map(cause -> "keeps its earlier tokens, revoked ones too: " + cause)
-                .orElse(""));
-        var unused = timer.scheduleWithFixedDelay(look, 1, 1, TimeUnit.SECONDS);
+        Runnable look = () -> admin.complain(
+                Optional.ofNullable(tokens).flatMap(TokenFile::complaint).orElse(""));
+        var unused = timer.scheduleWithFixedDelay(look, 0, TokenFile.PERIOD_NANOS, TimeUnit.NANOSECONDS);
         return timer;
     }
 

@@ -19,7 +19,6 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Role;
-import io.starling.server.api.guard.Scope;
 import io.starling.server.api.guard.SiteGuard;
 import io.starling.server.net.Sockets;
 import java.io.IOException;
@@ -27,7 +26,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@code /metrics} and nothing else, one request to a connection, for a node that is no gateway. */
@@ -39,21 +38,21 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
     private static final int MOST_CONNECTIONS = 32;
 
     private final Authority authority;
-    private final Supplier<String> text;
+    private final Function<Caller, String> text;
     private boolean answered;
 
-    private MetricsPort(Authority authority, Supplier<String> text) {
+    private MetricsPort(Authority authority, Function<Caller, String> text) {
         this.authority = authority;
         this.text = text;
     }
 
-    /** Returns the bound port's channel, which closes with the loops. */
+    /** Takes what gives the metrics that a caller may see. Returns the bound port's channel, which closes with the loops. */
     public static Channel listen(
             InetSocketAddress address,
             EventLoopGroup loops,
             @Nullable SslContext tls,
             Authority authority,
-            Supplier<String> text)
+            Function<Caller, String> text)
             throws IOException {
         var open = new ConcurrentLinkedQueue<Channel>();
         return Sockets.listen(address, loops, Sockets.PUBLIC_LISTENER, channel -> {
@@ -92,7 +91,7 @@ public final class MetricsPort extends SimpleChannelInboundHandler<HttpRequest> 
                     HttpResponseStatus.UNAUTHORIZED,
                     "Send a token that may read, as 'Authorization: Bearer TOKEN'.\n");
         } else {
-            reply(context, HttpResponseStatus.OK, Scope.shownMetrics(text.get(), caller, authority.hasSpaces()));
+            reply(context, HttpResponseStatus.OK, text.apply(caller));
         }
     }
 

@@ -76,7 +76,7 @@ public final class NodeProcess {
         Agent.finishRecovery(settings, slot -> folder.diskOf(Slots.name(slot)));
         node = Node.start(settings, platform, folder.level(release), restart::countDown);
         if (publicPorts.isPresent()) {
-            publicPorts.get().listen(node.ports(), platform.watchdog(), platform.room());
+            publicPorts.get().listen(node.admin(), node.ports(), platform.watchdog(), platform.room());
             publicPorts.get().reportTo(node.admin());
         }
         LOG.info(

@@ -7,6 +7,8 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.Access;
 import io.starling.server.api.ApiServer;
+import io.starling.server.api.guard.Caller;
+import io.starling.server.api.guard.Scope;
 import io.starling.server.metrics.MetricsPort;
 import io.starling.server.metrics.NodeMetrics;
 import io.starling.server.net.Sockets;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a node offers to clients and to Prometheus. A node with neither port never loads this class or its libraries. */
@@ -52,7 +55,7 @@ final class PublicPorts {
         return metrics.metersOf(actor);
     }
 
-    void listen(Optional<Ports> ports, Watchdog watchdog, NodeRoom room) throws IOException {
+    void listen(AdminPort admin, Optional<Ports> ports, Watchdog watchdog, NodeRoom room) throws IOException {
         if (ports.isPresent()) {
             InetSocketAddress address = listeners.api().orElseThrow();
             try {
@@ -73,11 +76,15 @@ final class PublicPorts {
                     metricsLoop,
                     tls == null ? null : tls.fromClients(),
                     access,
-                    metrics::text);
+                    shownMetrics(admin, ports));
         }
     }
 
-    /** Has the status name a tokens file that is not in force, also while nobody calls this node. */
+    Function<Caller, String> shownMetrics(AdminPort admin, Optional<Ports> ports) {
+        return caller -> Scope.shownMetrics(metrics.text(), caller, Scope.mayBeShared(admin, ports));
+    }
+
+    /** Has the status name the faults of the tokens file, also while nobody calls this node. */
     void reportTo(AdminPort admin) {
         if (!access.isOpen()) {
             tokenWatch = access.reportTo(admin);

@@ -172,7 +172,7 @@ class AccessTest {
     void aCommentAmongTheTokensMayBeInLatin1(@TempDir Path scratch) throws Exception {
         Path file = Files.writeString(scratch.resolve("tokens"), "# Café\nread secret-0123456789", ISO_8859_1);
 
-        assertThat(new TokenFile(file).roles()).hasSize(1);
+        assertThat(new TokenFile(file, System::nanoTime).roles()).hasSize(1);
     }
 
     @Test
@@ -222,7 +222,7 @@ class AccessTest {
             while (cluster.complaint.isEmpty()) {
                 Thread.sleep(10);
             }
-            assertThat(cluster.complaint).contains("earlier tokens", folder.resolve("tokens") + ", line 1");
+            assertThat(cluster.complaint).contains("accepts no token", folder.resolve("tokens") + ", line 1");
 
             tokens("read reader-0123456789");
             while (!cluster.complaint.isEmpty()) {

@@ -35,8 +35,8 @@ class MetricsPortTest {
         EventLoopGroup loops = Sockets.newGroup("test", 1);
         try {
             var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-            var bound = (InetSocketAddress)
-                    MetricsPort.listen(any, loops, null, access, metrics::text).localAddress();
+            var bound = (InetSocketAddress) MetricsPort.listen(any, loops, null, access, caller -> metrics.text())
+                    .localAddress();
             assertThat(get(bound, "a-wrong-token-of-some-length").statusCode()).isEqualTo(401);
             assertThat(get(bound, TOKEN).body())
                     .contains(
@@ -54,7 +54,7 @@ class MetricsPortTest {
         EventLoopGroup loops = Sockets.newGroup("test", 1);
         var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (var socket = new Socket()) {
-            socket.connect(MetricsPort.listen(any, loops, null, Access.open(), () -> "up 1")
+            socket.connect(MetricsPort.listen(any, loops, null, Access.open(), caller -> "up 1")
                     .localAddress());
             socket.getOutputStream().write("GET /metrics HTTP/1.1\r\nHost: rebound.example\r\n\r\n".getBytes(UTF_8));
             assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
@@ -75,7 +75,7 @@ class MetricsPortTest {
     void theOldestOfTooManyConnectionsIsClosed() throws Exception {
         EventLoopGroup loops = Sockets.newGroup("test", 1);
         var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        var bound = (InetSocketAddress) MetricsPort.listen(any, loops, null, Access.open(), () -> "up 1")
+        var bound = (InetSocketAddress) MetricsPort.listen(any, loops, null, Access.open(), caller -> "up 1")
                 .localAddress();
         List<Socket> sockets = new ArrayList<>();
         try {

@@ -322,7 +322,7 @@ public final class GrpcService {
             connection.onAdmitted();
             Call<T> started;
             try {
-                Scope scope = Scope.of(ports, authority, caller, role, headers.get(CallHeaders.SPACE));
+                Scope scope = Scope.of(ports, caller, role, headers.get(CallHeaders.SPACE));
                 started = maker.apply(new Call.Start(call, headers, scope, memory, workers));
             } catch (Scope.Refused refused) {
                 if (role == Role.STATUS) {

@@ -13,9 +13,6 @@ public interface Authority {
      */
     Caller callerOf(@Nullable String authorization, Channel connection);
 
-    /** Whether any token names a space. */
-    boolean hasSpaces();
-
     /** Stands for a good token that the connection has shown. */
     String holderOf(Channel connection);
 

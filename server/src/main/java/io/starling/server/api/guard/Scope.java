@@ -3,6 +3,7 @@ package io.starling.server.api.guard;
 import io.grpc.Status;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.ClusterStatus;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.port.Unready;
@@ -45,8 +46,7 @@ public final class Scope {
     }
 
     /** Takes the space that the call names, if any. Throws {@link BadInput} if that is no name. */
-    public static Scope of(Ports node, Authority authority, Caller caller, Role needed, @Nullable String given)
-            throws Refused {
+    public static Scope of(Ports node, Caller caller, Role needed, @Nullable String given) throws Refused {
         String named = needed == Role.OPERATOR ? null : given; // Such a call is about the whole cluster.
 
         String space = named == null ? caller.home() : named;
@@ -63,12 +63,7 @@ public final class Scope {
         Optional<Ports> ports = node.spaces().find(space);
         // By an old list, a read might reach a deleted space of the same name. The ledger refuses such a write.
         if (ports.isPresent() && (current || needed != Role.READ || space.equals(SpaceRules.DEFAULT))) {
-            return new Scope(
-                    caller,
-                    space,
-                    ports.get(),
-                    named != null,
-                    node.spaces().hasOthers() || (!current && authority.hasSpaces()));
+            return new Scope(caller, space, ports.get(), named != null, mayBeShared(node.admin(), Optional.of(node)));
         } else if (current) {
             throw new Refused(HttpResponseStatus.NOT_FOUND, Status.Code.NOT_FOUND, SpaceRules.unknown(space));
         }
@@ -76,6 +71,14 @@ public final class Scope {
                 HttpResponseStatus.SERVICE_UNAVAILABLE,
                 Status.Code.UNAVAILABLE,
                 node.queries().unready().map(Unready::reason).orElse(SpacePort.NOT_CURRENT));
+    }
+
+    /** Whether the cluster may have several spaces. It may, until the node knows otherwise. Every port asks this. */
+    public static boolean mayBeShared(AdminPort node, Optional<Ports> gateway) {
+        Optional<SpacePort> list = gateway.map(Ports::spaces);
+        boolean known =
+                node.hasOnlyDefault() || list.filter(SpacePort::isCurrent).isPresent();
+        return !known || list.filter(SpacePort::hasOthers).isPresent();
     }
 
     /** Whether the caller may have every space's data, and has not asked for just one. */
@@ -98,7 +101,7 @@ public final class Scope {
     /**
      * Leaves a caller who may not see the whole cluster only the series of its own space.
      *
-     * @param shared whether the cluster has several spaces
+     * @param shared see {@link #mayBeShared}
      */
     public static String shownMetrics(String text, Caller caller, boolean shared) {
         if (seesCluster(caller, shared)) {

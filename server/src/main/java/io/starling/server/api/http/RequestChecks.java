@@ -147,8 +147,8 @@ final class RequestChecks {
             throw new BadInput("the request names more than one space");
         }
         try {
-            exchange.setScope(Scope.of(
-                    ports, authority, caller, needed, named.stream().findAny().orElse(null)));
+            exchange.setScope(
+                    Scope.of(ports, caller, needed, named.stream().findAny().orElse(null)));
         } catch (Scope.Refused refused) {
             throw new Refusal(refused.http, refused.reason);
         }

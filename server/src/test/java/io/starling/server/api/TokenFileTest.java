@@ -1,0 +1,78 @@
+package io.starling.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.server.api.guard.Grants;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TokenFileTest {
+    private static final String KEPT = "kept-0123456789ab";
+    private static final String LEAKED = "leaked-0123456789";
+    private static final String BOTH = "read " + KEPT + "\nwrite " + LEAKED + "\n";
+
+    private Path file;
+    private TokenFile tokens;
+    private long nanos;
+
+    @BeforeEach
+    void start(@TempDir Path folder) throws IOException {
+        file = Files.writeString(folder.resolve("tokens"), BOTH);
+        tokens = new TokenFile(file, () -> nanos);
+    }
+
+    @Test
+    void theLastTokenCanBeTakenOut() throws IOException {
+        Files.writeString(file, "# write " + LEAKED);
+
+        assertThat(acceptedAfter(1500)).isEmpty();
+        assertThat(tokens.complaint().orElseThrow()).contains("holds no token");
+    }
+
+    @Test
+    void aBadLineNeitherKeepsARemovedTokenNorLocksOthersOut() throws IOException {
+        Files.writeString(file, "wirte secret-0123456789\nread " + KEPT);
+
+        assertThat(acceptedAfter(1500)).containsExactly(KEPT);
+        assertThat(tokens.complaint().orElseThrow()).contains("line 1").doesNotContain("secret");
+    }
+
+    @Test
+    void aDeletedFileHasNoTokensUntilItIsBack() throws IOException {
+        Files.delete(file);
+        assertThat(acceptedAfter(1500)).isEmpty();
+
+        Files.writeString(file, "\uFEFF" + BOTH);
+        assertThat(acceptedAfter(1500)).containsExactly(KEPT, LEAKED);
+        assertThat(tokens.complaint()).isEmpty();
+    }
+
+    @Test
+    void aFileThatIsSlowlyWrittenAgainLocksNobodyOut() throws IOException {
+        Files.delete(file);
+        assertThat(acceptedAfter(900)).hasSize(2);
+        for (String part : List.of("", BOTH.substring(0, 30), BOTH, BOTH)) {
+            Files.writeString(file, part);
+            assertThat(acceptedAfter(900)).hasSize(2);
+        }
+
+        assertThat(tokens.version()).isZero();
+    }
+
+    private List<String> acceptedAfter(int ms) {
+        for (int passed = 0; passed < ms; passed += 100) {
+            nanos += TimeUnit.MILLISECONDS.toNanos(100);
+            tokens.version();
+        }
+        return Stream.of(KEPT, LEAKED)
+                .filter(token -> tokens.roles().containsKey(Grants.digest(token)))
+                .toList();
+    }
+}
