@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -28,6 +29,10 @@ public final class Forwarding {
     private static final Duration WAIT = Duration.ofSeconds(5);
     private static final long SAVE_NANOS = SECONDS.toNanos(1);
     private static final long LONGEST_PAUSE_MS = 5_000;
+
+    /** The token is not good enough, the space is gone, or the cursor is a former space's. */
+    private static final Set<Status.Code> LASTING =
+            Set.of(Status.Code.PERMISSION_DENIED, Status.Code.NOT_FOUND, Status.Code.INVALID_ARGUMENT);
 
     private final Fences fences;
     private final Consumer<String> log;
@@ -133,8 +138,7 @@ public final class Forwarding {
             }
             error = result.getError();
         } catch (CompletionException failure) {
-            if (!(failure.getCause() instanceof StarlingException cause)
-                    || cause.code() == Status.Code.PERMISSION_DENIED) {
+            if (!(failure.getCause() instanceof StarlingException cause) || LASTING.contains(cause.code())) {
                 throw failure;
             }
             error = String.valueOf(cause.getMessage());

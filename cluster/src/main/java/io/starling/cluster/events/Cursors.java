@@ -54,7 +54,9 @@ final class Cursors {
             throw BadInput.of("%s is no cursor; copy one whole from an event or a progress", BadInput.quote(cursor));
         }
         if (raw.getInt(CHANNEL) != hash(channel)) {
-            throw BadInput.of("the cursor is of another channel than %s", BadInput.quote(SpacePrefix.plain(channel)));
+            throw BadInput.of(
+                    "the cursor is of another channel than %s, or of another space, such as a deleted one of this name; read without a cursor to begin anew",
+                    BadInput.quote(SpacePrefix.plain(channel)));
         }
         return new Parsed(
                 raw.getLong(CLUSTER), new Position(raw.getLong(SNAPSHOT), raw.get(SHARD), raw.getInt(ORDINAL)));

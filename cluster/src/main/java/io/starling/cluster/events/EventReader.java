@@ -70,7 +70,9 @@ final class EventReader extends Errand implements FencePort.Events {
 
     @Override
     void advance(long nowNanos) {
-        if (!begun) {
+        if (reads.timeline.spaces.isDeleted(SpacePrefix.spaceOf(channel))) {
+            fail("The space has been deleted.");
+        } else if (!begun) {
             failure(arrivedNanos, nowNanos).ifPresent(this::fail);
         }
         if (!over && queues.isEmpty()) {

@@ -54,9 +54,7 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         QueryGateway queries = Relayed.spawn(
-                border,
-                Address.QUERIES,
-                env -> new QueryGateway(env, platform.heapBytes(), writes.spaces().accounts.ofDefault));
+                border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes(), writes.spaces().accounts));
         AdminPort admin = startAgent(settings, platform, border, sequencer, restart);
 
         return new Node(admin, Optional.of(new SpaceGateway(writes, queries, admin).ofDefault()), sequencer::leave);

@@ -32,6 +32,11 @@ public interface WritePort {
         return Optional.empty();
     }
 
+    /** Why its space serves no more. A stream that holds these ports must then end, since they never reach another. */
+    default Optional<String> end() {
+        return Optional.empty();
+    }
+
     /** Takes the valid watermarks of sources, and replies once a cut has taken them into account. */
     void vouch(VouchRequest request, Reply<VouchReply> reply);
 

@@ -28,6 +28,7 @@ import io.starling.cluster.queries.streams.Mailbox;
 import io.starling.cluster.queries.streams.Streams;
 import io.starling.cluster.region.Strain;
 import io.starling.cluster.spaces.Account;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
@@ -88,10 +89,10 @@ public final class QueryGateway implements Actor, QueryPort {
     private long reportedNanos;
 
     /** @param heapBytes the most that the node's heap can hold, of which queries get a share */
-    public QueryGateway(Env env, long heapBytes, Account ofDefault) {
-        this.ofDefault = ofDefault;
+    public QueryGateway(Env env, long heapBytes, Accounts spaces) {
+        ofDefault = spaces.ofDefault;
         this.env = env;
-        timeline = new Timeline(env);
+        timeline = new Timeline(env, spaces);
         unaudited = new UnauditedDebts(env, timeline);
         barrier = new ReadBarrier(env);
         mailbox = new Mailbox(env);

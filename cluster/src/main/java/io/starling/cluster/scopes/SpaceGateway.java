@@ -52,7 +52,7 @@ public final class SpaceGateway implements SpacePort {
                 .map(account -> account.number == SpacePrefix.DEFAULT
                         ? ofDefault
                         : new Ports(
-                                new SpaceWrites(writes, account, this),
+                                new SpaceWrites(writes, account),
                                 new SpaceQueries(queries, account, this),
                                 admin,
                                 fences(account.number),
@@ -121,13 +121,6 @@ public final class SpaceGateway implements SpacePort {
     @Override
     public ClusterStatus show(ClusterStatus status, Sight sight) {
         return new ShownStatus(accounts, sight).of(status);
-    }
-
-    /** A stream may outlive its space. It then reaches the next space of that name, as its token does. */
-    Account successorOf(Account account) {
-        return account.end().isEmpty()
-                ? account
-                : accounts.named(account.name()).orElse(account);
     }
 
     /** Why a read must not begin. The name might by now be another space's. */

@@ -14,18 +14,17 @@ import java.util.Optional;
 /** The way to the regions for one space other than {@code default}. */
 final class SpaceQueries implements QueryPort {
     private final QueryGateway gateway;
-    private final Account first;
+    private final Account account;
     private final SpaceGateway spaces;
 
-    SpaceQueries(QueryGateway gateway, Account first, SpaceGateway spaces) {
+    SpaceQueries(QueryGateway gateway, Account account, SpaceGateway spaces) {
         this.gateway = gateway;
-        this.first = first;
+        this.account = account;
         this.spaces = spaces;
     }
 
     @Override
     public void query(Query query, Reply<Answers> reply) {
-        Account account = spaces.successorOf(first);
         spaces.objection(account)
                 .ifPresentOrElse(
                         reply::unavailable, () -> gateway.query(SpacePrefix.query(account.number, query), reply));
@@ -33,7 +32,6 @@ final class SpaceQueries implements QueryPort {
 
     @Override
     public void queryAll(List<Query> queries, Reply<List<Answers>> reply) {
-        Account account = spaces.successorOf(first);
         List<Query> own = queries.stream()
                 .map(query -> SpacePrefix.query(account.number, query))
                 .toList();
@@ -42,7 +40,7 @@ final class SpaceQueries implements QueryPort {
 
     @Override
     public QueryPort.Stream open(QueryPort.Subscriber subscriber) {
-        return gateway.open(first, subscriber);
+        return gateway.open(account, subscriber);
     }
 
     @Override

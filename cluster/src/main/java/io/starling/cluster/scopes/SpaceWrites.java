@@ -18,23 +18,20 @@ import java.util.function.Consumer;
 /** The way to the ledger for one space other than {@code default}. */
 final class SpaceWrites implements WritePort {
     private final WriteRouter router;
-    private final Account first;
-    private final SpaceGateway spaces;
+    private final Account account;
 
-    SpaceWrites(WriteRouter router, Account first, SpaceGateway spaces) {
+    SpaceWrites(WriteRouter router, Account account) {
         this.router = router;
-        this.first = first;
-        this.spaces = spaces;
+        this.account = account;
     }
 
     @Override
     public void write(Writes writes, Arrival arrival, Consumer<ByteString> reply) {
-        router.write(writes.inSpace(spaces.successorOf(first).number), arrival, reply);
+        router.write(writes.inSpace(account.number), arrival, reply);
     }
 
     @Override
     public void vouch(VouchRequest request, Reply<VouchReply> reply) {
-        Account account = spaces.successorOf(first);
         VouchRequest.Builder own = request.toBuilder();
         own.getWatermarksBuilderList()
                 .forEach(word -> word.setSource(SpacePrefix.name(account.number, word.getSource())));
@@ -43,17 +40,22 @@ final class SpaceWrites implements WritePort {
 
     @Override
     public void get(String id, Reply<GetReply> reply) {
-        router.reads().get(first.number, id, reply);
+        router.reads().get(account.number, id, reply);
     }
 
     @Override
     public Export export() {
-        return router.reads().export(first.number);
+        return router.reads().export(account.number);
     }
 
     @Override
     public Optional<String> lastingRefusal() {
         return router.lastingRefusal();
+    }
+
+    @Override
+    public Optional<String> end() {
+        return account.end();
     }
 
     @Override

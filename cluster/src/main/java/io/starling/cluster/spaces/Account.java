@@ -2,8 +2,6 @@ package io.starling.cluster.spaces;
 
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceUse;
-import io.starling.model.SpacePrefix;
-import io.starling.model.SpaceRules;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +15,9 @@ public final class Account {
     private static final long THROTTLED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     public final int number;
+
+    /** Whether an earlier space may have had its name. A caller's snapshot does not tell which of the two it has seen. */
+    public final boolean mayHaveForerunner;
 
     /** Only for the actor of writes. */
     public final IdPlaces ids = new IdPlaces();
@@ -47,14 +48,15 @@ public final class Account {
 
     private record Refusal(String why, long nanos) {}
 
-    /** That of {@code default}, before it has limits. */
-    public Account() {
-        this(SpacePrefix.DEFAULT, Space.newBuilder().setName(SpaceRules.DEFAULT).build());
-    }
-
-    Account(int number, Space space) {
+    Account(int number, Space space, boolean mayHaveForerunner) {
         this.number = number;
         this.space = space;
+        this.mayHaveForerunner = mayHaveForerunner;
+    }
+
+    /** The snapshot that made it, or 0 for {@code default}. */
+    public long made() {
+        return space.getMade();
     }
 
     public String name() {

@@ -1,9 +1,11 @@
 package io.starling.cluster.spaces;
 
+import io.starling.api.v1.Space;
 import io.starling.cluster.wire.NumberedSpace;
 import io.starling.cluster.wire.SpaceNews;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,7 +19,8 @@ public final class Accounts {
     /** A gateway goes by its list for so long after the ledger has confirmed it. So a change waits no longer for a silent one. */
     static final long TRUST_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-    public final Account ofDefault = new Account();
+    public final Account ofDefault = new Account(
+            SpacePrefix.DEFAULT, Space.newBuilder().setName(SpaceRules.DEFAULT).build(), false);
 
     private volatile Listing listing =
             new Listing(0, 0, Map.of(SpaceRules.DEFAULT, ofDefault), Map.of(SpacePrefix.DEFAULT, ofDefault));
@@ -41,6 +44,11 @@ public final class Accounts {
     public boolean isDeleted(int number) {
         Listing now = listing;
         return number <= now.lastNumber && !now.byNumber.containsKey(number);
+    }
+
+    /** Whether the space's deletion may have been acknowledged. */
+    public boolean mayBeDeleted(int number, long nowNanos) {
+        return number != SpacePrefix.DEFAULT && (!isCurrent(nowNanos) || isDeleted(number));
     }
 
     /** 0 until a space has been put. */
@@ -67,9 +75,12 @@ public final class Accounts {
         Listing before = listing;
         Map<String, Account> byName = new TreeMap<>(Map.of(SpaceRules.DEFAULT, ofDefault));
         Map<Integer, Account> byNumber = new HashMap<>(Map.of(SpacePrefix.DEFAULT, ofDefault));
+        var listed = new BitSet();
+        news.getSpacesList().forEach(each -> listed.set(each.getNumber()));
+        int firstDeleted = listed.nextClearBit(SpacePrefix.DEFAULT + 1);
         for (NumberedSpace each : news.getSpacesList()) {
-            Account account =
-                    numbered(each.getNumber()).orElseGet(() -> new Account(each.getNumber(), each.getSpace()));
+            Account account = numbered(each.getNumber())
+                    .orElseGet(() -> new Account(each.getNumber(), each.getSpace(), firstDeleted < each.getNumber()));
             account.change(each.getSpace());
             byName.put(account.name(), account);
             byNumber.put(account.number, account);

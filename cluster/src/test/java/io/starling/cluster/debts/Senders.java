@@ -13,6 +13,7 @@ import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ final class Senders {
                 .toList();
         victim = gateways.get(0);
         bystander = gateways.get(1);
-        timeline = new Timeline(world.node(bystander).env(Address.QUERIES));
+        timeline = new Timeline(world.node(bystander).env(Address.QUERIES), new Accounts());
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals(bystander)) {
                 stale = message.getCut().getShedding();

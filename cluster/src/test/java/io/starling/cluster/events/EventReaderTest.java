@@ -14,6 +14,7 @@ import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.EventList;
@@ -151,7 +152,7 @@ class EventReaderTest {
     /** Reads at a new gateway until it has so many events in all, or there are no more. */
     private void follow(String after, int enough) {
         Env env = env();
-        var timeline = new Timeline(env);
+        var timeline = new Timeline(env, new Accounts());
         var reads = new FenceReads(env, timeline, new ReadBarrier(env), 1 << 18);
         View view = View.newBuilder()
                 .setCluster(CLUSTER)

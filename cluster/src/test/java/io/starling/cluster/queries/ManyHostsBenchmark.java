@@ -23,7 +23,7 @@ import io.starling.cluster.relay.Relayed;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
-import io.starling.cluster.spaces.Account;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
 import io.starling.cluster.wire.Region;
@@ -82,7 +82,7 @@ final class ManyHostsBenchmark implements Spawner, QueryPort.Subscriber {
             publisher.opened(shard, new Table(shard), snapshot);
         }
         QueryGateway gateway =
-                Relayed.spawn(this, Address.QUERIES, env -> new QueryGateway(env, 4L << 30, new Account()));
+                Relayed.spawn(this, Address.QUERIES, env -> new QueryGateway(env, 4L << 30, new Accounts()));
         streams = Stream.generate(() -> gateway.open(this)).limit(STREAMS).toList();
         View common = View.newBuilder()
                 .addAllShards(Collections.nCopies(

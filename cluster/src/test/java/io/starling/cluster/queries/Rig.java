@@ -15,7 +15,7 @@ import io.starling.cluster.region.RegionHost;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
-import io.starling.cluster.spaces.Account;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Peer;
@@ -103,7 +103,7 @@ final class Rig {
             return new FeedActor(publisher[0]);
         });
         town.open(publisher[0], snapshot);
-        gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes, new Account()));
+        gateway = boot(GATEWAY).spawn(Address.QUERIES, env -> new QueryGateway(env, heapBytes, new Accounts()));
         int middle = Town.STEP_E7 * Town.STEPS / 2;
         for (int i = 0; i < HOSTS.size(); i++) {
             bootHost(HOSTS.get(i));

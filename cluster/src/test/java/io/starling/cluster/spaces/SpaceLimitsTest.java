@@ -7,13 +7,11 @@ import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.ShardStatus;
-import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceUse;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
@@ -23,38 +21,29 @@ import io.starling.api.v1.Watermark;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
-import io.starling.cluster.node.WholeNodes;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
-import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.WritePort;
-import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Limits, staleness and deletion, on three simulated nodes. */
-class SpaceLimitsTest {
-    private static final List<String> NODES = List.of("a", "b", "c");
+class SpaceLimitsTest extends ThreeNodes {
     private static final Query NEAR = Query.newBuilder()
             .setCircle(Circle.newBuilder().setLon(13).setLat(52).setMeters(100))
             .build();
 
-    private final WholeNodes nodes = new WholeNodes();
-    private final World world = nodes.world;
     private long seq;
 
     @BeforeEach
     void start() {
-        NODES.forEach(node -> nodes.start(node, NODES));
-        awaitReady();
         put(named("other"));
     }
 
@@ -270,43 +259,12 @@ class SpaceLimitsTest {
         assertThat(use("other").getIds()).isEqualTo(60);
     }
 
-    private void awaitReady() {
-        assertThat(world.runUntil(
-                        () -> NODES.stream()
-                                .map(nodes::ports)
-                                .allMatch(ports -> ports.queries().unready().isEmpty()
-                                        && ports.spaces().isCurrent()),
-                        millis(20_000)))
-                .isTrue();
-        world.runFor(millis(1_000));
-    }
-
-    private static Space.Builder named(String name) {
-        return Space.newBuilder().setName(name);
-    }
-
-    private Space put(Space.Builder space) {
-        return nodes.<Space>ask(reply -> nodes.ports("a").spaces().put(space.build(), reply, Assertions::fail))
-                .orElseThrow();
-    }
-
-    private boolean delete(String name, long made) {
-        var request =
-                DeleteSpaceRequest.newBuilder().setName(name).setMade(made).build();
-        return nodes.<Boolean>ask(reply -> nodes.ports("a").spaces().delete(request, reply))
-                .orElseThrow();
-    }
-
     private SpaceUse use(String name) {
         return nodes.ask(nodes.ports("a").spaces()::list).orElseThrow().getSpacesList().stream()
                 .filter(space -> space.getName().equals(name))
                 .findAny()
                 .orElseThrow()
                 .getUse();
-    }
-
-    private Ports in(String node, String space) {
-        return nodes.ports(node).spaces().find(space).orElseThrow();
     }
 
     private WriteRequest.Builder reports(int from, int to) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sources.WatermarkTimes;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
@@ -21,6 +22,7 @@ public final class Timeline {
     private static final int KEPT_CUTS = 512;
 
     public final Lease lease;
+    public final Accounts spaces;
 
     private final Env env;
 
@@ -43,7 +45,8 @@ public final class Timeline {
 
     private long roundNanos;
 
-    public Timeline(Env env) {
+    public Timeline(Env env, Accounts spaces) {
+        this.spaces = spaces;
         this.env = env;
         lease = new Lease(env::nanos);
     }
@@ -119,6 +122,7 @@ public final class Timeline {
 
     public boolean isStale(int space, long snapshot, long nowNanos) {
         return shedding
+                || spaces.mayBeDeleted(space, nowNanos)
                 || !isFresh(space, cutsThrough(snapshot) - 1, nowNanos)
                 || lease.refusal(nowNanos).isPresent();
     }

@@ -4,6 +4,7 @@ import io.starling.api.v1.Watch;
 import io.starling.api.v1.WatchOp;
 import io.starling.cluster.queries.plans.Request;
 import io.starling.cluster.queries.plans.Searches;
+import io.starling.cluster.spaces.Account;
 import io.starling.model.BadInput;
 import io.starling.model.QueryRules;
 import io.starling.model.SpacePrefix;
@@ -24,7 +25,7 @@ record CheckedOp(
         long arrivedNanos) {
 
     /** Runs on the subscriber's thread. */
-    static CheckedOp of(int space, WatchOp op, Searches searches, long nowNanos) {
+    static CheckedOp of(Account space, WatchOp op, Searches searches, long nowNanos) {
         if (!op.hasWatch()) {
             return new CheckedOp(op.getOpCase(), op.getUnwatch(), op.getPing(), 0, null, "", nowNanos);
         }
@@ -33,12 +34,13 @@ record CheckedOp(
         String error = "";
         try {
             QueryRules.check(watch);
-            request = searches.of(SpacePrefix.query(space, watch.getQuery()), watch.getMoves());
+            request = searches.of(SpacePrefix.query(space.number, watch.getQuery()), watch.getMoves());
         } catch (BadInput e) {
             error = e.getMessage();
         }
-        return new CheckedOp(
-                op.getOpCase(), watch.getName(), watch.getVersion(), watch.getSince(), request, error, nowNanos);
+        // A gateway hears of a deletion late, so the old space's results have snapshots of the new one's time too.
+        long since = space.mayHaveForerunner ? 0 : watch.getSince();
+        return new CheckedOp(op.getOpCase(), watch.getName(), watch.getVersion(), since, request, error, nowNanos);
     }
 
     long heapBytes() {

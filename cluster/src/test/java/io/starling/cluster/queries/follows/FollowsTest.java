@@ -9,6 +9,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.FollowReport;
 import io.starling.cluster.wire.Shard;
@@ -38,7 +39,7 @@ class FollowsTest implements Followed.Listener {
         var world = new World(1);
         world.node("gateway").boot().spawn(Address.QUERIES, env -> (from, message) -> {});
         Env env = world.node("gateway").env(Address.QUERIES);
-        var timeline = new Timeline(env);
+        var timeline = new Timeline(env, new Accounts());
         var follows = new Follows(env, timeline, 1L << 30);
         View.Builder view = View.newBuilder();
         for (int i = 0; i < Shards.COUNT; i++) {

@@ -9,6 +9,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sim.SimNode;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.spaces.Accounts;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Footprint;
 import java.util.ArrayList;
@@ -71,7 +72,8 @@ final class RegionMapTest {
         SimNode node = new World(1).node("gateway").boot();
         node.spawn(Address.QUERIES, env -> (from, message) -> {});
         Env env = node.env(Address.QUERIES);
-        HostLink link = new HostLink(env, new Timeline(env), new Address("host", Address.FIRST_HOST), 1, 1);
+        HostLink link =
+                new HostLink(env, new Timeline(env, new Accounts()), new Address("host", Address.FIRST_HOST), 1, 1);
         List<Route> routes = new ArrayList<>();
         boxes.forEach(box -> routes.add(new Route(routes.size(), box, link, 0)));
         return new RegionMap(routes);

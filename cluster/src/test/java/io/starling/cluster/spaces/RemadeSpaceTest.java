@@ -1,0 +1,156 @@
+package io.starling.cluster.spaces;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.WatchFrame;
+import io.starling.api.v1.WatchRequest;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.QueryPort;
+import io.starling.cluster.port.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A space that is made again under its name is never taken for the former one. */
+class RemadeSpaceTest extends ThreeNodes {
+    private static final String FLEET = "fleet";
+
+    private long seq;
+
+    @BeforeEach
+    void fill() {
+        put(named(FLEET));
+        assertThat(write(in("a", FLEET), "old")).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aStreamOfEventsEndsWithItsSpace() {
+        FencePort.Events events = events();
+        assertThat(next(events)).isPresent();
+
+        remake();
+
+        assertThat(next(events)).isEmpty();
+    }
+
+    @Test
+    void anOldStreamsWritesDoNotReachTheNextSpace() {
+        Ports old = in("b", FLEET);
+
+        remake();
+
+        assertThat(write(old, "late")).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void aGatewayThatMissesTheDeletionCallsNothingFresh() {
+        FencePort.Events events = events();
+        assertThat(next(events)).isPresent();
+        Watcher watcher = watch("c", 0);
+        assertThat(watcher.last().getProgress().getStale()).isFalse();
+        keepTheListFromC();
+
+        remake();
+        world.runFor(millis(100));
+
+        assertThat(watcher.last().getProgress().getStale()).isTrue();
+        for (int i = 0; i < 5; i++) {
+            assertThat(next(events).orElseThrow().stale()).isTrue();
+        }
+    }
+
+    @Test
+    void aWatchThatHoldsTheFormerSpacesResultBeginsAnew() {
+        Watcher old = watch("c", 0);
+        keepTheListFromC();
+        remake();
+        write(in("a", FLEET), "new");
+        world.runFor(millis(300));
+
+        Watcher next = watch("a", old.last().getProgress().getSnapshot());
+
+        assertThat(next.frames.stream().flatMap(frame -> frame.getResultsList().stream()))
+                .singleElement()
+                .satisfies(result -> assertThat(result.getChange().getReset()).isTrue())
+                .satisfies(result ->
+                        assertThat(result.getChange().getEnteredList()).hasSize(1));
+    }
+
+    private void remake() {
+        delete(FLEET, 0);
+        put(named(FLEET));
+    }
+
+    private void keepTheListFromC() {
+        world.network()
+                .tap((from, to, message) ->
+                        to.node().equals("c") && message.getLedger().getSpaces().hasNews() ? null : message);
+    }
+
+    private Outcome write(Ports ports, String id) {
+        var request = WriteRequest.newBuilder();
+        request.addWritesBuilder().setId(id).setSeq(++seq).setLon(13).setLat(52);
+        return nodes.<WriteReply>ask(reply -> ports.writes().write(request.build(), reply::done))
+                .orElseThrow()
+                .getOutcomes(0);
+    }
+
+    private FencePort.Events events() {
+        return in("c", FLEET)
+                .fences()
+                .events(EventsRequest.newBuilder().setChannel("tolls").build());
+    }
+
+    private Optional<FencePort.EventBatch> next(FencePort.Events events) {
+        return nodes.ask(
+                (Reply<FencePort.EventBatch> reply) -> events.next(new FencePort.EventsReply(reply, Assertions::fail)));
+    }
+
+    private Watcher watch(String node, long since) {
+        var watcher = new Watcher();
+        var request = WatchRequest.newBuilder();
+        request.addOpsBuilder()
+                .getWatchBuilder()
+                .setName("block")
+                .setSince(since)
+                .setQuery(Query.newBuilder()
+                        .setCircle(Circle.newBuilder().setLon(13).setLat(52).setMeters(100)));
+        in(node, FLEET).queries().open(watcher).submit(request.build());
+        world.runFor(millis(300));
+        return watcher;
+    }
+
+    private static final class Watcher implements QueryPort.Subscriber {
+        final List<WatchFrame> frames = new ArrayList<>();
+
+        WatchFrame last() {
+            return frames.get(frames.size() - 1);
+        }
+
+        @Override
+        public void frame(ByteString frame) {
+            frames.add(Encodings.parse(WatchFrame.parser(), frame));
+        }
+
+        @Override
+        public long backlogBytes() {
+            return 0;
+        }
+
+        @Override
+        public void ended(String reason) {}
+    }
+}
