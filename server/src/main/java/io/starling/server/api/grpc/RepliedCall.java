@@ -53,6 +53,11 @@ abstract class RepliedCall<T> extends Call<T> {
             }
             starting = true;
         }
+        Optional<String> end = scope.ports.writes().end();
+        if (end.isPresent()) {
+            fail(Status.UNAVAILABLE, end.get());
+            return;
+        }
         start(message);
         synchronized (this) {
             starting = false;
