@@ -24,12 +24,12 @@ final class AreaQuery extends RegionQuery {
 
     private static final long[] NO_CORNERS = {};
 
-    /** What is left of a first result that is too large for one step. Changes to these objects do not count yet. */
+    /**
+     * What is left of a first result that is too large for one step. Changes to these objects do not count yet. Many
+     * never reach the query, so nothing but their slots may be remembered of them.
+     */
     static final class Unjudged {
         final Bits slots = new Bits();
-
-        /** Those of them that are known to be inside. */
-        final Bits inside = new Bits();
 
         /** It waits to be asked for its next piece. */
         boolean paused;
@@ -157,7 +157,7 @@ final class AreaQuery extends RegionQuery {
                 + (long) Long.BYTES * Blocks.LONGS_PER_LINE * Blocks.lines(sectorsBlock)
                 + exclusionBytes()
                 + (polygons == null ? 0 : polygons.bytes())
-                + (unjudged == null ? 0 : 2L * unjudged.slots.bytes());
+                + (unjudged == null ? 0 : unjudged.slots.bytes());
     }
 
     @Override

@@ -43,7 +43,7 @@ final class AreaSearch {
     private final ZoneWalk walk;
     private final Bits seen = new Bits();
 
-    // The objects that are known to be inside, and the others.
+    // The objects that are known to be inside during this step, and the others.
     private final IntArrayList inside = new IntArrayList();
     private final IntArrayList doubtful = new IntArrayList();
     private final IntArrayList leaves = new IntArrayList();
@@ -93,7 +93,6 @@ final class AreaSearch {
             return Start.STARTED;
         }
         Unjudged unjudged = new Unjudged();
-        inside.forEach((int slot) -> unjudged.inside.add(slot));
         inside.forEach((int slot) -> unjudged.slots.add(slot));
         doubtful.forEach((int slot) -> unjudged.slots.add(slot));
         query.setUnjudged(unjudged);
@@ -145,10 +144,9 @@ final class AreaSearch {
             doubtful.clear();
             for (int i = 0; i < BATCH && slot != Bits.NONE; i++, slot = unjudged.slots.next(slot)) {
                 unjudged.slots.remove(slot);
-                (unjudged.inside.has(slot) ? inside : doubtful).add(slot);
+                doubtful.add(slot);
             }
             judgeAll(query);
-            inside.forEach((int left) -> unjudged.slots.add(left));
             doubtful.forEach((int left) -> unjudged.slots.add(left));
         }
         if (unjudged.slots.next(0) == Bits.NONE) {

@@ -118,7 +118,6 @@ final class AreaUpkeep {
             }
             settlement.countHits(1);
             if (unjudged != null && unjudged.slots.has(log.slot(change))) {
-                unjudged.inside.remove(log.slot(change));
                 continue;
             }
             int matches = matches(query.row, change);
