@@ -155,6 +155,32 @@ class ScoutsTest {
         assertThat(subscriber.allFresh()).isTrue();
     }
 
+    @Test
+    void aQueryWhoseReachOnceTouchedEveryBoxFindsAMatchInAFarHalfOfOne() {
+        Rig rig = new Rig(1, 8);
+        rig.changesPerCut = 0;
+        Box far = rig.firstBox();
+        int middle = far.east() + 1;
+        for (int key = 0; key < 3; key++) {
+            rig.town.report(key, middle, middle, "wanted");
+        }
+        CheckingSubscriber subscriber = watchingOdd(rig, 80);
+        subscriber.watch("rider", wanting("wanted"), false, 0);
+        rig.world.runFor(millis(300));
+        int line = -100 * middle;
+        rig.replace(far, Boxes.below(far, true, line), Boxes.from(far, true, line));
+        assertThat(rig.world.runUntil(rig::settled, millis(5000))).isTrue();
+
+        rig.town.report(3, 2 * line, 0, "wanted");
+        rig.world.runFor(millis(100));
+        int results = subscriber.results;
+        rig.town.report(0, middle, middle, "free");
+        rig.world.runFor(millis(300));
+
+        assertThat(subscriber.results).isGreaterThan(results);
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+
     /** Each query also wants a tag of its own, so that no two have the same filter. */
     private static CheckingSubscriber watchingOdd(Rig rig, int queries) {
         CheckingSubscriber subscriber = new CheckingSubscriber(rig, true);

@@ -220,6 +220,11 @@ public abstract class Plan {
         return search.boxesNeeded(lonE7, latE7, idealMeters);
     }
 
+    /** The test of which boxes a nearest query's result is certified for. Each needs a part, or its scout's word. */
+    final Predicate<Box> boxesCleared() {
+        return search.boxesNeeded(lonE7, latE7, clearMeters);
+    }
+
     /** What the gateway keeps of its parts' results. */
     long keptBytes() {
         return Math.max(search.memberBytes(), merge == null ? 0 : merge.bytes());

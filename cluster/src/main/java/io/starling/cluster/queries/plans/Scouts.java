@@ -89,9 +89,7 @@ final class Scouts implements Audience {
             plan.scout = scout;
         }
         List<Twins> occupied = scout == null ? null : scout.adopt(plan, map, reached);
-        List<Twins> needed = occupied == null
-                ? null
-                : withHome(home, occupied, map.isCoveredBy(reached) ? box -> true : plan.boxesNeeded());
+        List<Twins> needed = occupied == null ? null : withHome(home, occupied, plan.boxesCleared());
         if ((needed == null || isSpread(needed.size(), map)) && !isSpread(plan.parts, map)) {
             onSpread(plan, map, reached);
         }

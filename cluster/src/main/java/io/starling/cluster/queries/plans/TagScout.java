@@ -151,7 +151,7 @@ final class TagScout extends Scout {
                 return false;
             }
         }
-        return ward.search.boxesNeeded(ward.lonE7, ward.latE7, ward.reachMeters).test(box);
+        return ward.boxesCleared().test(box);
     }
 
     @Override
