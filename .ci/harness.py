@@ -43,12 +43,24 @@ class Cluster:
             "--seeds", ",".join(list(names.values())[:3]), "--api", f"127.0.0.1:{port}", "--machine", port,
             "--hosts", 1, "--tls", self.certs, "--tokens", self.certs / "tokens", "--log", self.folder / f"{port}.log")
 
-    def start(self, *command: object, stdout: IO[bytes] | None = None) -> subprocess.Popen:
+    def start(self, *command: object, stdout: IO[bytes] | int | None = None) -> subprocess.Popen:
         """The process ends with the cluster."""
         process = subprocess.Popen(list(map(str, command)), env=self.environment, stdout=stdout)
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
         return process
+
+    def start_verify(self, *options: object) -> Callable[[], None]:
+        """Returns what waits for its verdict. That may name only the known issue which SimulationTest expects to fail."""
+        process = self.start("./starling", "verify", *options, stdout=subprocess.PIPE)
+
+        def check() -> None:
+            report = process.communicate()[0].decode()
+            print(report, flush=True)
+            is_known = re.search(r"\nFAILED: \{TRIED_UNMARKED=\d+}\n\Z", report)
+            assert process.returncode == (1 if is_known else 0), "verify failed"
+
+        return check
 
     def start_balancers(self, nodes: list[int]) -> list[subprocess.Popen]:
         nginx, haproxy = self.balancers.values()

@@ -40,6 +40,22 @@ final class Program {
         return Files.readString(outputOf(number));
     }
 
+    /**
+     * Returns what {@code verify} printed. It may find only the known issue that {@code SimulationTest} expects to fail,
+     * which shows here by chance.
+     */
+    String verify(String options) throws Exception {
+        int number = started.size();
+        int exitCode = start("verify " + options).waitFor();
+        String printed = Files.readString(outputOf(number));
+        List<String> failures =
+                printed.lines().filter(line -> line.startsWith("FAILED")).toList();
+        assertThat(failures).as(printed).allMatch(line -> line.matches("FAILED: \\{TRIED_UNMARKED=\\d+}"));
+        assertThat(printed).containsPattern("\n(PASSED|FAILED): .*\n\\z");
+        assertThat(exitCode).as(printed).isEqualTo(failures.isEmpty() ? 0 : 1);
+        return printed;
+    }
+
     Process start(String arguments) throws IOException {
         var command = new ArrayList<>(List.of(System.getProperty("starling.home") + "/bin/starling"));
         command.addAll(List.of(arguments.split(" ")));

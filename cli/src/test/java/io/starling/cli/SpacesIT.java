@@ -29,7 +29,7 @@ class SpacesIT extends EndToEnd {
         assertThat(starling.run("get 42 --space none" + server, 1)).contains("there is no space 'none'");
         assertThat(starling.run("backup all" + server)).contains("Saved 900 objects");
         assertThat(starling.run("backup one --space rides" + server)).contains("Saved 300 objects");
-        assertThat(starling.run("verify --seconds 3 --spaces " + String.join(",", SPACES) + server))
+        assertThat(starling.verify("--seconds 3 --spaces " + String.join(",", SPACES) + server))
                 .contains("In the space rides");
 
         starling.run("spaces delete rides" + server);

@@ -35,7 +35,7 @@ class UnderscoresIT extends EndToEnd {
 
     @Test
     void verifyReachesSuchANode() throws Exception {
-        assertThat(starling.run("verify --seconds 6 --filler 100000" + server)).contains("PASSED", "WebSocket results");
+        assertThat(starling.verify("--seconds 6 --filler 100000" + server)).contains("WebSocket results");
     }
 
     @Test

@@ -10,11 +10,10 @@ class VerifyIT extends EndToEnd {
     void aHealthyNodeKeepsThePromisesAndItsRecordGivesTheSameVerdict() throws Exception {
 
         starling.run("up --nodes 1 --dir cluster --port " + starling.port);
-        String live = starling.run(
-                "verify --seconds 6 --filler 100000 --timeout 60 --record history --server 127.0.0.1:" + starling.port);
-        assertThat(live)
-                .contains("PASSED", "writes applied", "standing results", "WebSocket results", "one-shot answers");
+        String live = starling.verify(
+                "--seconds 6 --filler 100000 --timeout 60 --record history --server 127.0.0.1:" + starling.port);
+        assertThat(live).contains("writes applied", "standing results", "WebSocket results", "one-shot answers");
         assertThat(live).contains("changes of fences=", " events=");
-        assertThat(live).contains(starling.run("verify --check history").strip());
+        assertThat(live).contains(starling.verify("--check history").strip());
     }
 }

@@ -301,6 +301,10 @@ public final class Network {
         link(from, to).cut = true;
     }
 
+    public boolean carries(String from, String to) {
+        return !link(from, to).cut && !link(from, to).holding;
+    }
+
     /** Keeps what one node sends to the other and delivers it at {@link #heal}, as a connection that survives does. */
     public void hold(String from, String to) {
         link(from, to).holding = true;

@@ -1,8 +1,10 @@
 package io.starling.cluster.simulation;
 
+import io.starling.api.v1.Write;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.model.SpaceRules;
+import io.starling.verify.fresh.DueWrites;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,10 +19,14 @@ import java.util.function.Consumer;
  * snapshot. Times are the world's true ones.
  */
 final class History {
-    static final long FRESH_NANOS = World.millis(500);
+    static final long FRESH_NANOS = DueWrites.FRESH_MICROS * 1000;
 
     /** A claim that a snapshot covers every write that had reached a gateway by some time. */
     private record Coverage(String what, long snapshot, long arrivedByNanos) {}
+
+    private record Fresh(String what, long snapshot, long atMicros) {}
+
+    private record Tried(Write write, long earliestSnapshot, List<DueWrites.Try> tries) {}
 
     final StepTimes steps = new StepTimes();
 
@@ -33,6 +39,8 @@ final class History {
     private final List<Consumer<Oracle>> answers = new ArrayList<>();
     private final List<Coverage> claims = new ArrayList<>();
     private final List<Coverage> arrivals = new ArrayList<>();
+    private final List<Fresh> fresh = new ArrayList<>();
+    private final List<Tried> tried = new ArrayList<>();
     private long newestSnapshot;
 
     History(World world, List<String> ids) {
@@ -80,6 +88,19 @@ final class History {
         answers.add(check);
     }
 
+    /** A result was not stale at this time. */
+    void calledFresh(String what, long snapshot, long atNanos) {
+        covers(what, snapshot, atNanos - FRESH_NANOS);
+        fresh.add(new Fresh(what, snapshot, atNanos / 1000));
+    }
+
+    /** Has a live write count for freshness from its first try, whatever came of that. No snapshot so far holds it. */
+    Consumer<DueWrites.Try> triesOf(Write write) {
+        var each = new Tried(write, newestSnapshot + 1, new ArrayList<>());
+        tried.add(each);
+        return each.tries::add;
+    }
+
     void covers(String what, long snapshot, long arrivedByNanos) {
         claims.add(new Coverage(what, snapshot, arrivedByNanos));
     }
@@ -101,7 +122,21 @@ final class History {
             answers.forEach(check -> check.accept(settled));
         }
         judgeFreshness();
+        judgeTries(objects);
         return answers.size();
+    }
+
+    private void judgeTries(Map<String, Timeline> objects) {
+        var due = new DueWrites();
+        for (Tried each : tried) {
+            Timeline object = objects.get(each.write.getId());
+            due.add(each.tries, object.lackOf(each.write, each.earliestSnapshot), each.write::toString);
+        }
+        for (Fresh claim : fresh) {
+            due.lackedBy(claim.snapshot, claim.atMicros, claim.atMicros).ifPresent(write -> {
+                throw new Violation(Promise.TRIED, claim + " lacks " + write.replace('\n', ' '));
+            });
+        }
     }
 
     private void judgeFreshness() {

@@ -72,7 +72,7 @@ final class LibraryRider {
             history.requireAtLeast(what, result.snapshot(), snapshot);
             snapshot = result.snapshot();
             if (!result.stale()) {
-                history.covers(what, snapshot, world.nanos() - History.FRESH_NANOS);
+                history.calledFresh(what, snapshot, world.nanos());
             }
             Query asked = versions.get((int) result.version() - 1);
             boolean idsOnly = !moves && !asked.hasNearest() && !asked.hasIds();

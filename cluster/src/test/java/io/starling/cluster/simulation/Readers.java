@@ -63,7 +63,7 @@ final class Readers {
     private void check(String what, Query query, Answer answer, long least, long askedNanos) {
         history.requireAtLeast(what, answer.getSnapshot(), least);
         if (!answer.getStale()) {
-            history.covers(what, answer.getSnapshot(), askedNanos - History.FRESH_NANOS);
+            history.calledFresh(what, answer.getSnapshot(), askedNanos);
         }
         history.answered(oracle -> oracle.checkResult(
                 what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));

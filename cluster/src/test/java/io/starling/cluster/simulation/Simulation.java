@@ -128,6 +128,12 @@ final class Simulation {
         }
     }
 
+    /** Judges freshness from the first try of each write in the default space. The seed picks the senders' habit. */
+    Simulation countingTries() {
+        writers.habit = Habit.values()[(int) (seed % Habit.values().length)];
+        return this;
+    }
+
     /** Throws an {@link AssertionError} whose cause is the first thing that went wrong. */
     Summary run() {
         try {
@@ -185,7 +191,7 @@ final class Simulation {
             if (loaded) {
                 writers.write();
             } else {
-                writers.retry();
+                writers.settle();
             }
         });
         every(150, () -> cluster.anyGateway().filter(gateway -> loaded).ifPresent(this::read));

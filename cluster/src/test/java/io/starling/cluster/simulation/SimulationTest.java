@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
     static LongStream seeds() {
@@ -25,6 +26,22 @@ class SimulationTest {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();
         assertThat(summary.answers()).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late-1 to late-5: results can be fresh without a write that failed, or that waits in a client",
+            withExceptions = Violation.class)
+    void noFreshResultLacksAWriteThatWasTriedHalfASecondBefore() {
+        seeds().forEach(seed -> {
+            Throwable failure = catchThrowable(new Simulation(seed).countingTries()::run);
+            if (failure != null
+                    && failure.getCause() instanceof Violation broken
+                    && broken.promise == Violation.Promise.TRIED) {
+                throw broken;
+            }
+            assertThat(failure).isNull();
+        });
     }
 
     @Test

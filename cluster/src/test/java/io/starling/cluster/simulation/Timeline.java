@@ -5,14 +5,17 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Member;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Violation.Promise;
+import io.starling.verify.fresh.DueWrites;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -181,6 +184,38 @@ final class Timeline {
             }
         }
         return possible;
+    }
+
+    /**
+     * A snapshot lacks a report while it has an older one. It lacks a mark, until the object next changes, if it would have
+     * other marks had that applied at the earliest snapshot.
+     */
+    DueWrites.Lack lackOf(Write write, long earliest) {
+        if (write.hasMark()) {
+            long next = Objects.requireNonNullElse(states.ceilingKey(earliest), Long.MAX_VALUE);
+            var atOnce = new Event(write, earliest, true);
+            return new DueWrites.Lack(
+                    next,
+                    snapshot -> at(earliest).stream()
+                            .map(before -> mark(before, atOnce))
+                            .allMatch(with -> with != null
+                                    && at(snapshot).stream()
+                                            .allMatch(without -> lacks(without, with.at(snapshot), write))));
+        }
+        Predicate<State> isOlder = state -> newer(write, state.report.getEpoch(), state.report.getSeq());
+        long reached = states.entrySet().stream()
+                .filter(entry -> !entry.getValue().stream().allMatch(isOlder))
+                .mapToLong(Map.Entry::getKey)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
+        return new DueWrites.Lack(reached, snapshot -> at(snapshot).stream().allMatch(isOlder));
+    }
+
+    private static boolean lacks(State without, State with, Write mark) {
+        return !without.marks().containsAll(with.marks())
+                || mark.getMark().getDropList().stream()
+                        .anyMatch(name ->
+                                without.marks().contains(name) && !with.marks().contains(name));
     }
 
     /** A member that shows a report in doubt tells when it applied. */

@@ -8,6 +8,8 @@ final class Violation extends AssertionError {
         DURABLE,
         EXACT,
         FRESH,
+        /** Freshness, counted from the first try of each write, whatever came of that. */
+        TRIED,
         NO_MINORITY,
         /** The cluster repairs itself and serves once the faults stop. */
         PROGRESS,

@@ -248,7 +248,7 @@ final class WatchSession implements QueryPort.Subscriber {
 
     private void calledFresh(String what, long snapshot) {
         gateway.served(what + " that is not stale", world.nanos());
-        history.covers(what + " at " + gateway.machine.name(), snapshot, world.nanos() - History.FRESH_NANOS);
+        history.calledFresh(what + " at " + gateway.machine.name(), snapshot, world.nanos());
     }
 
     @Override

@@ -10,12 +10,15 @@ import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.model.WriteRules;
+import io.starling.verify.fresh.DueWrites;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +59,7 @@ final class Writers {
         long absentAt;
 
         long bornNanos;
+        Consumer<DueWrites.Try> tries = ignored -> {};
 
         /** The older write that is sent once this one has its outcome. */
         @Nullable
@@ -118,6 +122,12 @@ final class Writers {
     /** Whether some refused writes are never sent again. Results are then rightly stale for a while. */
     boolean givesUp = true;
 
+    /** With one, each write counts for freshness from its first try. */
+    @Nullable
+    Habit habit;
+
+    private final List<Errand> shelved = new ArrayList<>();
+    private @Nullable String onlyNode;
     private int libraryCalls;
     private int open;
 
@@ -208,10 +218,30 @@ final class Writers {
         var errand = new Errand(write);
         errand.absentAt = history.newestSnapshot();
         errand.bornNanos = world.nanos();
+        if (habit != null) {
+            errand.tries = history.triesOf(write);
+        }
         errands.add(errand);
         queue.add(errand);
         open++;
         return errand;
+    }
+
+    /** Retries whatever the habit, since every write must get its outcome once the load has ended. */
+    void settle() {
+        habit = habit == null ? null : Habit.FAILS_OVER;
+        queue.addAll(shelved);
+        shelved.clear();
+        retry();
+    }
+
+    private Optional<Gateway> nextGateway() {
+        if (habit == Habit.NEVER_FAILS_OVER && onlyNode != null) {
+            return Optional.ofNullable(cluster.gatewayAt(onlyNode));
+        }
+        Optional<Gateway> any = cluster.anyGateway();
+        any.ifPresent(gateway -> onlyNode = gateway.machine.name());
+        return any;
     }
 
     /** Sends what waits for an attempt. */
@@ -224,7 +254,7 @@ final class Writers {
             queue.clear();
             return;
         }
-        cluster.anyGateway().map(cluster::behind).ifPresent(gateway -> {
+        nextGateway().map(cluster::behind).ifPresent(gateway -> {
             new Attempt(List.copyOf(queue)).sendTo(gateway);
             queue.clear();
         });
@@ -349,7 +379,10 @@ final class Writers {
 
         void sendTo(Gateway gateway) {
             awaited.add(gateway);
+            long sentNanos = world.nanos();
+            countIfHeard(gateway, sentNanos);
             gateway.call(() -> {
+                countIfHeard(gateway, sentNanos); // A paused node gets it much later.
                 newestBefore = history.newestSnapshot();
                 onArrival();
                 var request = WriteRequest.newBuilder().addAllWrites(writes()).build();
@@ -368,7 +401,20 @@ final class Writers {
             newestBefore = history.newestSnapshot();
             batch.forEach(errand -> phones.get(errand.write.getId()).inOrder.add(errand));
             onArrival();
+            count(world.nanos(), world.nanos());
             client.write(writes(), results -> world.after(0, () -> onResults(results)));
+        }
+
+        private void countIfHeard(Gateway gateway, long sentNanos) {
+            long nowNanos = world.nanos();
+            if (habit != null) {
+                Earshot.ifHeard(cluster, gateway, () -> count(sentNanos, nowNanos));
+            }
+        }
+
+        private void count(long sentNanos, long deliveredNanos) {
+            var attempt = new DueWrites.Try(sentNanos / 1000, deliveredNanos / 1000);
+            batch.stream().filter(errand -> !errand.reusesKey).forEach(errand -> errand.tries.accept(attempt));
         }
 
         private List<Write> writes() {
@@ -385,7 +431,7 @@ final class Writers {
                 close(errand);
             } else if (errand.open && !errand.queued) {
                 errand.queued = true;
-                queue.add(errand);
+                (habit == Habit.NEVER_RETRIES ? shelved : queue).add(errand);
             }
         }
 

@@ -121,6 +121,9 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         Answer answer = event.reply(Answer.parser());
         List<Member> members = answer.getMembersList();
         times.checkFirstAnswer(event, event.sent(), answer.getSnapshot());
+        if (!answer.getStale()) {
+            times.checkFresh(event, event.sent(), answer.getSnapshot());
+        }
         fleet.checkAnswer(event, query, answer, member -> Detail.EVERYTHING);
         if (query.hasNearest()
                 && !members.equals(members.stream().sorted(Question.RANK).toList())) {

@@ -33,6 +33,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
     @Override
     public void accept(Event event) {
         switch (event.kind()) {
+            case START -> times.tries.startMillis = Long.parseLong(event.note());
             case WRITE -> onWrite(event);
             case QUERY, SAMPLE, GLANCE, HEARD -> {
                 Answer answer = event.reply(Answer.parser());
@@ -71,6 +72,9 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
 
     private void onShown(Event event, long snapshot, List<Member> members) {
         times.shown.note(event.got(), snapshot, event);
+        if (event.kind() == Event.Kind.QUERY || event.kind() == Event.Kind.GET) {
+            members.forEach(member -> fleet.life(member.getId()).stoodAt(Fleet.version(member), snapshot));
+        }
         members.stream()
                 .filter(member -> member.getReported() != 0)
                 .forEach(member -> fleet.life(member.getId()).sighted(Fleet.version(member), member.getReported()));

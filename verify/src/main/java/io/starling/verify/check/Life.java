@@ -49,6 +49,7 @@ final class Life {
     private final Map<String, Operation> marks = new LinkedHashMap<>();
     private final Map<Version, Long> sightings = new HashMap<>();
     private final TreeMap<Long, Span> spans = new TreeMap<>(Map.of(Long.MIN_VALUE, new Span(State.UNBORN)));
+    private final Lacks lacks = new Lacks(spans);
 
     Life(String id, Findings findings) {
         this.id = id;
@@ -81,6 +82,11 @@ final class Life {
     /** An answer showed this report, and named the snapshot that applied it. */
     void sighted(Version version, long reported) {
         sightings.putIfAbsent(version, reported);
+    }
+
+    /** An answer showed that this report was the newest at its snapshot. */
+    void stoodAt(Version version, long snapshot) {
+        lacks.stoodAt(version, snapshot);
     }
 
     @Nullable
@@ -119,6 +125,7 @@ final class Life {
             }
             i = end;
         }
+        lacks.addTo(times, operations);
         Version highest = Version.NONE;
         for (var entry : acknowledged.entrySet()) {
             highest = higher(highest, entry.getValue());

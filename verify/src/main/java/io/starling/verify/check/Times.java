@@ -1,11 +1,13 @@
 package io.starling.verify.check;
 
 import io.starling.verify.check.Frontier.Witness;
+import io.starling.verify.fresh.DueWrites;
 import io.starling.verify.history.Event;
+import java.util.List;
 
 /** The promises that tie snapshots to real time. */
 final class Times {
-    static final long FRESH_MICROS = 500_000;
+    static final long FRESH_MICROS = DueWrites.FRESH_MICROS;
 
     /** Writes, by when their acknowledgement came. */
     final Frontier acknowledged = new Frontier();
@@ -18,9 +20,13 @@ final class Times {
 
     final ClusterClock clock = new ClusterClock();
 
+    final Tries tries;
+    final DueWrites due = new DueWrites();
+
     private final Findings findings;
 
-    Times(Findings findings) {
+    Times(Findings findings, List<Fault> faults) {
+        tries = new Tries(faults);
         this.findings = findings;
     }
 
@@ -43,6 +49,13 @@ final class Times {
                     event,
                     () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot + ", which lacks "
                             + write);
+        } else {
+            due.lackedBy(snapshot, Math.min(event.got(), freshAtMicros), freshAtMicros)
+                    .ifPresent(lacked -> findings.add(
+                            Violation.TRIED_UNMARKED,
+                            event,
+                            () -> "fresh until " + freshAtMicros / 1000 + " ms with snapshot " + snapshot
+                                    + ", which lacks " + lacked));
         }
     }
 }

@@ -30,6 +30,8 @@ public enum Violation {
     RETRY_DIFFERS,
     /** A result counted as fresh without a write that had reached a gateway 500 ms before. */
     LATE_UNMARKED,
+    /** The same without a write that was first tried 500 ms before, and had failed or still waited in the client. */
+    TRIED_UNMARKED,
     /** Progress does not cover a write that was acknowledged before its pong's ping. */
     FALSE_PONG,
     /** A stream's messages do not fit together. */

@@ -60,6 +60,7 @@ final class Failover implements Route {
             for (int i = 0; i < writes.size(); i++) {
                 WriteResult result = results.get(i);
                 reply.addOutcomes(result.outcome()).addSnapshots(result.snapshot());
+                reply.setReason(result.outcome() == Outcome.REFUSED ? result.error() : reply.getReason());
                 reply.addDetails(WriteDetail.newBuilder()
                         .setIndex(i)
                         .setEpoch(result.epoch())

@@ -93,6 +93,7 @@ final class JsonForms {
                     .setReason(WriteDetail.Reason.valueOf(
                             line.path("reason").asText("no_reason").toUpperCase(Locale.ROOT))));
         }
+        reply.setReason(line.path("error").asText(reply.getReason()));
         reply.setUntil(Math.max(reply.getUntil(), line.path("until").asLong()));
         reply.addOutcomes(Outcome.valueOf(line.path("outcome").asText().toUpperCase(Locale.ROOT)))
                 .addSnapshots(line.path("snapshot").asLong());

@@ -20,6 +20,8 @@ final class Mover {
     private static final int RACERS = 3;
     private static final int RETRY_MS = 50;
     private static final int REMEMBERED = 30;
+    private static final int ROUNDS_PER_LOYAL = 8;
+    private static final long LOYAL_MICROS = 12_000_000;
 
     /** Well within the ten minutes for which a mark's key is kept. */
     private static final long REPEAT_WITHIN_MICROS = 300_000_000;
@@ -264,7 +266,9 @@ final class Mover {
     private void send(List<Write> writes, boolean retry, Consumer<Outcome> whenDone) {
         open++;
         long sentMicros = loop.nowMicros();
-        attempt(writes, retry, false, outcome -> {
+        Route first = routes.get();
+        long loyalMicros = round % ROUNDS_PER_LOYAL == 0 ? LOYAL_MICROS : 0;
+        attempt(writes, first, sentMicros + loyalMicros, retry, false, outcome -> {
             if (isSettled(outcome)) {
                 settled.add(new Settled(writes.get(writes.size() - 1), sentMicros));
                 if (settled.size() > REMEMBERED) {
@@ -276,10 +280,21 @@ final class Mover {
         });
     }
 
-    private void attempt(List<Write> writes, boolean retry, boolean wasUnknown, Consumer<Outcome> whenDone) {
-        routes.get().write(writes, outcome -> {
-            if (retry && (outcome == Outcome.UNKNOWN || (wasUnknown && outcome == Outcome.REFUSED))) {
-                loop.after(RETRY_MS, () -> attempt(writes, true, true, whenDone));
+    /** Until the given time it repeats any failure by the same route, as a sender that cannot fail over does. */
+    private void attempt(
+            List<Write> writes,
+            Route route,
+            long loyalUntilMicros,
+            boolean retry,
+            boolean wasUnknown,
+            Consumer<Outcome> whenDone) {
+        route.write(writes, outcome -> {
+            boolean loyal = !stopped && loop.nowMicros() < loyalUntilMicros;
+            boolean unknown = wasUnknown || outcome == Outcome.UNKNOWN;
+            if (retry && (outcome == Outcome.UNKNOWN || (outcome == Outcome.REFUSED && (unknown || loyal)))) {
+                loop.after(
+                        RETRY_MS,
+                        () -> attempt(writes, loyal ? route : routes.get(), loyalUntilMicros, true, unknown, whenDone));
             } else {
                 whenDone.accept(outcome);
             }

@@ -52,6 +52,15 @@ final class Script {
         return write(write, WriteReply.newBuilder().addOutcomes(outcome).addSnapshots(snapshot));
     }
 
+    Script refused(Write.Builder write, String reason) {
+        return write(
+                write,
+                WriteReply.newBuilder()
+                        .addOutcomes(Outcome.REFUSED)
+                        .addSnapshots(0)
+                        .setReason(reason));
+    }
+
     Script unknownUntil(Write.Builder write, long until) {
         return write(
                 write,

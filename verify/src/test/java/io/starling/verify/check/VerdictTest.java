@@ -9,6 +9,7 @@ import static io.starling.api.v1.Outcome.UNKNOWN;
 import static io.starling.api.v1.WriteDetail.Reason.FILTER;
 import static io.starling.api.v1.WriteDetail.Reason.HOLDER;
 import static io.starling.verify.check.Violation.*;
+import static io.starling.verify.check.Violation.TRIED_UNMARKED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -447,6 +448,65 @@ class VerdictTest {
                         LATE_UNMARKED,
                         (s, bad) -> moved(s).sleep(501).glance(20, !bad)),
                 new Case(
+                        "a refused report is hidden",
+                        TRIED_UNMARKED,
+                        (s, bad) -> refused(s).sleep(501).glance(20, !bad)),
+                new Case(
+                        "a refused report counts after 500 ms",
+                        TRIED_UNMARKED,
+                        (s, bad) -> refused(s).sleep(bad ? 501 : 490).glance(20, false)),
+                new Case(
+                        "a write counts from its first try",
+                        TRIED_UNMARKED,
+                        (s, bad) -> moved(refused(s).sleep(bad ? 400 : 200))
+                                .sleep(200)
+                                .glance(20, false)),
+                new Case(
+                        "a write counts for 10 s from its last try",
+                        TRIED_UNMARKED,
+                        (s, bad) -> refused(refused(s).sleep(9000))
+                                .sleep(bad ? 9900 : 10_100)
+                                .glance(20, false)),
+                new Case(
+                        "only a newer report replaces a refused one",
+                        TRIED_UNMARKED,
+                        (s, bad) -> refused(s)
+                                .sleep(600)
+                                .write(update("a", 3, 4), APPLIED, 30)
+                                .glance(bad ? 20 : 30, false)),
+                new Case(
+                        "a write counts while it waits in the client",
+                        TRIED_UNMARKED,
+                        (s, bad) -> moved(s).answeredAfter(2000)
+                                .byClient()
+                                .sleep(600)
+                                .glance(20, !bad)),
+                new Case(
+                        "an answer proves that an unknown report is missing",
+                        TRIED_UNMARKED,
+                        (s, bad) -> s.unknownUntil(update("a", 2, 3), 0)
+                                .sleep(bad ? 600 : 400)
+                                .query(nearest(1), 25, A)),
+                new Case(
+                        "a claim ends behind a refused renewal",
+                        TRIED_UNMARKED,
+                        (s, bad) -> held(s).absent("c", 35)
+                                .refused(renew("1/0"), "busy")
+                                .sleep(600)
+                                .glance(bad ? 41 : 39, false)),
+                new Case(
+                        "a space's rate excuses no refusal",
+                        TRIED_UNMARKED,
+                        (s, bad) -> s.refused(
+                                        update("c", 1, 3),
+                                        bad ? "past its limit writesPerSecond" : "at its limit maxIds")
+                                .sleep(600)
+                                .glance(20, false)),
+                new Case(
+                        "only a cut excuses a gateway",
+                        TRIED_UNMARKED,
+                        (s, bad) -> refused(bad ? s : s.cutOff(500)).sleep(600).glance(20, false)),
+                new Case(
                         "a cut-off gateway answers",
                         MINORITY_ANSWERED,
                         (s, bad) -> s.cutOff(5000).sleep(bad ? 1001 : 990).absent("c", 20)),
@@ -509,6 +569,10 @@ class VerdictTest {
 
     private static Script moved(Script script) {
         return script.write(update("a", 2, 3), APPLIED, 30);
+    }
+
+    private static Script refused(Script script) {
+        return script.refused(update("a", 2, 3), "busy");
     }
 
     private static Write.Builder update(String id, long seq, double lon) {

@@ -1,0 +1,58 @@
+package io.starling.verify.check;
+
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteReply;
+import io.starling.verify.check.Operation.Attempt;
+import io.starling.verify.fresh.DueWrites;
+import io.starling.verify.history.Event;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Picks the attempts from which a write counts for freshness. */
+final class Tries {
+    /** These refusals make nothing stale. */
+    private static final Pattern NO_ROOM = Pattern.compile("memory|maxIds");
+
+    private final List<Fault> faults;
+
+    /** The wall clock at time 0. */
+    long startMillis;
+
+    Tries(List<Fault> faults) {
+        this.faults = faults;
+    }
+
+    List<DueWrites.Try> of(Operation write) {
+        if (write.attempts.stream().anyMatch(Tries::isExcused)) {
+            return List.of();
+        }
+        return write.attempts.stream()
+                .map(Attempt::event)
+                .filter(event -> isCall(event) || (event.succeeded() && !wasCutOff(event)))
+                .map(event -> new DueWrites.Try(event.sent(), isCall(event) ? event.sent() : event.reached()))
+                .toList();
+    }
+
+    private static boolean isExcused(Attempt attempt) {
+        return attempt.outcome() == Outcome.INVALID
+                || (attempt.outcome() == Outcome.REFUSED
+                        && NO_ROOM.matcher(attempt.event()
+                                        .reply(WriteReply.parser())
+                                        .getReason())
+                                .find());
+    }
+
+    private static boolean isCall(Event event) {
+        return event.source().equals(Event.CLIENT);
+    }
+
+    /** The others cannot tell a node that they do not hear from one that has died with nothing to do. */
+    private boolean wasCutOff(Event request) {
+        long fromMillis = startMillis + request.sent() / 1000;
+        long toMillis = startMillis + (request.reached() + DueWrites.FRESH_MICROS) / 1000;
+        return faults.stream()
+                .anyMatch(fault -> fault.cutOff().contains(request.source())
+                        && fault.startMillis() <= toMillis
+                        && fault.endMillis() >= fromMillis);
+    }
+}
