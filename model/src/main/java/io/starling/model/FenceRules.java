@@ -14,6 +14,15 @@ public final class FenceRules {
     /** Stored in one cluster. */
     public static final int FENCES = 2_000_000;
 
+    /** Of one space and of a similar size, around one place. */
+    public static final int OVERLAPPING = 65_536;
+
+    /** By the line between two successive positions. */
+    public static final int CROSSED = 65_536;
+
+    /** The budget of one shard's writes in one step. A million events a second take a hundredth of it. */
+    public static final int EVENTS_AT_ONCE = 16_384;
+
     /** Of all a fence's rings together. It travels in one batch of writes. */
     public static final int CORNERS = 12_000;
 

@@ -79,17 +79,17 @@ public final class Inheritance {
     }
 
     private void leap(ShardCopy copy) {
-        copy.table.fences.leapTo(fences.catalog, succession.getCatalogFloor(), first.getSnapshot());
-        copy.table.noteLoss(
-                succession.getFormerList(),
-                succession.getSteps(copy.shard) < 0 ? 0 : copy.snapshot,
-                first.getSnapshot());
-        copy.step = first.getNumber() - 1;
         var outage = Step.newBuilder()
                 .setNumber(first.getNumber())
                 .setSnapshot(first.getSnapshot())
                 .setLevel(first.getReconfiguration().getLevel())
                 .setDownMicros(first.getSnapshot() - copy.snapshot);
+        copy.table.fences.leapTo(fences.catalog, succession.getCatalogFloor(), outage.build());
+        copy.table.noteLoss(
+                succession.getFormerList(),
+                succession.getSteps(copy.shard) < 0 ? 0 : copy.snapshot,
+                first.getSnapshot());
+        copy.step = first.getNumber() - 1;
         copy.take(new KnownStep(outage.build()), fences.catalog, new Applier(null), (batch, exceptions) -> {});
         fences.afterSteps(copy);
         fences.events.log(copy.shard).sync();

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import com.google.common.collect.Lists;
 import io.starling.cluster.cuts.Stage;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.feed.ShardWatcher;
@@ -8,6 +9,7 @@ import io.starling.cluster.wire.ShardExceptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.DoubleConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ final class Stepper {
     /** A mark's expiry, or a chore of the fences, takes about as long as so many bytes of rows. */
     private static final int BYTES_PER_EXPIRY = 64;
 
+    /** A slice ends once its fences have taken so many tests, which no plan can foresee. Its events wait in memory until then. */
+    private static final long SLICE_TESTS = 1 << 20;
+
     private final Env env;
     private final ShardCopies copies;
     private final StepBacklog backlog;
@@ -41,6 +46,7 @@ final class Stepper {
 
     private final ArrayDeque<ShardCopy> feeding = new ArrayDeque<>();
     private final ArrayDeque<ShardCopy> others = new ArrayDeque<>();
+    private final AtomicLong sliceTests = new AtomicLong();
     private boolean mayAdvance;
 
     /** Whether somebody waits for what has been applied since the last flush. */
@@ -84,8 +90,11 @@ final class Stepper {
 
     /** Applies one slice, and has the actor called again if there is more. Returns whether all possible is done. */
     boolean work() {
+        if (fences.store.events.isBehind()) {
+            return true;
+        }
         if (feeding.isEmpty() && others.isEmpty()) {
-            if (!mayAdvance || fences.store.events.isBehind()) {
+            if (!mayAdvance) {
                 return true;
             }
             mayAdvance = false;
@@ -137,15 +146,25 @@ final class Stepper {
                 break;
             }
         }
-        int threads = (int) Math.max(1, Math.min(env.cores(), bytes / SLICE_BYTES));
+        int threads = sliceTests.get() >= SLICE_TESTS
+                ? env.cores()
+                : (int) Math.max(1, Math.min(env.cores(), bytes / SLICE_BYTES));
         while (workers.size() < threads) {
             workers.add(new Worker(workers.size()));
         }
+        sliceTests.set(0);
         env.inParallel(
                 jobs.size(), threads, (job, thread) -> workers.get(thread).run(jobs.get(job)));
         fences.spaces.afterSteps();
         workers.forEach(Worker::finish);
         jobs.forEach(job -> fences.store.afterSteps(job.copy));
+        for (Job job : Lists.reverse(jobs)) {
+            long taken = job.copy.step + 1 - job.steps.get(0).step.getNumber();
+            mayAdvance |= taken < job.steps.size();
+            if (taken == 0) {
+                queue.addFirst(job.copy);
+            }
+        }
     }
 
     /** Adds the job that takes the copy as far as it can go in a slice, if that is anywhere. Returns its bytes. */
@@ -188,6 +207,9 @@ final class Stepper {
             ShardCopy copy = job.copy;
             watcher.onThread(copy.shard, thread);
             for (KnownStep next : job.steps) {
+                if (sliceTests.get() >= SLICE_TESTS) {
+                    return;
+                }
                 long previous = copy.snapshot;
                 long snapshot = next.step.getSnapshot();
                 // An export from a time in which the cluster did not serve would lack the marks that this prolongs.
@@ -199,6 +221,9 @@ final class Stepper {
                         fences.store.catalog,
                         applier,
                         (batch, exceptions) -> applied.add(new Applied(batch, copy.shard, snapshot, exceptions)));
+                if (copy.table.fences.stepTests() > 0) {
+                    sliceTests.addAndGet(copy.table.fences.stepTests());
+                }
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);
                 checks.onStepTaken(copy, previous);

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 final class Piece {
     static final int RETRY_AFTER_MS = 100;
 
+    /** About one step, which brings a new budget. */
+    private static final int BUSY_RETRY_AFTER_MS = 10;
+
     /** Other senders' writes may have to wait behind one piece, on however narrow a link. */
     static final Packers.Bounds BOUNDS = new Packers.Bounds(2048, 64 << 10);
 
@@ -83,7 +86,7 @@ final class Piece {
     /** Gives another to one of the shard's rows. */
     void except(int shard, int row, RowResult result) {
         int index = rows.write(shard, row);
-        staleShards |= result.isStale() || result.isOvertaking() ? Masks.of(shard) : 0;
+        staleShards |= result.isStale() || result.isOvertaking() || result.isBusy() ? Masks.of(shard) : 0;
         if (result.outcome == Outcome.REFUSED) {
             refusedRows++;
             refusedForSpace += result.isRefusedForSpace() ? 1 : 0;
@@ -97,6 +100,8 @@ final class Piece {
             outcomes.setFailure(RowResult.WHY_STALE, 1);
         } else if (result.isOvertaking()) {
             outcomes.setFailure(RowResult.WHY_OVERTAKING, 1);
+        } else if (result.isBusy()) {
+            outcomes.setFailure(RowResult.WHY_BUSY, BUSY_RETRY_AFTER_MS);
         } else if (result.outcome == Outcome.REFUSED) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
         } else if (result.outcome == Outcome.UNKNOWN) {

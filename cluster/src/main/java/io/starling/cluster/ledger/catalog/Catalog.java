@@ -5,6 +5,7 @@ import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Malformed;
@@ -53,8 +54,10 @@ public final class Catalog {
     private final ArrayDeque<Edition> lapsed = new ArrayDeque<>();
 
     private final Map<String, ForwarderCursor> forwarders = new TreeMap<>();
+    private final Overlaps overlaps = new Overlaps();
     private long step;
     private long snapshot;
+    private int level;
     /** Of the fences and deletions that count. */
     private long weight;
 
@@ -139,6 +142,7 @@ public final class Catalog {
     public void begin(Step next) {
         step = next.getNumber();
         snapshot = next.getSnapshot();
+        level = next.getLevel();
         lapse();
     }
 
@@ -198,6 +202,9 @@ public final class Catalog {
             return invalid("A cluster has at most " + FenceRules.FENCES + " fences. Delete some first.");
         }
         Edition edition = nextEdition(known, row);
+        if (level >= Level.SIX && !overlaps.allow(known, edition)) {
+            return invalid(Overlaps.REFUSAL);
+        }
         long added = edition.weight() - (known == null ? 0 : known.weight());
         if (added > 0
                 && (!GrowthLimit.allowsNewIds(limit)
@@ -240,6 +247,7 @@ public final class Catalog {
         weight += edition.weight() - (known == null ? 0 : known.weight());
         spaces.countFences(
                 edition.space, (edition.shape == null ? 0 : 1) - (known == null || known.shape == null ? 0 : 1));
+        overlaps.replace(known, edition);
         editions.add(edition);
         if (known != null && known.fence != edition.fence) {
             lapsed.add(known);

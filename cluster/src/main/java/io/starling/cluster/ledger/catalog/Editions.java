@@ -94,7 +94,29 @@ public final class Editions {
 
     /** Adds those with {@code cross} that the line may meet. */
     public void findAlong(long from, long to, Hits into) {
-        crossable.findAlong(from, to, into);
+        crossable.findAlong(from, to, into.collector);
+    }
+
+    /** How many lie at the {@code Place} once so many had been made. Here and below, it stops once it has passed the most. */
+    public int countHeld(long place, long count, int most) {
+        return grid.countAlong(place, place, index -> at(index).holdsAt(count), most);
+    }
+
+    /** How many between the two counts may begin or end a visit there. */
+    public int countUnmet(long place, long met, long count, int most) {
+        return met >= count
+                ? 0
+                : unmet.countAlong(place, place, index -> at(index).serial > met && at(index).serial <= count, most);
+    }
+
+    /** No fewer than the line crosses. */
+    public int countAlong(long from, long to, long count, int most) {
+        return crossable.countAlong(from, to, index -> at(index).holdsAt(count), most);
+    }
+
+    /** No line crosses more. */
+    public int mostCrossed() {
+        return crossable.size();
     }
 
     public boolean hasCrossable() {

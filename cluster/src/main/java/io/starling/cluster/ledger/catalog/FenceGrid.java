@@ -3,6 +3,8 @@ package io.starling.cluster.ledger.catalog;
 import io.starling.model.geo.Box;
 import io.starling.model.geo.Place;
 import java.util.Arrays;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -43,8 +45,20 @@ final class FenceGrid {
     private final int[] boxes = new int[SIDE_BITS.length];
     /** A bit for each level. */
     private int used;
+
+    private int size;
     /** It holds all boxes, so that places far from them cost little. */
     private Box extent = Box.GLOBE;
+
+    /** Takes each cell along a line, with the part of the line's box that lies in it. */
+    interface Search {
+        /** Returns whether it wants further cells. */
+        boolean take(int[] cell, long west, long south, long east, long north);
+    }
+
+    int size() {
+        return size;
+    }
 
     boolean isEmpty() {
         return used == 0;
@@ -134,8 +148,23 @@ final class FenceGrid {
         return sum;
     }
 
-    /** Adds the numbers of the boxes that the line between two {@link Place}s may meet, some of them many times. */
-    void findAlong(long from, long to, Hits into) {
+    /** Counts the boxes that {@link #findAlong} meets and whose numbers pass the test, up to one more than so many. */
+    int countAlong(long from, long to, IntPredicate test, int most) {
+        int[] count = {0};
+        findAlong(from, to, (cell, west, south, east, north) -> {
+            for (int at = 1; at < cell[0] && count[0] <= most; at += ENTRY) {
+                count[0] += margins(cell, at, west, south, east, north) >= 0 && test.test(cell[at + NUMBER]) ? 1 : 0;
+            }
+            return count[0] <= most;
+        });
+        return count[0];
+    }
+
+    /**
+     * Searches for the boxes that the line between two {@link Place}s may meet. Some are met many times, but how often does not
+     * depend on the other boxes.
+     */
+    void findAlong(long from, long to, Search search) {
         long west = Math.min(Place.lon(from), Place.lon(to));
         long east = Math.max(Place.lon(from), Place.lon(to));
         long south = Math.min(Place.lat(from), Place.lat(to));
@@ -148,7 +177,14 @@ final class FenceGrid {
                 long right = west == east ? north : latAt(Math.min(east, (x + 1) << bits), from, to);
                 long last = Math.min(Math.max(left, right) + 2, extent.north()) >> bits;
                 for (long y = Math.max(Math.min(left, right) - 2, extent.south()) >> bits; y <= last; y++) {
-                    collect(levels[level][index(level, x, y)], west, south, east, north, into);
+                    if (!search.take(
+                            levels[level][index(level, x, y)],
+                            Math.max(west, x << bits),
+                            Math.max(south, y << bits),
+                            Math.min(east, ((x + 1) << bits) - 1),
+                            Math.min(north, ((y + 1) << bits) - 1))) {
+                        return;
+                    }
                 }
             }
         }
@@ -161,27 +197,46 @@ final class FenceGrid {
                         / ((long) Place.lon(to) - Place.lon(from));
     }
 
-    private static void collect(int[] cell, long west, long south, long east, long north, Hits into) {
+    static void collect(int[] cell, long west, long south, long east, long north, Hits into) {
         int[] numbers = into.withRoom(cell.length / ENTRY);
         int size = into.size;
         // It has no branch, since the processor could not foresee one.
         for (int at = 1, end = cell[0]; at < end; at += ENTRY) {
-            long margins = (east - cell[at + WEST])
-                    | (north - cell[at + SOUTH])
-                    | (cell[at + EAST] - west)
-                    | (cell[at + NORTH] - south);
             numbers[size] = cell[at + NUMBER];
-            size += (int) (~margins >>> 63);
+            size += (int) (~margins(cell, at, west, south, east, north) >>> 63);
         }
         into.size = size;
     }
 
-    private void change(Box box, int added, UnaryOperator<int[]> change) {
+    /** It is negative unless the entry's box meets the other. */
+    private static long margins(int[] cell, int at, long west, long south, long east, long north) {
+        return (east - cell[at + WEST])
+                | (north - cell[at + SOUTH])
+                | (cell[at + EAST] - west)
+                | (cell[at + NORTH] - south);
+    }
+
+    /** Gives a number for each cell that would list the box. */
+    static void forEachCell(Box box, IntConsumer action) {
+        int level = levelOf(box);
+        for (long x = (long) box.west() >> bits(level); x <= (long) box.east() >> bits(level); x++) {
+            for (long y = (long) box.south() >> bits(level); y <= (long) box.north() >> bits(level); y++) {
+                action.accept(index(level, x, y) * SIDE_BITS.length + level);
+            }
+        }
+    }
+
+    private static int levelOf(Box box) {
         long span = Math.max((long) box.east() - box.west(), (long) box.north() - box.south());
         int level = 0;
         while (span >> bits(level) >= MOST_CELLS_ACROSS) {
             level++;
         }
+        return level;
+    }
+
+    private void change(Box box, int added, UnaryOperator<int[]> change) {
+        int level = levelOf(box);
         if (levels[level].length == 0) {
             levels[level] = new int[1 << (2 * SIDE_BITS[level])][];
             Arrays.fill(levels[level], EMPTY);
@@ -197,6 +252,7 @@ final class FenceGrid {
             }
         }
         boxes[level] += added;
+        size += added;
         used = boxes[level] == 0 ? used & ~(1 << level) : used | (1 << level);
     }
 

@@ -7,6 +7,9 @@ public final class Lookahead {
     /** Rows that change nothing look for no place. */
     private static final int MOST_SKIPPED = 16;
 
+    /** The places beyond so many are not prepared, since their rows may never be judged. */
+    private static final int MOST_HITS = 8192;
+
     private final Hits hits = new Hits();
     private long[] places = {};
     private int[] levels = {};
@@ -50,6 +53,10 @@ public final class Lookahead {
         hits.clear();
         for (int i = 0; i < near; i++) {
             int row = scratch[i];
+            if (hits.size() > MOST_HITS) {
+                count = row;
+                break;
+            }
             starts[row] = hits.size();
             editions.grid.find(levels[row], Place.lon(places[row]), Place.lat(places[row]), hits);
             sizes[row] = hits.size() - starts[row];

@@ -21,6 +21,8 @@ public interface Fleet {
 
     boolean matches(int slot, LabelFilter filter);
 
+    Traits traits(int slot);
+
     /** Whether the table weighs more than this {@code GrowthLimit} allows for anything. */
     boolean isOverweight(int limit);
 }

@@ -9,16 +9,28 @@ import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
+import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.catalog.Lookahead;
+import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Effort;
+import io.starling.model.geo.Place;
 import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one object's visits with the fences that hold it, and writes an event for each difference, by rising fence. The
  * object is first read, and then meets new editions, has its timers fired or is changed, in that order.
  */
 final class Judge {
+    /** In place of the {@link Place} that an object moves to. */
+    static final long STAYS = Place.of(Integer.MIN_VALUE, Integer.MIN_VALUE);
+
+    /** An object meets no more of the editions at its place in one turn. */
+    static final int MOST_MET = FenceRules.OVERLAPPING;
+
+    final Meter meter = new Meter();
     Visits visits = new Visits();
     final StepEvents events = new StepEvents();
     /** A timer may be early, since a report that puts an expiry off leaves it alone. */
@@ -50,6 +62,8 @@ final class Judge {
     private long met;
     private final ObjectState state = new ObjectState();
     private boolean placed;
+    /** Stands in for its traits. */
+    private @Nullable Predicate<LabelFilter> assumed;
     // What it was before its change.
     private final ObjectState before = new ObjectState();
     private boolean wasPlaced;
@@ -57,14 +71,35 @@ final class Judge {
     /** Whether its timers may now be too late. */
     private boolean unarmed;
 
+    /** The editions and the times by which an object is judged. */
+    record Moment(long seen, long snapshot, long served, long downMicros) {}
+
     Judge(Fleet fleet) {
         this.fleet = fleet;
+    }
+
+    Moment moment() {
+        return new Moment(seen, snapshot, served, downMicros);
+    }
+
+    /** Events and arrivals keep the snapshot of the step under way. */
+    void goTo(Moment moment) {
+        seen = moment.seen;
+        snapshot = moment.snapshot;
+        served = moment.served;
+        downMicros = moment.downMicros;
+    }
+
+    /** Takes the object that was last read to have these, or else its own. */
+    void assume(@Nullable Traits traits) {
+        assumed = traits == null ? null : traits.matcher();
     }
 
     /** A negative slot stands for an id that the table lacks. Takes how many editions the object has met. */
     void read(int next, long editionsMet) {
         slot = next;
         met = editionsMet;
+        assumed = null;
         placed = slot >= 0 && fleet.read(slot, state);
         hadReported = placed || (slot >= 0 && fleet.hasReported(slot));
     }
@@ -75,20 +110,84 @@ final class Judge {
 
     /** Whether it would be in more fences than it has visits, at its own place. */
     boolean wouldGain() {
-        return placed && state.expires > snapshot && wouldGainAt(state.lonE7, state.latE7, false);
+        if (!(meter.on ? placed : isPresent())) {
+            return false;
+        }
+        findHolding(state.lonE7, state.latE7, false);
+        candidates.keepIf(editions, edition -> state.expires > snapshot - edition.leaveAfterMicros);
+        return gainsByCandidates();
     }
 
     boolean wouldGainAt(int lonE7, int latE7, boolean unfiltered) {
         findHolding(lonE7, latE7, unfiltered);
-        return candidates.size() > visits.countOf(slot);
+        return gainsByCandidates();
     }
 
-    /** Has the object meet the further editions up to this count. It has not changed since they came. */
-    void meet(long to) {
+    private boolean gainsByCandidates() {
+        meter.add(visits.countOf(slot));
+        return candidates.size() + (meter.on ? countLingering() : 0) > visits.countOf(slot);
+    }
+
+    /** Its visits that are of no candidate, but would not end at once. */
+    private int countLingering() {
+        int count = 0;
+        for (int visit = visits.first(slot), i = 0; visit != Visits.NONE; visit = visits.next(visit)) {
+            long fence = visits.fence(visit);
+            while (i < candidates.size() && candidates.get(i, editions).fence < fence) {
+                i++;
+            }
+            if (i == candidates.size() || candidates.get(i, editions).fence > fence) {
+                Edition edition = editions.of(fence, seen);
+                count += edition != null && edition.leaveAfterMicros > 0 ? 1 : 0;
+            }
+        }
+        return count;
+    }
+
+    /** About how many fences it takes to judge it, if it moves to this {@link Place}. It stops once it has passed the most. */
+    int countNear(long to, int most) {
+        int count = slot < 0 ? 0 : visits.countOf(slot);
+        if (placed) {
+            count += editions.countUnmet(placeOf(state), met, seen, most - count);
+            count += editions.countHeld(placeOf(state), seen, most - count);
+        }
+        if (to != STAYS) {
+            count += editions.countHeld(to, seen, most - count);
+        }
+        if (placed && to != STAYS) {
+            count += Crossings.isInOnePiece(placeOf(state), to)
+                    ? editions.countAlong(placeOf(state), to, seen, most - count)
+                    : most + 1;
+        }
+        return count;
+    }
+
+    /** How many fences of its space lie between it and this {@link Place}, whatever their filters. */
+    int countCrossed(long to) {
+        if (!placed) {
+            return 0;
+        }
+        Hits crossed = crossings.between(placeOf(state), to, editions, seen);
+        crossed.keepIf(editions, this::sharesSpace);
+        return crossed.size();
+    }
+
+    /** Whether its visit of the fence, or the lack of one, may be out of date. It has met the fence. */
+    boolean mayEnterOrLeave(Edition fence) {
+        if (!placed || !sharesSpace(fence)) {
+            return false;
+        } else if (contains(fence, state.lonE7, state.latE7)) {
+            return fence.filter != null || !isPresent();
+        }
+        return visits.hasDepartures() && visits.find(slot, fence.fence) != Visits.NONE;
+    }
+
+    /** Has the object meet further editions up to this count, and returns how far it got. It has not changed since they came. */
+    long meet(long to) {
         long from = met;
         met = Math.max(from, to);
         if (from >= to || !placed) {
-            return;
+            return met;
         }
         candidates.clear();
         found.clear();
@@ -108,10 +207,15 @@ final class Judge {
             }
         }
         candidates.sort(editions);
+        meter.add(candidates.size() > 0 || visits.hasDepartures() ? candidates.size() + visits.countOf(slot) : 0);
+        if (meter.on && candidates.size() > MOST_MET) {
+            met = candidates.keepOldest(editions, MOST_MET);
+        }
         for (int i = 0; i < candidates.size(); i++) {
             meet(candidates.get(i, editions));
         }
         arm();
+        return met;
     }
 
     /** Has the object meet every fence as it is now. Nothing is left of a deleted one, so its visit ends without an event. */
@@ -195,7 +299,7 @@ final class Judge {
             if (dwellDue(visit, edition) <= snapshot) {
                 visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
                 var seenNow = new Sighting(state, snapshot / 1000);
-                events.add(
+                write(
                         edition,
                         event(edition, Kind.DWELL, Reason.MOVED, seenNow).setEntered(visits.enteredMillis(visit)));
             }
@@ -225,6 +329,7 @@ final class Judge {
 
     /** Judges what was read again. The events get this time. */
     void judge(boolean reported, long millis) {
+        meter.add(visits.countOf(slot));
         int visit = visits.first(slot);
         long awaySince = visit != Visits.NONE ? Math.min(served, expiry(before)) : served;
         if (visit != Visits.NONE && reported) {
@@ -287,11 +392,12 @@ final class Judge {
     }
 
     private void cross(long millis) {
-        Hits crossed = crossings.between(before, state, editions);
+        Hits crossed = crossings.between(placeOf(before), placeOf(state), editions, seen);
+        meter.add(crossings.tests);
         for (int i = 0; i < crossed.size(); i++) {
             Edition edition = crossed.get(i, editions);
-            if (edition.holdsAt(seen) && matches(edition)) {
-                events.add(edition, event(edition, Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
+            if (matches(edition)) {
+                write(edition, event(edition, Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
             }
         }
     }
@@ -303,6 +409,7 @@ final class Judge {
      * @param exported the backup's snapshot
      */
     void restore(Edition edition, StoredVisit stored, boolean restored, long exported) {
+        meter.add(Meter.TESTS_PER_EVENT);
         int visit = visits.find(slot, edition.fence);
         if (visit == Visits.NONE && restored && placed) {
             if (visits.first(slot) == Visits.NONE) {
@@ -355,6 +462,11 @@ final class Judge {
         dwells.set(slot, dwell);
     }
 
+    void disarm(int of) {
+        leaves.set(of, ObjectState.NEVER);
+        dwells.set(of, ObjectState.NEVER);
+    }
+
     private void arm() {
         if (unarmed) {
             rearm();
@@ -365,8 +477,9 @@ final class Judge {
         if (visits.first(slot) == Visits.NONE) {
             visits.setDownMicros(slot, downMicros);
         }
-        visits.setArrival(visits.add(slot, edition.fence), snapshot, events.count(), millis, flags | flagsOf(edition));
-        events.add(edition, event(edition, Kind.ENTER, reason, new Sighting(state, millis)));
+        visits.setArrival(
+                visits.add(slot, edition.fence), events.snapshot, events.count(), millis, flags | flagsOf(edition));
+        write(edition, event(edition, Kind.ENTER, reason, new Sighting(state, millis)));
         unarmed = true;
     }
 
@@ -375,27 +488,39 @@ final class Judge {
     }
 
     private void leave(int visit, Edition edition, Reason reason, Sighting sighting) {
-        events.add(edition, event(edition, Kind.LEAVE, reason, sighting).setEntered(visits.enteredMillis(visit)));
+        write(edition, event(edition, Kind.LEAVE, reason, sighting).setEntered(visits.enteredMillis(visit)));
         visits.remove(visit);
         unarmed |= visits.first(slot) == Visits.NONE;
     }
 
     private FenceEvent.Builder event(Edition edition, Kind kind, Reason reason, Sighting sighting) {
-        return StepEvents.event(snapshot, edition, fleet.id(slot), kind, reason, sighting);
+        return events.event(edition, fleet.id(slot), kind, reason, sighting);
+    }
+
+    private void write(Edition edition, FenceEvent.Builder event) {
+        meter.add(Meter.TESTS_PER_EVENT);
+        events.add(edition, event);
+    }
+
+    private static long placeOf(ObjectState object) {
+        return Place.of(object.lonE7, object.latE7);
     }
 
     private void findHolding(int lonE7, int latE7, boolean unfiltered) {
         candidates.clear();
         found.clear();
         lookahead.find(editions, lonE7, latE7, found);
+        int tests = 0;
         for (int i = 0; i < found.size(); i++) {
             Edition edition = found.get(i, editions);
-            if (edition.holdsAt(seen)
-                    && contains(edition, lonE7, latE7)
-                    && (unfiltered ? sharesSpace(edition) : matches(edition))) {
-                candidates.add(edition);
+            if (edition.holdsAt(seen)) {
+                tests++;
+                if (contains(edition, lonE7, latE7) && (unfiltered ? sharesSpace(edition) : matches(edition))) {
+                    candidates.add(edition);
+                }
             }
         }
+        meter.add(tests);
         candidates.sort(editions);
     }
 
@@ -412,7 +537,9 @@ final class Judge {
     }
 
     private boolean matches(Edition edition) {
-        return sharesSpace(edition) && (edition.filter == null || fleet.matches(slot, edition.filter));
+        return sharesSpace(edition)
+                && (edition.filter == null
+                        || (assumed == null ? fleet.matches(slot, edition.filter) : assumed.test(edition.filter)));
     }
 
     private boolean sharesSpace(Edition edition) {

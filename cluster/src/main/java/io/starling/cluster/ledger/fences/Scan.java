@@ -11,6 +11,8 @@ final class Scan {
     long lap;
 
     int nextSlot;
+    /** The next that {@link Chores} looks at out of turn. */
+    int sweptSlot;
     /** For each slot that is further. */
     Words ahead = new Words();
 

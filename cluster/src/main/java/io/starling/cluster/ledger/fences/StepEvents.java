@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The events that one table makes in the step under way, by channel, and what it remembers of all earlier ones. */
 final class StepEvents {
+    /** That of the step under way. */
+    long snapshot;
     /** Of the last event, or 0. */
     long lastSnapshot;
     /** Of all events so far, so that a digest covers them. */
@@ -30,8 +32,7 @@ final class StepEvents {
         return count;
     }
 
-    static FenceEvent.Builder event(
-            long snapshot, Edition fence, ByteString id, Kind kind, Reason reason, Sighting seen) {
+    FenceEvent.Builder event(Edition fence, ByteString id, Kind kind, Reason reason, Sighting seen) {
         return FenceEvent.newBuilder()
                 .setSnapshot(snapshot)
                 .setFence(SpacePrefix.plain(fence.name))
@@ -54,7 +55,7 @@ final class StepEvents {
 
     /** Ends the step, and returns its events if it had any. */
     @Nullable
-    EventRecord take(long snapshot) {
+    EventRecord take() {
         if (count == 0) {
             return null;
         }

@@ -1,8 +1,10 @@
 package io.starling.cluster.ledger.fences;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import com.google.common.base.Suppliers;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.CatalogImage;
 import io.starling.cluster.ledger.catalog.Edition;
@@ -11,8 +13,14 @@ import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceHead;
 import io.starling.cluster.wire.FencePage;
+import io.starling.cluster.wire.Step;
+import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
+import io.starling.model.geo.Place;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,37 +30,34 @@ import org.jspecify.annotations.Nullable;
  * What it does is part of the format, so a replay makes the same events in the same order.
  */
 public final class TableFences {
-    /** A step scans a slot for each so much time since the step before. So writes never wait long. */
-    private static final int MICROS_PER_CHORE = 32;
-
-    private static final int LEAST_CHORES = 256;
-    private static final int MOST_CHORES = 2048;
-    /** An event takes as long as so many slots without one. */
-    private static final int CHORES_PER_EVENT = 16;
-    /** Timers get a larger share than the scan, since they must keep up with the reports. */
-    private static final int CHORES_PER_TIMED_EVENT = 4;
-
     private static final int VISIT_WEIGHT = 64;
 
     // What judging adds to a report, in reports without fences.
     private static final long WORK_PER_VISIT = 10;
     private static final long MOST_WORK = 3;
 
+    /** Hashes of the ids with a row that this step had no time for. Their later rows must not overtake it. */
+    public final LongOpenHashSet heldUp = new LongOpenHashSet(0);
+
     private final Fleet fleet;
     private final Judge judge;
-    private final Scan scan = new Scan();
+    private final Arrears arrears;
+    private final Scan scan;
+    private final Chores chores;
 
     private Catalog catalog = new Catalog();
     private long catalogStep;
     /** The {@link GrowthLimit} of the last batch. */
     private int limit;
 
-    private int chores;
     private boolean active;
 
     public TableFences(Fleet fleet) {
         this.fleet = fleet;
         judge = new Judge(fleet);
+        arrears = new Arrears(judge);
+        scan = arrears.scan;
+        chores = new Chores(fleet, judge, arrears, this::isCrowded);
     }
 
     /** How many editions all its objects have met. */
@@ -70,15 +75,20 @@ public final class TableFences {
     }
 
     public long weight() {
-        return (long) VISIT_WEIGHT * visitCount();
+        return (long) VISIT_WEIGHT * visitCount() + arrears.deferrals.weight();
     }
 
     public long bytes() {
-        return judge.visits.bytes() + judge.leaves.bytes() + judge.dwells.bytes() + scan.ahead.bytes();
+        return judge.visits.bytes()
+                + judge.leaves.bytes()
+                + judge.dwells.bytes()
+                + scan.ahead.bytes()
+                + arrears.deferrals.weight();
     }
 
+    /** Whether it has a visit, or may get one by a deferred change. */
     public boolean isVisiting(int slot) {
-        return judge.visits.first(slot) != Visits.NONE;
+        return judge.visits.first(slot) != Visits.NONE || arrears.deferrals.has(slot);
     }
 
     /** Whether the catalog has all that this table has seen and has yet to meet. */
@@ -93,29 +103,39 @@ public final class TableFences {
     }
 
     /**
-     * Takes on a catalog without the steps that made it, as in a recovery. A step at this snapshot must follow.
+     * Takes on a catalog without the steps that made it, as in a recovery. This step must follow.
      *
-     * @param floor that of the catalog on any node that does the same. A table from before it meets all fences at once.
+     * @param floor that of the catalog on any node that does the same. A table from before it meets all fences anew.
      */
-    public void leapTo(Catalog next, long floor, long snapshot) {
+    public void leapTo(Catalog next, long floor, Step first) {
         use(next);
         boolean covered = floor <= scan.met && catalogStep <= next.step();
         catalogStep = next.step();
         judge.seen = next.editions.count();
-        judge.snapshot = snapshot;
+        judge.snapshot = first.getSnapshot();
+        judge.events.snapshot = first.getSnapshot();
         if (!covered) {
-            for (int slot = 0; slot < fleet.slots(); slot++) {
-                judge.read(slot, judge.seen);
-                judge.meetAll();
-            }
             scan.lap = judge.seen;
             scan.endLap(judge.seen);
+            for (int slot = 0; slot < fleet.slots(); slot++) {
+                arrears.read(slot);
+                if (first.getLevel() < Level.SIX) {
+                    judge.meetAll();
+                } else if (fleet.hasReported(slot)) {
+                    arrears.onLeap(slot, fleet.traits(slot));
+                }
+            }
         }
     }
 
     /** About how many slots and timers the next step will look at. */
     public int chores() {
-        return scan.met < judge.seen || hasDueTimers() ? chores : 0;
+        return !arrears.isEmpty() || chores.hasDueTimers() ? chores.share : 0;
+    }
+
+    /** The work of its last step, in tests of an object against a fence. An event counts as 16. */
+    public long stepTests() {
+        return judge.meter.ofStep;
     }
 
     /** Adds to the work of some rows about what judging them takes, which grows with the visits for each object. It decides no event. */
@@ -127,19 +147,22 @@ public final class TableFences {
     }
 
     /** Comes first in each step. The timers of leaves go by the served time, which leaves out the downtime. */
-    public void onStep(long last, long snapshot, long served, long downMicros) {
+    public void onStep(long last, Step next, long served, long downMicros) {
+        long snapshot = next.getSnapshot();
         judge.upSince = judge.seen > 0 && downMicros > judge.downMicros ? snapshot : judge.upSince;
         judge.snapshot = snapshot;
+        judge.events.snapshot = snapshot;
         judge.lookahead.clear();
         judge.served = served;
         judge.downMicros = downMicros;
-        chores = (int) Math.min(MOST_CHORES, Math.max(LEAST_CHORES, (snapshot - last) / MICROS_PER_CHORE));
-        active = scan.met < judge.seen || (judge.seen > 0 && judge.editions.hasShapes());
+        chores.onStep(snapshot - last);
+        judge.meter.onStep(next.getLevel() >= Level.SIX, chores.share);
+        active = !arrears.isEmpty() || (judge.seen > 0 && judge.editions.hasShapes());
     }
 
     /** Follows the expiry of marks. The catalog has applied the step's common rows, if it has any. */
     public void beforeRows(long step, boolean hasCommonRows, OptionalInt growthLimit) {
-        fireTimers();
+        chores.fireTimers();
         if (hasCommonRows) {
             catalogStep = step;
             judge.seen = judge.editions.countAt(step, judge.seen);
@@ -148,14 +171,23 @@ public final class TableFences {
         limit = judge.seen > 0 ? growthLimit.orElse(limit) : limit;
     }
 
+    /** What follows, up to the step's end, is done for its rows. */
+    public void beginRows() {
+        judge.meter.countForRows(true);
+    }
+
     /** Ends the step, and returns its events if it had any. */
     public @Nullable EventRecord afterRows() {
-        if (scan.met < judge.seen) {
-            scan();
-            fireTimers(); // A changed fence may have made some due.
+        judge.meter.countForRows(false);
+        if (!heldUp.isEmpty()) {
+            heldUp.clear();
+            heldUp.trim();
+        }
+        if (!arrears.isEmpty()) {
+            chores.catchUp();
         }
         judge.visits = judge.visits.compacted(fleet.slots());
-        return judge.events.take(judge.snapshot);
+        return judge.events.take();
     }
 
     public boolean isActive() {
@@ -164,18 +196,73 @@ public final class TableFences {
 
     /** Whether visits have filled the table. No event may be lost, so what would add one must then wait or be refused. */
     public boolean isCrowded() {
-        return active && weight() > GrowthLimit.ceilingBytes(limit) / 4 && fleet.isOverweight(limit);
+        return active
+                && (long) VISIT_WEIGHT * visitCount() > GrowthLimit.ceilingBytes(limit) / 4
+                && fleet.isOverweight(limit);
+    }
+
+    /** Whether the step's level bounds its work. */
+    public boolean isBounded() {
+        return judge.meter.on;
+    }
+
+    /** Whether the step has used up its budget. */
+    public boolean isBusy() {
+        return judge.meter.isSpent();
+    }
+
+    /** Whether the step can still judge the object. */
+    public boolean hasTimeFor(int slot) {
+        return arrears.hasTimeFor(slot);
+    }
+
+    /** The same for its move to this place. */
+    public boolean hasTimeFor(int slot, int lonE7, int latE7) {
+        return arrears.hasTimeFor(slot, Place.of(lonE7, latE7));
+    }
+
+    public boolean hasDeferred(int slot) {
+        return arrears.deferrals.has(slot);
+    }
+
+    /** Whether a bound may stand in the way of this move. It changes nothing, since copies differ in which rows they ask for. */
+    public boolean mayHoldUp(int slot, int lonE7, int latE7) {
+        return isBusy() || (active && (arrears.isFarBehind(slot) || isBeyondCrossings(slot, lonE7, latE7)));
+    }
+
+    /** Whether the way to this place crosses more than {@link FenceRules#CROSSED}. */
+    public boolean crossesTooMany(int slot, int lonE7, int latE7) {
+        boolean beyond = isBeyondCrossings(slot, lonE7, latE7);
+        judge.meter.add(beyond ? (long) Meter.TESTS_PER_EVENT * FenceRules.CROSSED : 0);
+        return beyond;
+    }
+
+    private boolean isBeyondCrossings(int slot, int lonE7, int latE7) {
+        if (!isBounded() || judge.editions.mostCrossed() <= FenceRules.CROSSED) {
+            return false;
+        }
+        arrears.read(slot);
+        return judge.countCrossed(Place.of(lonE7, latE7)) > FenceRules.CROSSED;
+    }
+
+    /** Brings an object that the step has time for up to date, or nearer to that. Returns whether it may change. */
+    public boolean settle(int slot) {
+        return !arrears.isBehind(slot) || arrears.settle(slot);
+    }
+
+    public int visitCountOf(int slot) {
+        return slot < 0 ? 0 : judge.visits.countOf(slot);
     }
 
     /** Whether the object is in more fences than it has visits. */
     public boolean wouldGain(int slot) {
-        read(slot);
+        arrears.read(slot);
         return judge.wouldGain();
     }
 
     /** The same at another place. With new tags or fields, it counts as passing every filter. */
     public boolean wouldGainAt(int slot, int lonE7, int latE7, boolean retags) {
-        read(slot);
+        arrears.read(slot);
         return judge.wouldGainAt(lonE7, latE7, retags);
     }
 
@@ -200,36 +287,58 @@ public final class TableFences {
                         || !judge.lookahead.passIfClear(lonE7, latE7));
     }
 
-    /** A negative slot stands for an id that the table lacks, here and below. */
+    /** In a bounded step, the object must not be far behind. A negative slot stands for an id that the table lacks, here and below. */
     public void beforeChange(int slot) {
         if (active) {
-            read(slot);
-            catchUp(slot);
-            fireIfDue();
+            arrears.settle(slot);
+            chores.fireIfDue();
         }
     }
 
     /** Takes the fix time of the write, or {@link Row#NO_FIX_TIME}. */
     public void afterChange(int slot, long fixTime) {
         if (active && slot >= 0) {
-            noteMet(slot);
+            arrears.noteMet(slot, judge.seen);
             boolean reported = judge.reread(slot);
             judge.judge(reported, reported && fixTime != Row.NO_FIX_TIME ? fixTime : judge.snapshot / 1000);
-            fireIfDue();
+            chores.fireIfDue();
+        }
+    }
+
+    /**
+     * In place of {@link #beforeChange}, for a change that leaves the object's report alone. A bounded step judges it later if it
+     * lacks the time or the memory. The result is for {@link #afterRelabel}.
+     */
+    public @Nullable Traits beforeRelabel(int slot) {
+        if (!isBounded()) {
+            beforeChange(slot);
+        }
+        return isBounded() && active && slot >= 0 ? fleet.traits(slot) : null;
+    }
+
+    public void afterRelabel(int slot, @Nullable Traits before) {
+        if (!isBounded()) {
+            afterChange(slot, Row.NO_FIX_TIME);
+        } else if (before != null && !before.equals(fleet.traits(slot)) && arrears.defer(slot, before, false)) {
+            chores.trySettle(slot);
         }
     }
 
     /** In place of {@link #afterChange}. */
     public void afterRestore(int slot, StoredObject stored) {
         if (active && slot >= 0) {
-            noteMet(slot);
+            arrears.noteMet(slot, judge.seen);
             boolean restored = judge.reread(slot);
+            List<Map.Entry<Edition, StoredVisit>> known = new ArrayList<>();
             for (StoredVisit visit : stored.getVisitsList()) {
                 Edition edition = catalog.named(SpacePrefix.name(fleet.space(slot), visit.getFence()), judge.seen);
                 if (edition != null) {
-                    judge.restore(edition, visit, restored, Math.max(stored.getExported(), stored.getReported()));
+                    known.add(Map.entry(edition, visit));
                 }
             }
+            known.sort(Comparator.comparingLong(visit -> visit.getKey().fence));
+            long exported = Math.max(stored.getExported(), stored.getReported());
+            known.forEach(visit -> judge.restore(visit.getKey(), visit.getValue(), restored, exported));
             judge.judge(false, judge.snapshot / 1000);
             judge.rearm();
         }
@@ -247,7 +356,7 @@ public final class TableFences {
 
     /** Whether all who are inside the fence have entered, and all others have left. */
     public boolean isSettled(Edition fence) {
-        return scan.met >= fence.serial && judge.leaves.firstTime() > judge.served;
+        return scan.met >= fence.serial && judge.leaves.firstTime() > judge.served && !arrears.mayChange(fence);
     }
 
     public int countIn(Edition fence) {
@@ -273,11 +382,19 @@ public final class TableFences {
                 .setMet(scan.met)
                 .setLap(scan.lap)
                 .setNextSlot(scan.nextSlot)
+                .setSweptSlot(scan.sweptSlot)
+                .setDebt(judge.meter.debt)
                 .setLimit(limit)
                 .setUpSince(judge.upSince)
                 .setLastEvent(judge.events.lastSnapshot)
                 .setEventsHash(judge.events.hash);
-        return new FenceImage(head.build(), fleet.slots(), judge.visits.frozen(), scan.ahead.frozen(), judge.editions);
+        return new FenceImage(
+                head.build(),
+                fleet.slots(),
+                judge.visits.frozen(),
+                scan.ahead.frozen(),
+                arrears.deferrals.save(),
+                judge.editions);
     }
 
     /**
@@ -291,87 +408,21 @@ public final class TableFences {
         scan.met = head.getMet();
         scan.lap = head.getLap();
         scan.nextSlot = head.getNextSlot();
+        scan.sweptSlot = head.getSweptSlot();
+        judge.meter.debt = head.getDebt();
         limit = head.getLimit();
         judge.upSince = head.getUpSince();
         judge.downMicros = downMicros;
         judge.events.lastSnapshot = head.getLastEvent();
         judge.events.hash = head.getEventsHash();
-        var image = new FenceImage(head, fleet.slots(), judge.visits, scan.ahead, judge.editions);
+        var image = new FenceImage(head, fleet.slots(), judge.visits, scan.ahead, List.of(), judge.editions);
         pages.forEach(image::load);
+        arrears.deferrals.load(pages, fleet.slots());
         for (int slot = 0; slot < fleet.slots() && visitCount() > 0; slot++) {
-            if (isVisiting(slot)) {
-                read(slot);
+            if (isVisiting(slot) && !hasDeferred(slot)) {
+                arrears.read(slot);
                 judge.armEarly();
             }
-        }
-    }
-
-    private void fireTimers() {
-        fire(judge.leaves, judge.served);
-        fire(judge.dwells, judge.snapshot);
-    }
-
-    /** A timer that was early is only set again. That is no chore, since copies differ in which of theirs are early. */
-    private void fire(SlotTimers timers, long now) {
-        for (int left = chores; left > 0 && timers.firstTime() <= now; ) {
-            int slot = timers.firstSlot();
-            read(slot);
-            judge.rearm();
-            if (timers.firstTime() <= now && timers.firstSlot() == slot) {
-                int before = judge.events.count();
-                catchUp(slot);
-                fireIfDue();
-                left -= 1 + CHORES_PER_TIMED_EVENT * (judge.events.count() - before);
-            }
-        }
-    }
-
-    private void fireIfDue() {
-        if (hasDueTimers() && judge.isVisitor()) {
-            judge.fire();
-            judge.rearm();
-        }
-    }
-
-    private boolean hasDueTimers() {
-        return judge.leaves.firstTime() <= judge.served || judge.dwells.firstTime() <= judge.snapshot;
-    }
-
-    private void scan() {
-        if (scan.nextSlot == 0) {
-            scan.lap = judge.seen;
-        }
-        int before = judge.events.count();
-        for (int left = chores; scan.nextSlot < fleet.slots(); scan.nextSlot++, left--) {
-            if (left <= CHORES_PER_EVENT * (judge.events.count() - before)) {
-                return;
-            }
-            read(scan.nextSlot);
-            if (!isCrowded()) {
-                judge.meet(scan.lap);
-            } else if (judge.wouldGain()) {
-                return;
-            } else {
-                catchUp(scan.nextSlot);
-            }
-        }
-        scan.endLap(judge.seen);
-    }
-
-    private void read(int slot) {
-        judge.read(slot, slot < 0 || scan.met == judge.seen ? judge.seen : scan.metBy(slot));
-    }
-
-    private void catchUp(int slot) {
-        if (scan.met < judge.seen && slot >= 0) {
-            judge.meet(judge.seen);
-            noteMet(slot);
-        }
-    }
-
-    private void noteMet(int slot) {
-        if (scan.met < judge.seen) {
-            scan.ahead.set(slot, judge.seen);
         }
     }
 }

@@ -22,9 +22,10 @@ final class Visits {
 
     static final int FLAG_BITS = 4;
     private static final int SLOT_BITS = 25;
+    private static final int MOST_TOUCHED = 16;
 
     // The words of a slot.
-    private static final int FIRST = 0;
+    private static final int COUNT_AND_FIRST = 0;
     private static final int DOWNTIME = 1;
     private static final int SLOT_WORDS = 2;
 
@@ -49,6 +50,10 @@ final class Visits {
     private int count;
     private int highest;
     private int free = NONE;
+    /** Where the last search ended. So searches by rising fence walk an object's list once between them. */
+    private int finger = NONE;
+    /** The visits that one report ends share theirs. */
+    private @Nullable Departure lastDeparture;
 
     /** As they are now, but for the fences' lists, whose first visits the caller must note. */
     Visits frozen() {
@@ -69,10 +74,10 @@ final class Visits {
     }
 
     int first(int slot) {
-        return (int) bySlot.get(slot * SLOT_WORDS + FIRST);
+        return (int) bySlot.get(slot * SLOT_WORDS + COUNT_AND_FIRST);
     }
 
-    /** Brings the visits of these slots into the cache, all at once. The result means nothing. */
+    /** Brings the first visits of these slots into the cache, all at once. The result means nothing. */
     int touch(int[] slots, int slotCount) {
         if (touched.length < slotCount) {
             touched = new int[2 * slotCount];
@@ -81,7 +86,7 @@ final class Visits {
             touched[i] = first(Math.max(0, slots[i]));
         }
         int sum = 0;
-        for (int left = slotCount; left > 0; ) {
+        for (int left = slotCount, depth = 0; left > 0 && depth < MOST_TOUCHED; depth++) {
             int kept = 0;
             for (int i = 0; i < left; i++) {
                 touched[kept] = touched[i];
@@ -101,19 +106,12 @@ final class Visits {
     }
 
     int find(int slot, long fence) {
-        int visit = first(slot);
-        while (visit != NONE && fence(visit) != fence) {
-            visit = next(visit);
-        }
-        return visit;
+        int visit = after(slot, before(slot, fence));
+        return visit != NONE && fence(visit) == fence ? visit : NONE;
     }
 
     int countOf(int slot) {
-        int own = 0;
-        for (int visit = first(slot); visit != NONE; visit = next(visit)) {
-            own++;
-        }
-        return own;
+        return high(bySlot.get(slot * SLOT_WORDS + COUNT_AND_FIRST));
     }
 
     int countIn(long fence) {
@@ -182,7 +180,8 @@ final class Visits {
 
     void setDeparture(int visit, @Nullable Departure departure) {
         if (departure != null) {
-            departures.put(visit, departure);
+            lastDeparture = departure.equals(lastDeparture) ? lastDeparture : departure;
+            departures.put(visit, lastDeparture);
             setFlags(visit, flags(visit) | LEAVING);
         } else if (has(visit, LEAVING)) {
             departures.remove(visit);
@@ -202,8 +201,8 @@ final class Visits {
         free = next(visit);
         int earlier = before(slot, fence);
         setWord(visit, FENCE_AND_SLOT, fence << SLOT_BITS | slot);
-        setWord(visit, ORDINAL_FLAGS_AND_NEXT, earlier == NONE ? first(slot) : next(earlier));
-        link(slot, earlier, visit);
+        setWord(visit, ORDINAL_FLAGS_AND_NEXT, after(slot, earlier));
+        link(slot, earlier, visit, 1);
 
         int follower = firstIn(fence);
         byFence.put(fence, pair(countIn(fence) + 1, visit));
@@ -218,7 +217,7 @@ final class Visits {
     void remove(int visit) {
         long fence = fence(visit);
         setDeparture(visit, null);
-        link(slot(visit), before(slot(visit), fence), next(visit));
+        link(slot(visit), before(slot(visit), fence), next(visit), -1);
 
         int leader = high(word(visit, FENCE_LINKS));
         int follower = nextInFence(visit);
@@ -258,17 +257,23 @@ final class Visits {
 
     /** The object's last visit of an earlier fence. */
     private int before(int slot, long fence) {
-        int earlier = NONE;
-        for (int visit = first(slot); visit != NONE && fence(visit) < fence; visit = next(visit)) {
+        int earlier = finger != NONE && slot(finger) == slot && fence(finger) < fence ? finger : NONE;
+        for (int visit = after(slot, earlier); visit != NONE && fence(visit) < fence; visit = next(visit)) {
             earlier = visit;
         }
+        finger = earlier;
         return earlier;
     }
 
-    private void link(int slot, int earlier, int visit) {
-        if (earlier == NONE) {
-            bySlot.set(slot * SLOT_WORDS + FIRST, visit);
-        } else {
+    private int after(int slot, int earlier) {
+        return earlier == NONE ? first(slot) : next(earlier);
+    }
+
+    private void link(int slot, int earlier, int visit, int added) {
+        bySlot.set(
+                slot * SLOT_WORDS + COUNT_AND_FIRST,
+                pair(countOf(slot) + added, earlier == NONE ? visit : first(slot)));
+        if (earlier != NONE) {
             setWord(earlier, ORDINAL_FLAGS_AND_NEXT, pair(high(word(earlier, ORDINAL_FLAGS_AND_NEXT)), visit));
         }
     }

@@ -75,7 +75,7 @@ public final class IdBytes {
         return (long) LONG.get(a, aOffset + at) ^ (long) LONG.get(b, bOffset + at);
     }
 
-    private static long fold(long value) {
+    static long fold(long value) {
         return Math.multiplyHigh(value, ODD) ^ (value * ODD);
     }
 }

@@ -4,6 +4,7 @@ import io.starling.api.Cursor;
 import io.starling.api.Varints;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
+import io.starling.model.FenceRules;
 import io.starling.model.Limits;
 import java.util.Objects;
 
@@ -25,6 +26,10 @@ public final class RowResult {
     public static final String WHY_OVERTAKING =
             "An earlier report of the same object has not applied. Send the refused ones again, in order.";
 
+    public static final String WHY_BUSY =
+            "The writes of one shard have reached the limit of " + FenceRules.EVENTS_AT_ONCE
+                    + " fence events at once, or as much work in tests of fences. Send the refused ones again, in order.";
+
     /** Why a table calls a row invalid. */
     public enum Fault {
         UNREADABLE("the write was damaged on its way to the ledger"),
@@ -35,7 +40,9 @@ public final class RowResult {
                 "the cluster may have forgotten this id since the report's fixTime, so it cannot tell whether the report is"
                         + " outdated; leave the report out, or send it with a higher epoch to bring the object back"),
         TOO_MANY_FIELDS("fields would take the object over the limit of " + Limits.FIELDS
-                + " fields from marks, or add over that of " + Limits.TAGS + " marks; drop some first");
+                + " fields from marks, or add over that of " + Limits.TAGS + " marks; drop some first"),
+        TOO_MANY_CROSSINGS("the line from the object's last position passes the limit of " + FenceRules.CROSSED
+                + " crossed fences; send positions along the way, or remove the object first");
 
         private final String error;
 
@@ -47,6 +54,7 @@ public final class RowResult {
     private static final int STALE = 1;
     private static final int FOR_SPACE = 9;
     private static final int OVERTAKING = 2;
+    private static final int BUSY = 3;
     private static final Fault[] FAULTS = Fault.values();
 
     /** Its place among its shard's rows in the batch. */
@@ -105,6 +113,15 @@ public final class RowResult {
 
     public boolean isOvertaking() {
         return outcome == Outcome.REFUSED && cause == OVERTAKING;
+    }
+
+    /** Makes it a refusal since the step has no time left for the row's fences. */
+    public void setBusy() {
+        set(Outcome.REFUSED, 0).cause = BUSY;
+    }
+
+    public boolean isBusy() {
+        return outcome == Outcome.REFUSED && cause == BUSY;
     }
 
     /** Makes it a refusal because the row's space is full or deleted. */

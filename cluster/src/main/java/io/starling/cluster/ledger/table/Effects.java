@@ -4,6 +4,7 @@ import io.starling.api.v1.Forget;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.fences.Traits;
 import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
@@ -52,23 +53,16 @@ final class Effects {
                 exceptions.refuseForSpace();
                 return;
             }
-            if (table.fences.isCrowded() && mayAddVisits(table, slot, row, bytes)) {
-                exceptions.refuse();
+            if (!FenceGate.admits(table, slot, row, bytes, exceptions)) {
+                return;
+            } else if (FenceGate.onlyRelabels(table, slot, row)) {
+                Traits traits = table.fences.beforeRelabel(slot);
+                change(table, slot, row, bytes);
+                table.fences.afterRelabel(slot, traits);
                 return;
             }
             table.fences.beforeChange(slot);
-            switch (row.op) {
-                case Write.Op.UPDATE_VALUE -> reports.update(table, slot, row, bytes);
-                case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
-                case Write.Op.MARK_VALUE -> marks.mark(table, slot, row, bytes);
-                case Write.Op.RESTORE_VALUE -> restores.restore(table, slot, row, bytes);
-                case Write.Op.FORGET_VALUE ->
-                    forget(
-                            table,
-                            SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength),
-                            row.payload(bytes, Forget.parser()));
-                default -> throw new Malformed("the op is unknown");
-            }
+            change(table, slot, row, bytes);
             if (table.fences.isActive()) {
                 judge(
                         table,
@@ -81,16 +75,19 @@ final class Effects {
         }
     }
 
-    /** Any write has its object meet the fences that it has missed. A crowded table takes no new id anyway. */
-    private static boolean mayAddVisits(Table table, int slot, Row row, byte[] bytes) {
-        if (slot == IdIndex.ABSENT || row.op == Write.Op.REMOVE_VALUE) {
-            return false;
-        } else if (row.op != Write.Op.UPDATE_VALUE || !ReportEffects.isNewer(table, slot, row)) {
-            return table.fences.wouldGain(slot);
+    private void change(Table table, int slot, Row row, byte[] bytes) {
+        switch (row.op) {
+            case Write.Op.UPDATE_VALUE -> reports.update(table, slot, row, bytes);
+            case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
+            case Write.Op.MARK_VALUE -> marks.mark(table, slot, row, bytes);
+            case Write.Op.RESTORE_VALUE -> restores.restore(table, slot, row, bytes);
+            case Write.Op.FORGET_VALUE ->
+                forget(
+                        table,
+                        SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength),
+                        row.payload(bytes, Forget.parser()));
+            default -> throw new Malformed("the op is unknown");
         }
-        boolean retags = ReportEffects.changesTags(table, table.labelsNumber(slot), row, bytes);
-        return table.fences.wouldGainAt(
-                slot, row.lonE7, row.latE7, retags || ReportEffects.changesFields(table, slot, row));
     }
 
     private static void judge(Table table, int slot, Row row, byte[] bytes) {
@@ -101,8 +98,11 @@ final class Effects {
         }
     }
 
-    /** Removes an object of a deleted space, whatever its version. */
+    /** Removes an object of a deleted space, whatever its version, if the step has the time. */
     void erase(Table table, int slot) {
+        if (!table.fences.hasTimeFor(slot) || !table.fences.settle(slot)) {
+            return;
+        }
         var removal = new Row();
         removal.epoch = table.pages.record(slot).epoch();
         removal.seq = table.pages.record(slot).seq();

@@ -87,6 +87,11 @@ final class Exceptions {
         give(Outcome.REFUSED, 0);
     }
 
+    void refuseAsBusy() {
+        result.setBusy();
+        append();
+    }
+
     void refuseToOvertake() {
         result.setOvertaking();
         append();

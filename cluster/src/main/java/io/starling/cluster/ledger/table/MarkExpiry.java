@@ -2,7 +2,7 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.fences.SlotTimers;
-import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.fences.Traits;
 import io.starling.model.ObjectState;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ final class MarkExpiry {
         // Marks that expire together were often added together, and then share their sets.
         var successors = new Int2ObjectOpenHashMap<Successor>();
         for (int slot : timers.takeDue(now)) {
-            table.fences.beforeChange(slot);
+            Traits traits = table.fences.beforeRelabel(slot);
             int before = table.labelsNumber(slot);
             Successor known = successors.get(before);
             if (known == null) {
@@ -38,7 +38,7 @@ final class MarkExpiry {
                 table.replaceLabels(slot, table.labelSets.holdAgain(known.number), known.due);
                 table.tellLabels(slot, snapshot, watcher);
             }
-            table.fences.afterChange(slot, Row.NO_FIX_TIME);
+            table.fences.afterRelabel(slot, traits);
         }
         timers.freeIfEmpty();
         return true;

@@ -45,7 +45,8 @@ final class ReportEffects {
                 || expires <= snapshot
                 || changesTags(table, ObjectRecord.labels(page, at), row, bytes)
                 || (row.hasFields && !table.fields.reported.hasNamesOf(slot, row.fields))
-                || table.fences.isCrowded()) {
+                || table.fences.isCrowded()
+                || table.fences.mayHoldUp(slot, row.lonE7, row.latE7)) {
             return false;
         }
         boolean judged = table.fences.concerns(slot, row.lonE7, row.latE7);
@@ -241,6 +242,11 @@ final class ReportEffects {
         }
         table.versions.beforeEpoch(slot, row.epoch - ObjectRecord.epoch(page, at));
         ObjectRecord.place(page, at, row, applied, expires, behind | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
+    }
+
+    /** Whether a line from the object's place to this newer report can cross fences. */
+    static boolean continuesTrack(Table table, int found, Row row) {
+        return found != IdIndex.ABSENT && table.pages.record(found).isPresent(taken(row, table.snapshot));
     }
 
     private static long taken(Row row, long snapshot) {

@@ -149,7 +149,7 @@ public final class Table implements ShardWatcher.Contents {
             snapshot = markExpiry.isEmpty() ? snapshot : next.getSnapshot();
         }
         markClock = markClock.after(next);
-        fences.onStep(last, next.getSnapshot(), markClock.timeAt(next.getSnapshot()), markClock.downMicros());
+        fences.onStep(last, next, markClock.timeAt(next.getSnapshot()), markClock.downMicros());
         keys.clock.onStep(last, next.getSnapshot());
         clockGapMicros = next.getClockGapMicros();
     }
@@ -300,6 +300,7 @@ public final class Table implements ShardWatcher.Contents {
 
     void beginEntries(long committed, @Nullable ShardWatcher watcher) {
         reach(committed, watcher);
+        fences.beginRows();
         snapshot = committed;
         idsBeforeEntry = ids;
     }

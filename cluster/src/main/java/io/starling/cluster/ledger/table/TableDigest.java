@@ -27,14 +27,15 @@ public final class TableDigest implements AutoCloseable {
         image = TableImage.withoutVersions(table);
         clock = table.markClock;
         digest = image.fences.head.getSerializedSize() == 0 ? 0 : hash(image.fences.head);
+        digest += image.fences.digestOfDeferred();
     }
 
     /** Takes in so many slots at most, and returns how many it took. */
     public int advance(int mostSlots) {
         int count = Math.min(mostSlots, image.slots() - slot);
         for (int end = slot + count; slot < end; slot++) {
-            if (slot % FenceImage.PAGE_SLOTS == 0 && image.fences.pageCount() > 0) {
-                digest += hash(image.fences.page(slot / FenceImage.PAGE_SLOTS));
+            if (slot % FenceImage.PAGE_SLOTS == 0) {
+                digest += image.fences.digestFrom(slot);
             }
             ObjectRecord record = image.record(slot);
             if (record.state() != ObjectRecord.FREE) {

@@ -5,6 +5,7 @@ import io.starling.api.Fields;
 import io.starling.api.rows.FieldSet;
 import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.fences.Fleet;
+import io.starling.cluster.ledger.fences.Traits;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
 
@@ -51,6 +52,12 @@ final class TableFleet implements Fleet {
     public boolean matches(int slot, LabelFilter filter) {
         return table.labels(slot).matches(filter, reader)
                 && (filter.ranges.isEmpty() || filter.ranges.holdFor(table.fields.read(slot, fields)));
+    }
+
+    @Override
+    public Traits traits(int slot) {
+        table.fields.read(slot, fields);
+        return new Traits(table.labels(slot).shown(), fields.count() == 0 ? ByteString.EMPTY : fields.encoded());
     }
 
     @Override

@@ -117,7 +117,7 @@ class RandomFencesTest {
         assertThat(made).hasSameSizeAs(expected);
     }
 
-    private static List<FenceEvent> withoutTimes(List<FenceEvent> events) {
+    static List<FenceEvent> withoutTimes(List<FenceEvent> events) {
         return events.stream()
                 .map(event -> event.toBuilder()
                         .clearSnapshot()

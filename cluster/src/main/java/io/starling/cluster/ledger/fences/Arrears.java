@@ -1,0 +1,134 @@
+package io.starling.cluster.ledger.fences;
+
+import io.starling.cluster.ledger.catalog.Edition;
+import java.util.List;
+
+/** Has objects meet the editions and the deferred changes that they are behind with, in order, as the {@link Meter} allows. */
+final class Arrears {
+    final Scan scan = new Scan();
+    /** An object with any has no timers, since what is due depends on them. */
+    final Deferrals deferrals = new Deferrals();
+
+    private final Judge judge;
+
+    Arrears(Judge judge) {
+        this.judge = judge;
+    }
+
+    boolean isEmpty() {
+        return scan.met >= judge.seen && deferrals.isEmpty();
+    }
+
+    boolean isBehind(int slot) {
+        return metBy(slot) < judge.seen || deferrals.has(slot);
+    }
+
+    /** Whether it may take more than one turn to settle. */
+    boolean isFarBehind(int slot) {
+        return judge.seen - metBy(slot) > Judge.MOST_MET || deferrals.has(slot);
+    }
+
+    long metBy(int slot) {
+        return slot < 0 || scan.met == judge.seen ? judge.seen : scan.metBy(slot);
+    }
+
+    void read(int slot) {
+        judge.read(slot, metBy(slot));
+    }
+
+    /** Whether an object has yet to enter or leave the fence by a deferred change, as far as a quick look tells. */
+    boolean mayChange(Edition fence) {
+        return deferrals.slots().anyMatch(slot -> {
+            read(slot);
+            return deferrals.of(slot).stream().anyMatch(Deferrals.Change::leapt) || judge.mayEnterOrLeave(fence);
+        });
+    }
+
+    /** Whether the step can still judge the object where it is. */
+    boolean hasTimeFor(int slot) {
+        return hasTimeFor(slot, Judge.STAYS);
+    }
+
+    /** The same for its move to a {@code Place}. */
+    boolean hasTimeFor(int slot, long to) {
+        return !judge.meter.isSpent() || !isNearMore(slot, to, judge.meter.beginBeyondBudget());
+    }
+
+    private boolean isNearMore(int slot, long to, int fences) {
+        read(slot);
+        return judge.countNear(to, fences) > fences;
+    }
+
+    /** Notes that the object has to be judged as of now, unless no fence is near it. Returns whether it has. */
+    boolean defer(int slot, Traits before, boolean leapt) {
+        if (!deferrals.has(slot) && !isNearMore(slot, Judge.STAYS, 0)) {
+            return false;
+        }
+        deferrals.add(slot, judge.moment(), before, leapt);
+        judge.disarm(slot);
+        return true;
+    }
+
+    /**
+     * Reads the object and brings it up to date. It takes one turn in any case, and further ones while there is time.
+     * Returns whether that was enough.
+     */
+    boolean settle(int slot) {
+        read(slot);
+        for (boolean first = true; isBehind(slot); first = false) {
+            if (!first && !hasTimeFor(slot)) {
+                return false;
+            } else if (deferrals.has(slot)) {
+                judgeOldest(slot);
+            } else {
+                noteMet(slot, judge.meet(judge.seen));
+            }
+        }
+        noteMet(slot, judge.seen);
+        return true;
+    }
+
+    private void judgeOldest(int slot) {
+        List<Deferrals.Change> changes = deferrals.of(slot);
+        Deferrals.Change change = changes.get(0);
+        Judge.Moment now = judge.moment();
+        judge.goTo(change.moment());
+        judge.assume(change.before());
+        if (change.leapt()) {
+            judge.meetAll();
+        }
+        long met = judge.meet(judge.seen);
+        if (met >= judge.seen) {
+            judge.fire();
+            judge.reread(slot);
+            judge.assume(changes.size() > 1 ? changes.get(1).before() : null);
+            judge.judge(false, judge.snapshot / 1000);
+            judge.fire();
+            deferrals.removeOldest(slot);
+        }
+        judge.goTo(now);
+        noteMet(slot, met);
+        if (deferrals.has(slot)) {
+            judge.disarm(slot);
+        } else {
+            judge.fire();
+            judge.rearm();
+        }
+    }
+
+    /** The table has skipped to other editions. Those that the object's deferred changes knew may be gone. */
+    void onLeap(int slot, Traits traits) {
+        List<Deferrals.Change> changes = List.copyOf(deferrals.of(slot));
+        for (Deferrals.Change change : changes) {
+            deferrals.removeOldest(slot);
+            deferrals.add(slot, judge.moment(), change.before(), true);
+        }
+        defer(slot, traits, true);
+    }
+
+    void noteMet(int slot, long count) {
+        if (slot >= 0 && scan.met < count) {
+            scan.ahead.set(slot, count);
+        }
+    }
+}
