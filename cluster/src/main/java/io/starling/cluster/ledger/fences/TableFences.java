@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.fences;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import com.google.common.base.Suppliers;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVisit;
@@ -17,6 +16,7 @@ import io.starling.cluster.wire.Step;
 import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Place;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

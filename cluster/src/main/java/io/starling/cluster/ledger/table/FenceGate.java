@@ -1,11 +1,11 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.fences.TableFences;
 import io.starling.cluster.ledger.rows.EarlierRows;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 
