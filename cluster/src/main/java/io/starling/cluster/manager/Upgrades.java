@@ -3,9 +3,12 @@ package io.starling.cluster.manager;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Absence;
+import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** Raises the cluster's level when an operator asks, and only while every node knows the new one. */
 final class Upgrades {
@@ -47,7 +50,7 @@ final class Upgrades {
         return level > configuration.level() ? OptionalInt.of(level) : OptionalInt.empty();
     }
 
-    /** A member that is not heard from may be starting on the earlier release. */
+    /** A node that is not heard from may be starting on the earlier release. */
     private Optional<String> obstacle(int level) {
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
@@ -60,6 +63,13 @@ final class Upgrades {
                 return Optional.of(name + " is restarting, or does not answer");
             }
         }
-        return Optional.empty();
+        return Stream.concat(
+                        configuration.absences().stream().map(Absence::getNode),
+                        configuration.losses().stream().map(Loss::getNode))
+                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL)
+                .map(Configuration::name)
+                .filter(name -> configuration.member(name) == null)
+                .findFirst()
+                .map(name -> name + " is absent, and has not been retired with `starling drain`");
     }
 }

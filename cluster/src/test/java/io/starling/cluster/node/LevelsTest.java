@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.env.Address;
@@ -54,7 +55,7 @@ class LevelsTest {
     }
 
     @Test
-    void aSilentNodeHoldsTheCommitUpUntilItIsRemovedAndThenFollows() {
+    void aSilentNodeHoldsTheCommitUpUntilItIsRetiredAndThenFollows() {
         SEEDS.forEach(node -> run(node, OLD));
         awaitSettled();
         SEEDS.forEach(node -> roll(node, NEW));
@@ -63,8 +64,12 @@ class LevelsTest {
         assertThat(upgrade().getUpgradeObstacle()).startsWith("c is restarting");
         assertThat(upgrade().getUnsettled()).startsWith("c does not answer");
         nodes.world.runFor(millis(10_000));
+        assertThat(upgrade().getUpgradeObstacle()).startsWith("c is absent");
         assertThat(folders.values()).containsOnly(OLD);
 
+        var retire = DrainRequest.newBuilder().setNode("c").build();
+        nodes.<ClusterStatus>ask(reply -> nodes.ports("a").admin().drain(retire, reply));
+        nodes.world.runFor(millis(2_000));
         assertThat(upgrade().getLevel()).isEqualTo(NEW);
         roll("c", NEW);
         assertThat(folders.values()).containsOnly(NEW);
