@@ -6,6 +6,7 @@ import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.table.TableImage;
+import io.starling.cluster.shards.Masks;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
 import java.util.List;
@@ -40,8 +41,13 @@ final class Checkpoints {
     private final DoubleConsumer seconds;
     private final CheckpointWriter ownWriter;
     private final CheckpointWriter imageWriter;
+    /** No earlier process of this node has reported a later step as stored. */
+    private final long startStep;
 
     private int saving;
+    /** The shards that have been given another table since the last {@link Saving} began. */
+    private long superseded;
+
     private long sliceBytes = Long.MAX_VALUE;
     private long dueBytes = LEAST_GAP_BYTES;
 
@@ -52,9 +58,15 @@ final class Checkpoints {
         this.copies = copies;
         this.backlog = backlog;
         this.log = log;
+        startStep = backlog.head().getNumber();
         ownWriter = new CheckpointWriter(env.disk(), LedgerFiles.UNFINISHED_CHECKPOINT);
         imageWriter = new CheckpointWriter(env.disk(), LedgerFiles.UNFINISHED_IMAGE);
         seconds = env.meters().histogram("ledger_checkpoint_seconds", "Time to write one shard's checkpoint.");
+    }
+
+    /** Whether it takes the log to get the copy's table back. An empty one that waits for an image has nothing to lose. */
+    static boolean isUnsaved(ShardCopy copy) {
+        return copy.saved < copy.step && (copy.step > 0 || !copy.stranded);
     }
 
     /** Begins one checkpoint at most. */
@@ -65,7 +77,7 @@ final class Checkpoints {
         }
         ShardCopy oldest = null;
         for (ShardCopy copy : copies) {
-            if (!copy.stranded && copy.saved < copy.step && (oldest == null || copy.saved < oldest.saved)) {
+            if (isUnsaved(copy) && (oldest == null || copy.saved < oldest.saved)) {
                 oldest = copy;
             }
         }
@@ -85,6 +97,7 @@ final class Checkpoints {
     /** Replaces the shard's checkpoint by a table that is no older. */
     void save(int shard, long step, long snapshot, Supplier<List<ImagePart>> parts, Runnable then) {
         fences.beforeCheckpoint(shard, lane);
+        superseded |= Masks.of(shard);
         saving++;
         long enoughBytes = sliceBytes;
         lane.submit(() -> write(imageWriter, shard, step, snapshot, parts.get(), enoughBytes), () -> {
@@ -125,11 +138,15 @@ final class Checkpoints {
                 .build();
     }
 
-    /** A batch that this node vouched for stays until two copies have stored its step, whether or not its own has. */
+    /**
+     * A batch that this node vouched for stays until two copies have stored its step, whether or not its own has. A stranded
+     * copy lets the log go only once its table is saved, and two others have stored more than it can have reported.
+     */
     private void trimLog() {
         long step = backlog.stored();
         for (ShardCopy copy : copies) {
-            step = Math.min(step, copy.stranded ? copy.needsAfter() : copy.saved);
+            boolean needsLog = !copy.stranded || isUnsaved(copy) || (copy.step > 0 && backlog.stored() <= startStep);
+            step = Math.min(step, needsLog ? copy.saved : copy.needsAfter());
         }
         deleteLogThrough(step);
     }
@@ -156,6 +173,7 @@ final class Checkpoints {
             met = copy.table.fences.met();
             fences.beforeCheckpoint(copy.shard, lane);
             image = copy.table.image();
+            superseded = 0;
             ownWriter.add(head(copy.shard, step, copy.snapshot));
             saving++;
         }
@@ -196,7 +214,7 @@ final class Checkpoints {
 
         /** It must not replace a later checkpoint, nor bring a deleted one back. */
         private boolean isWanted() {
-            return copies.get(copy.shard) == copy && !copy.stranded && copy.saved < step;
+            return copies.get(copy.shard) == copy && !Masks.has(superseded, copy.shard) && copy.saved < step;
         }
 
         private void goOn() {

@@ -83,7 +83,9 @@ final class FenceStore {
     long neededFloor() {
         long floor = Long.MAX_VALUE;
         for (ShardCopy copy : copies) {
-            floor = Math.min(floor, Math.min(copy.imageMet, copy.stranded ? floor : copy.savedMet));
+            floor = Math.min(
+                    floor,
+                    Math.min(copy.imageMet, copy.stranded && !Checkpoints.isUnsaved(copy) ? floor : copy.savedMet));
         }
         return floor;
     }

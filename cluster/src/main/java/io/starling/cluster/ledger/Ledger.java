@@ -43,7 +43,7 @@ public final class Ledger implements Actor {
         long startNanos = env.nanos();
         long mostBacklogBytes = heapBytes / HEAP_PER_BACKLOG;
         Env.Lane lane = env.newLane("checkpoints");
-        var recovery = new LedgerRecovery(env.disk(), env.random().nextLong(), mostBacklogBytes);
+        var recovery = new LedgerRecovery(env.disk(), env.random().nextLong());
         var fences = new AtomicReference<FenceStore>();
         lane.submit(() -> fences.set(recovery.run(retention)), () -> {
             if (recovery.copies.count() > 0) {

@@ -15,12 +15,16 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
+import io.starling.cluster.wire.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * Rebuilds a node's copies and its backlog from its checkpoints and its log, off the actor's thread.
+ *
+ * <p>The log is read twice: once to learn what lies where, and once step by step. So neither the order of the log nor its
+ * length decides how far a copy gets, or how many batches are in memory.
  *
  * <p>A copy takes a step only if it has every batch of it. So whatever is damaged or missing, each copy comes out as an
  * earlier state of itself, from which its peers can bring it up to date.
@@ -34,13 +38,11 @@ final class LedgerRecovery {
 
     private final Disk disk;
     private final long hashSeed;
-    private final long mostBacklogBytes;
     private final Applier applier = new Applier(null);
 
-    LedgerRecovery(Disk disk, long hashSeed, long mostBacklogBytes) {
+    LedgerRecovery(Disk disk, long hashSeed) {
         this.disk = disk;
         this.hashSeed = hashSeed;
-        this.mostBacklogBytes = mostBacklogBytes;
         format1 = new Format1Files(disk, hashSeed);
     }
 
@@ -53,17 +55,21 @@ final class LedgerRecovery {
                 readCheckpoint(disk, shard, hashSeed).ifPresent(copy -> copies.set(copy.shard, copy));
             }
         }
+        var log = new LogByStep(disk);
         for (String name : names) {
             long number = LedgerFiles.segmentNumber(name);
             if (number >= 0) {
                 var segment = new Segment(number);
                 segments.add(segment);
-                replay(segment, name, fences);
+                survey(segment, name, log);
                 // By the steps of their own time. By the first new step, all would be needed until the next
                 // checkpoints.
                 segments.forEach(each -> each.review(backlog.head()));
             }
         }
+        log.readUndecided(backlog.head(), this::vouchFor);
+        logged.forEachDecided(backlog.head(), (batch, shards) -> backlog.parked.merge(batch, shards, Masks::or));
+        replay(log, fences);
         for (ShardCopy copy : copies) {
             copy.stranded |= !fences.covers(copy);
             copy.stored = copy.stranded ? ShardCopy.NONE : copy.step;
@@ -94,7 +100,8 @@ final class LedgerRecovery {
         return read.stream().findAny();
     }
 
-    private void replay(Segment segment, String name, FenceStore fences) {
+    /** Finds the copies that were founded, and the steps that the cluster still keeps. */
+    private void survey(Segment segment, String name, LogByStep log) {
         StoredFiles.readSegment(disk, name, (bytes, offset) -> {
             LogRecord record = LogRecord.parseFrom(bytes);
             LedgerFiles.checkFormat(name, record.getFormat());
@@ -103,22 +110,17 @@ final class LedgerRecovery {
             }
             for (LogFact fact : record.getFactsList()) {
                 segment.add(fact);
-                replay(fact);
+                survey(fact);
             }
-            fences.prune();
-            copies.forEach(copy -> advance(copy, fences));
-            copies.trim(backlog, mostBacklogBytes, batch -> true);
+            log.index(record, offset);
+            backlog.dropThrough(backlog.head().getKept());
             logged.onSynced(record, offset);
             logged.forgetThrough(backlog.base());
-            // While the first step is kept, a copy that is founded further on may need them all.
-            if (backlog.bytes() > mostBacklogBytes / 2 && backlog.head().getKept() > 0) {
-                backlog.shedThrough(copies.needsAfter(), batch -> true);
-            }
             return !record.getLast();
         });
     }
 
-    private void replay(LogFact fact) {
+    private void survey(LogFact fact) {
         if (!DiskFormat.isKnown(fact.getStep().getLevel())) {
             throw new IllegalStateException(DiskFormat.mismatch(fact.getStep()));
         } else if (fact.hasStep()) {
@@ -127,10 +129,6 @@ final class LedgerRecovery {
         if (!DiskFormat.isKnown(fact.getBatch().getFormat())) {
             throw new IllegalStateException(DiskFormat.mismatch(fact.getBatch()));
         }
-        StoredBatch batch = fact.hasBatch() ? backlog.add(fact.getBatch()) : null;
-        if (batch != null) {
-            batch.synced = batch.shards;
-        }
         Masks.forEach(fact.getFounded(), shard -> {
             if (copies.get(shard) == null) {
                 copies.set(shard, new ShardCopy(shard, new Table(shard, hashSeed), 0, 0));
@@ -138,15 +136,37 @@ final class LedgerRecovery {
         });
     }
 
-    private void advance(ShardCopy copy, FenceStore fences) {
-        while (!copy.stranded && fences.covers(copy)) {
-            KnownStep step = backlog.ready(copy.step + 1, copy.shard);
-            if (step == null) {
-                return;
-            }
-            fences.beforeStep(step, (batch, results) -> {});
-            copy.take(step, fences.catalog, applier, (batch, exceptions) -> {});
-            fences.afterSteps(copy);
+    private void vouchFor(WriteBatch part) {
+        StoredBatch batch = backlog.add(part);
+        if (batch != null) {
+            batch.synced = batch.shards;
+            batch.loggedBy = 0;
         }
+    }
+
+    private void replay(LogByStep log, FenceStore fences) {
+        var window = new StepBacklog();
+        for (long step = leastStepFrom(0); step != Long.MAX_VALUE; step = leastStepFrom(step + 1)) {
+            window.dropThrough(step);
+            log.readStep(step + 1, window);
+            for (ShardCopy copy : copies) {
+                KnownStep next = copy.step == step && fences.covers(copy) ? window.ready(step + 1, copy.shard) : null;
+                if (next != null) {
+                    fences.beforeStep(next, (batch, results) -> {});
+                    copy.take(next, fences.catalog, applier, (batch, exceptions) -> {});
+                    fences.afterSteps(copy);
+                }
+            }
+            fences.prune();
+        }
+    }
+
+    /** The lowest step of the copies that have reached this one. The others have come to a gap. */
+    private long leastStepFrom(long step) {
+        long least = Long.MAX_VALUE;
+        for (ShardCopy copy : copies) {
+            least = copy.step < step ? least : Math.min(least, copy.step);
+        }
+        return least;
     }
 }

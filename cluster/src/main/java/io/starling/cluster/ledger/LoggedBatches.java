@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Serves a peer the batches that have left memory, from the log. To keep seconds of them for a copy that is away would
@@ -53,6 +54,15 @@ final class LoggedBatches {
             }
         }
 
+        /** Hands on the name and the shards of each part that this step has decided. */
+        void forEachDecided(Step step, ObjLongConsumer<BatchName> action) {
+            for (Entry entry : entries) {
+                if (isDecided(entry, step)) {
+                    action.accept(new BatchName(entry.writer, entry.number), entry.shards);
+                }
+            }
+        }
+
         /** Nobody will ask for what this step has decided. */
         void forgetThrough(Step step) {
             while (!entries.isEmpty() && isDecided(entries.getFirst(), step)) {
@@ -67,6 +77,11 @@ final class LoggedBatches {
         this.index = index;
     }
 
+    /** A read would then find nothing. */
+    boolean isBusy() {
+        return reads >= MOST_READS;
+    }
+
     /** Reads as many of these as a budget allows, and hands them on, on the actor's thread. */
     void read(Map<BatchName, Long> shardsByName, Consumer<List<WriteBatch>> then) {
         Set<Place> places = new LinkedHashSet<>();
@@ -77,7 +92,7 @@ final class LoggedBatches {
                 bytes += entry.place.bytes;
             }
         }
-        if (places.isEmpty() || reads >= MOST_READS) {
+        if (places.isEmpty() || isBusy()) {
             then.accept(List.of());
             return;
         }

@@ -1,7 +1,9 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.shards.Masks;
+import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
+import io.starling.cluster.wire.WriterRun;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,13 +20,18 @@ import java.util.TreeMap;
 final class Parking {
     private static final int STEPS_AHEAD = 32;
 
+    /** Once the backlog is so many times the size at which batches are parked, only the very next step is read back. */
+    private static final int CROWDED = 4;
+
     private final ShardCopies copies;
     private final StepBacklog backlog;
     private final SharedLog log;
     private final LoggedBatches logged;
     private final long mostBytes;
     private final Runnable onRead;
+    /** The parked batches, by a step after which no copy needs them. */
     private final NavigableMap<Long, List<BatchName>> byStep = new TreeMap<>();
+
     private boolean reading;
 
     Parking(
@@ -40,6 +47,7 @@ final class Parking {
         this.logged = logged;
         this.mostBytes = mostBytes;
         this.onRead = onRead;
+        byStep.put(backlog.head().getNumber(), new ArrayList<>(backlog.parked.keySet())); // What the replay has left.
     }
 
     /** Parks first what is needed last. */
@@ -60,22 +68,28 @@ final class Parking {
     }
 
     void readAhead() {
-        if (reading || byStep.isEmpty()) {
+        if (reading || backlog.parked.isEmpty() || logged.isBusy()) {
             return;
         }
+        int ahead = backlog.bytes() > CROWDED * mostBytes ? 1 : STEPS_AHEAD;
         Map<BatchName, Long> wanted = new HashMap<>();
         Set<Long> seen = new HashSet<>();
         for (ShardCopy copy : copies) {
             if (!copy.stranded && seen.add(copy.step)) {
-                byStep.subMap(copy.step, false, copy.step + STEPS_AHEAD, true).values().stream()
-                        .flatMap(List::stream)
-                        .filter(backlog.parked::containsKey)
-                        .forEach(name -> wanted.put(name, Masks.ALL));
+                backlog.stepsBetween(copy.step, copy.step + ahead).forEach(step -> findParked(step, wanted));
             }
         }
         if (!wanted.isEmpty()) {
             reading = true;
             logged.read(wanted, parts -> onRead(wanted.keySet(), parts));
+        }
+    }
+
+    private void findParked(Step step, Map<BatchName, Long> into) {
+        for (WriterRun run : step.getWritersList()) {
+            for (long number = run.getAfter() + 1; number <= run.getThrough(); number++) {
+                into.computeIfAbsent(new BatchName(run.getWriter(), number), backlog.parked::get);
+            }
         }
     }
 
@@ -85,7 +99,9 @@ final class Parking {
             wanted.forEach(backlog.parked::remove); // They must come from a peer after all.
         }
         for (WriteBatch part : parts) {
-            backlog.parked.remove(new BatchName(part.getWriter(), part.getNumber()));
+            var name = new BatchName(part.getWriter(), part.getNumber());
+            backlog.parked.computeIfPresent(name, (unused, shards) -> shards & ~part.getShards());
+            backlog.parked.remove(name, 0L);
             StoredBatch batch = backlog.add(part);
             if (batch != null) {
                 batch.loggedBy = Math.min(batch.loggedBy, log.nextSync());

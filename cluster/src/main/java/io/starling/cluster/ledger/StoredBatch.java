@@ -41,7 +41,7 @@ final class StoredBatch {
     @Nullable
     Envelope message;
 
-    /** The sync that logs its last part, unless it was read from the log at the start. */
+    /** The sync that logs its last part, or 0 if it was read from the log at the start. */
     long loggedBy = Long.MAX_VALUE;
 
     /** What its gateway has yet to be told. */

@@ -56,7 +56,7 @@ class LaterFormatTest {
                 .addEntries(ByteString.EMPTY);
         new SegmentWriter(disk).write(List.of(record.build()), null, new long[1]);
 
-        assertThatThrownBy(() -> new LedgerRecovery(disk, 1, 1 << 20).run(Retention.DEFAULT))
+        assertThatThrownBy(() -> new LedgerRecovery(disk, 1).run(Retention.DEFAULT))
                 .hasMessageContaining("from newer has format " + (Level.ofThisRelease() + 1));
     }
 }

@@ -605,7 +605,7 @@ class LedgerTest {
     void aReplayStaysWithinItsRoomIfTheLogBeginsAfterWhatALaggardNeeds() {
         SimDisk disk = new World(1).node("a").disk(Address.LEDGER);
         logLargeSteps(disk, 20, 200);
-        var recovery = new LedgerRecovery(disk, 1, 1 << 20);
+        var recovery = new LedgerRecovery(disk, 1);
 
         recovery.run(Retention.DEFAULT);
 
@@ -619,7 +619,7 @@ class LedgerTest {
         SimDisk disk = world.node("a").disk(Address.LEDGER);
         int steps = 200;
         logLargeSteps(disk, 1, steps);
-        var recovery = new LedgerRecovery(disk, 1, 1 << 20);
+        var recovery = new LedgerRecovery(disk, 1);
 
         recovery.run(Retention.DEFAULT);
 
@@ -682,7 +682,7 @@ class LedgerTest {
         for (int round = 0; round < 60; round++) {
             var disk = new SimDisk();
             original.list().forEach(name -> copyWithFlips(original.open(name), disk.open(name), random));
-            var recovery = new LedgerRecovery(disk, round, 1 << 20);
+            var recovery = new LedgerRecovery(disk, round);
             try {
                 recovery.run(Retention.DEFAULT);
             } catch (IllegalStateException stop) {

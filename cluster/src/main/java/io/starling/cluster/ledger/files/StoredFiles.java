@@ -8,6 +8,7 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.ImagePart;
+import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -68,6 +69,23 @@ public final class StoredFiles {
         } catch (InvalidProtocolBufferException e) {
             return LogRecord.getDefaultInstance();
         }
+    }
+
+    /** The facts of a segment's records from one offset through another, up to the first damage. */
+    public static List<LogFact> readLogFacts(Disk disk, long segment, long firstOffset, long lastOffset) {
+        List<LogFact> facts = new ArrayList<>();
+        String name = LedgerFiles.segment(segment);
+        try (Disk.File file = disk.open(name)) {
+            var reader = new Records.Reader(file, firstOffset);
+            ByteBuffer record = reader.next();
+            while (record != null) {
+                facts.addAll(LogRecord.parseFrom(record).getFactsList());
+                record = reader.offset() <= lastOffset ? reader.next() : null;
+            }
+        } catch (InvalidProtocolBufferException e) {
+            LOG.error("{} has changed since it was first read ({}).", name, e.getMessage());
+        }
+        return facts;
     }
 
     /** Reads up to the first damage. */
