@@ -3,6 +3,8 @@ package io.starling.cluster.ledger;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Traffic;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.wire.CopiesAt;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.HeldBatch;
@@ -75,11 +77,22 @@ final class CutterLink {
                         .setShards(batch.synced);
             }
         }
-        holdings.addAllStored(copies.stored());
+        holdings.addAllStored(copies.stored()).setTables(tables());
         var message = CutMessage.newBuilder()
                 .setCluster(cluster)
                 .setIncarnation(env.incarnation())
                 .setHoldings(holdings);
         env.send(cutter, Envelope.newBuilder().setCuts(message).build(), Traffic.URGENT);
+    }
+
+    private CopiesAt.Builder tables() {
+        var tables = CopiesAt.newBuilder().setStep(Long.MAX_VALUE);
+        for (ShardCopy copy : copies) {
+            if (copy.stored >= backlog.stored()) {
+                tables.setShards(tables.getShards() | Masks.of(copy.shard))
+                        .setStep(Math.min(tables.getStep(), copy.stored));
+            }
+        }
+        return tables;
     }
 }

@@ -67,7 +67,8 @@ final class Problems {
                 .count();
         boolean alone = configuration.solo() && configuration.recentMembers().size() == 1;
         if (configuration.solo() && !alone) {
-            found.add("The cluster began as one node, and some writes are still on that node's disk alone.");
+            found.add("The cluster began as one node, and some writes are still on that node's disk alone."
+                    + " Once a second ledger node has joined, new writes wait until it has a copy of every shard.");
         }
         if (thin > 0 && !alone) {
             found.add(thin + " shards have fewer than " + Replicas.COPIES + " up-to-date copies.");

@@ -6,6 +6,7 @@ import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CopiesAt;
 import io.starling.cluster.wire.HeldBatch;
 import io.starling.cluster.wire.Holdings;
+import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Step;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -26,7 +27,14 @@ final class LedgerDisks {
     /** By log, what has been found since the last cut. */
     private final Long2LongOpenHashMap durableLengths = new Long2LongOpenHashMap();
 
+    /** What each ledger node last said. A disk outlives its process, and so does this. */
+    private final Map<String, Holdings> lastSaid = new HashMap<>();
+
     private List<Pair> pairs = List.of();
+    /** Those that may commit a write. */
+    private List<Pair> writePairs = List.of();
+
+    private boolean oneDisk;
 
     private record Pair(Disk one, Disk other, long shards) {}
 
@@ -34,6 +42,10 @@ final class LedgerDisks {
     private record Lag(long micros, long shards) {}
 
     private static final class Disk {
+        /** The shards that it is to keep, and those of them of which it has had a whole copy. */
+        long listed;
+
+        long whole;
         boolean reported;
         long incarnation;
         Holdings holdings = Holdings.getDefaultInstance();
@@ -61,14 +73,6 @@ final class LedgerDisks {
             }
             return within;
         }
-
-        long shardsStoredThrough(long step) {
-            long stored = 0;
-            for (CopiesAt copies : holdings.getStoredList()) {
-                stored |= copies.getStep() >= step ? copies.getShards() : 0;
-            }
-            return stored;
-        }
     }
 
     LedgerDisks(ClusterState state) {
@@ -81,10 +85,23 @@ final class LedgerDisks {
         byNode.entrySet()
                 .removeIf(node -> !configuration.keepers().contains(node.getKey())
                         || !configuration.isMember(node.getKey(), node.getValue().incarnation));
-        configuration.keepers().forEach(this::diskOf);
+        lastSaid.keySet().retainAll(configuration.keepers());
+        for (String node : configuration.keepers()) {
+            diskOf(node).listed = 0;
+            diskOf(node).whole = 0;
+        }
+        for (int number = 0; number < configuration.shards().size(); number++) {
+            Shard shard = configuration.shards().get(number);
+            long mask = Masks.of(number);
+            shard.getReplicasList().forEach(node -> diskOf(node).listed |= mask);
+            Configuration.wholeCopies(shard).forEach(node -> diskOf(node).whole |= mask);
+        }
         pairs = Quorums.of(configuration).stream()
                 .map(pair -> new Pair(diskOf(pair.one()), diskOf(pair.other()), pair.shards()))
                 .toList();
+        oneDisk = Quorums.hasOneDisk(configuration);
+        writePairs =
+                pairs.stream().filter(pair -> oneDisk || pair.one != pair.other).toList();
     }
 
     void onCommitted() {
@@ -97,6 +114,7 @@ final class LedgerDisks {
         disk.reported = true;
         disk.incarnation = incarnation;
         disk.holdings = holdings;
+        lastSaid.put(node, holdings);
         disk.batchesByLog.clear();
         for (HeldBatch batch : holdings.getBatchesList()) {
             disk.batchesByLog
@@ -118,7 +136,7 @@ final class LedgerDisks {
             for (Disk disk : byNode.values()) {
                 disk.shards = disk.shardsOf(log, durable + 1);
             }
-            if (!isDurable()) {
+            if (!isDurable(writePairs) || !(oneDisk || hasAllTablesTwice())) {
                 return durable;
             }
             durableLengths.put(log, ++durable);
@@ -132,9 +150,9 @@ final class LedgerDisks {
         while (least < most) {
             long step = most - (most - least) / 2;
             for (Disk disk : byNode.values()) {
-                disk.shards = disk.shardsStoredThrough(step);
+                disk.shards = shardsThrough(disk.holdings.getStoredList(), step);
             }
-            if (isDurable()) {
+            if (isDurable(pairs)) {
                 least = step;
             } else {
                 most = step - 1;
@@ -172,15 +190,52 @@ final class LedgerDisks {
             for (Disk disk : byNode.values()) {
                 disk.shards = disk.shardsWithin(lag);
             }
-            if (isDurable()) {
+            if (isDurable(pairs)) {
                 return lag;
             }
         }
         return 0;
     }
 
+    /**
+     * Whether two disks have each shard up to the stored step. A batch is of no use without the table that it applies to, and
+     * an empty copy logs batches too. The later steps' batches are on two disks, which keep them.
+     *
+     * <p>A whole copy that this leader has never heard of is taken to be one of the two that stored the step, unless another
+     * has lost its table, and may have been that one.
+     */
+    private boolean hasAllTablesTwice() {
+        long step = state.commit().getStored();
+        long emptied = 0;
+        for (Map.Entry<String, Holdings> node : lastSaid.entrySet()) {
+            emptied |= diskOf(node.getKey()).whole & ~tablesThrough(node.getValue(), Math.min(1, step));
+        }
+        long once = 0;
+        long twice = 0;
+        for (Map.Entry<String, Disk> node : byNode.entrySet()) {
+            Disk disk = node.getValue();
+            Holdings said = lastSaid.get(node.getKey());
+            long tables = said == null ? disk.whole & ~emptied : disk.listed & tablesThrough(said, step);
+            twice |= once & tables;
+            once |= tables;
+        }
+        return twice == Masks.ALL;
+    }
+
+    private static long tablesThrough(Holdings said, long step) {
+        return shardsThrough(said.getStoredList(), step) | shardsThrough(List.of(said.getTables()), step);
+    }
+
+    private static long shardsThrough(List<CopiesAt> stored, long step) {
+        long shards = 0;
+        for (CopiesAt copies : stored) {
+            shards |= copies.getStep() >= step ? copies.getShards() : 0;
+        }
+        return shards;
+    }
+
     /** Whether, by each disk's {@code shards}, every shard has a pair. */
-    private boolean isDurable() {
+    private static boolean isDurable(List<Pair> pairs) {
         long durable = 0;
         for (Pair pair : pairs) {
             durable |= pair.shards & pair.one.shards & pair.other.shards;

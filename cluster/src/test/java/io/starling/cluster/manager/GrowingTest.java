@@ -20,6 +20,43 @@ class GrowingTest {
             (from, to, message) -> message.getLedger().hasImageChunk() ? null : message;
 
     @Test
+    void writesWaitUntilTheFirstDiskMayBeLost() {
+        TestCluster cluster = growingFromOneNode();
+
+        assertThat(cluster.place(500, 20)).doesNotContain(Outcome.APPLIED);
+
+        cluster.world.network().tap((from, to, message) -> message);
+        for (int tries = 0; !cluster.place(500, 30).stream().allMatch(Outcome.APPLIED::equals); tries++) {
+            assertThat(tries).isLessThan(100);
+            cluster.world.runFor(millis(50));
+        }
+        cluster.world.node(name(0)).wipe();
+        cluster.world.runFor(millis(15_000));
+        cluster.start(0);
+        cluster.await(s -> s.getProblemsCount() == 0);
+        assertThat(cluster.seqsNear(30)).hasSize(500);
+    }
+
+    @Test
+    void aSoleWholeCopyCommitsNothingWithEmptyOnes() {
+        var cluster = new TestCluster(1);
+        cluster.place(500, 10);
+        cluster.start(1);
+        cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
+        cluster.world.runFor(millis(10_000));
+        cluster.world.network().tap(NO_IMAGES);
+        cluster.world.node(name(1)).wipe();
+        cluster.start(1);
+        cluster.world.runFor(millis(5_000));
+
+        assertThat(cluster.place(500, 10)).doesNotContain(Outcome.APPLIED);
+
+        cluster.world.network().tap((from, to, message) -> message);
+        cluster.world.runFor(millis(5_000));
+        assertThat(cluster.place(500, 10)).containsOnly(Outcome.APPLIED);
+    }
+
+    @Test
     void aNewNodeThatIsLostTakesNoWriteWithIt() {
         TestCluster cluster = growingFromOneNode();
         cluster.world
