@@ -8,7 +8,7 @@ import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write
 import { Nodes, hasLasted, type Attempt } from './nodes.js';
 import { withReleaseKey } from './order.js';
 import { Route } from './route.js';
-import type { Space, SpaceLimits } from './spaces.js';
+import { pathOf, type Space, type SpaceLimits, type SpaceList } from './spaces.js';
 import { Stream } from './stream.js';
 import { Turns } from './turns.js';
 import type { Watch } from './watch.js';
@@ -119,17 +119,25 @@ export class Starling {
 
   /** All spaces by name, with their use. This and the next two need an admin token without a space. */
   async spaces(): Promise<Space[]> {
-    return (await this.#read<{ spaces: Space[] }>('/v1/spaces'))!.spaces;
+    return (await this.#spaces()).spaces;
   }
 
   /** Makes a space, or replaces all its limits. */
   async putSpace(name: string, limits: SpaceLimits = {}): Promise<Space> {
-    return (await this.#read<Space>(`/v1/spaces/${encodeURIComponent(name)}`, limits, 'PUT'))!;
+    const { version } = await this.#spaces();
+    return (await this.#read<Space>(pathOf(name, { seen: version }), limits, 'PUT'))!;
   }
 
   /** Removes a space with all its data, if there is one. */
   async deleteSpace(name: string): Promise<void> {
-    await this.#fetch(`/v1/spaces/${encodeURIComponent(name)}`, undefined, 'DELETE');
+    const { spaces, version: seen } = await this.#spaces();
+    const found = spaces.find((space) => space.name === name);
+    // A put of an absent space may be on its way.
+    if (found || seen) await this.#fetch(pathOf(name, { seen, made: found?.made }), undefined, 'DELETE');
+  }
+
+  async #spaces(): Promise<SpaceList> {
+    return (await this.#read<SpaceList>('/v1/spaces'))!;
   }
 
   async #mark(mark: Mark): Promise<WriteResult> {

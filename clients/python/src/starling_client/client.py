@@ -14,7 +14,7 @@ from .messages import (
 from .nodes import Attempt, Nodes
 from .order import with_release_key
 from .route import Route
-from .spaces import Space, SpaceLimits
+from .spaces import Space, SpaceLimits, path_of
 from .stream import Stream
 from .turns import Turns
 from .watch import Watch
@@ -115,11 +115,16 @@ class Starling:
     async def put_space(self, name: str, limits: SpaceLimits | None = None) -> Space:
         """Makes a space, or replaces all its limits."""
         body = json.dumps(limits or {}).encode()
-        return cast(Space, await self._read(f"/v1/spaces/{quote(name, safe='')}", body, "PUT"))
+        listed = await self._read("/v1/spaces", None)
+        return cast(Space, await self._read(path_of(name, seen=listed.get("version", 0)), body, "PUT"))
 
     async def delete_space(self, name: str) -> None:
         """Removes a space with all its data, if there is one."""
-        await self._fetch(f"/v1/spaces/{quote(name, safe='')}", None, "DELETE")
+        listed = await self._read("/v1/spaces", None)
+        made = next((space["made"] for space in listed["spaces"] if space["name"] == name), None)
+        seen = listed.get("version", 0)
+        if made is not None or seen:  # A put of an absent space may be on its way.
+            await self._fetch(path_of(name, seen=seen, made=made or 0), None, "DELETE")
 
     async def _mark(self, mark: Mark) -> WriteResult:
         [result] = await self.write([mark])

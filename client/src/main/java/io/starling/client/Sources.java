@@ -74,17 +74,17 @@ public final class Sources {
      * @return whether it was registered
      */
     public CompletableFuture<Boolean> retire(String source) {
-        var request = RetireRequest.newBuilder().setSource(source).build();
-        return calls.call(
+        return version(source).thenCompose(seen -> calls.call(
                 StarlingGrpc.getRetireSourceMethod(),
-                request,
-                replies -> replies.get(0).getRetired());
+                RetireRequest.newBuilder().setSource(source).setSeen(seen).build(),
+                replies -> replies.get(0).getRetired()));
     }
 
     /** Has the cluster keep up to 64 bytes for each of up to 3,000 parts, such as how far it has been read. */
     public CompletableFuture<Void> saveBookmarks(String source, Map<Integer, String> byPart) {
         int parts = byPart.isEmpty() ? 0 : Collections.max(byPart.keySet()) + 1;
-        return say(Watermark.newBuilder().setSource(source).setParts(parts).putAllBookmarks(byPart))
+        var word = Watermark.newBuilder().setSource(source).setParts(parts).putAllBookmarks(byPart);
+        return version(source).thenCompose(seen -> say(word.setSeen(seen)))
                 .thenAccept(Sources::check);
     }
 
@@ -119,6 +119,11 @@ public final class Sources {
             }
         }
         return all;
+    }
+
+    /** All attempts of a change name this, so that no late one undoes what came after it. */
+    private CompletableFuture<Long> version(String source) {
+        return say(Watermark.newBuilder().setSource(source)).thenApply(VouchReply::getVersion);
     }
 
     private CompletableFuture<VouchReply> say(Watermark.Builder word) {

@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import io.starling.api.v1.SpaceList;
+import java.util.Optional;
 import io.grpc.Status;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.ListSpacesRequest;
@@ -9,7 +11,10 @@ import io.starling.client.internal.gateways.Calls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The cluster's spaces. The futures fail with a {@link StarlingException}. */
+/**
+ * The cluster's spaces. The futures fail with a {@link StarlingException}: with {@code FAILED_PRECONDITION} if another call has
+ * put or deleted the same name meanwhile. Each change first reads the list, so that no late attempt undoes what came after it.
+ */
 public final class Spaces {
     private final Calls calls;
 
@@ -19,36 +24,34 @@ public final class Spaces {
 
     /** Makes a space, or replaces all its limits. Once this completes, every gateway goes by it. */
     public CompletableFuture<Space> put(Space space) {
-        return calls.call(StarlingGrpc.getPutSpaceMethod(), space, parts -> parts.get(0));
+        return read().thenCompose(seen -> calls.call(StarlingGrpc.getPutSpaceMethod(), seen.getVersion() == 0 ? space : Space.newBuilder().setSeen(seen.getVersion()).mergeFrom(space).build(), parts -> parts.get(0)));
     }
 
     /** By name, each with its use. */
     public CompletableFuture<List<Space>> list() {
-        return calls.call(
-                StarlingGrpc.getListSpacesMethod(),
-                ListSpacesRequest.getDefaultInstance(),
-                parts -> parts.get(0).getSpacesList());
+        return read().thenApply(SpaceList::getSpacesList);
     }
 
     /** Removes a space with all its data. Completes with whether there was one. */
     public CompletableFuture<Boolean> delete(String name) {
-        return list().thenCompose(all -> all.stream()
-                .filter(space -> space.getName().equals(name))
-                .findAny()
-                .map(this::delete)
-                .orElse(CompletableFuture.completedFuture(false)));
+        return read().thenCompose(seen -> delete(name, seen));
     }
 
-    /** It names this very space, so a late attempt spares the next of that name. An earlier attempt may have deleted it. */
-    private CompletableFuture<Boolean> delete(Space space) {
-        var request = DeleteSpaceRequest.newBuilder()
-                .setName(space.getName())
-                .setMade(space.getMade())
-                .build();
+    private CompletableFuture<SpaceList> read() {
+        return calls.call(StarlingGrpc.getListSpacesMethod(), ListSpacesRequest.getDefaultInstance(), parts -> parts.get(0));
+    }
+
+    /** An absent space is deleted too, since a put of it may be on its way. One that was there may be gone by an earlier attempt. */
+    private CompletableFuture<Boolean> delete(String name, SpaceList seen) {
+        Optional<Space> found = seen.getSpacesList().stream().filter(space -> space.getName().equals(name)).findAny();
+        if (found.isEmpty() && seen.getVersion() == 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        var request = DeleteSpaceRequest.newBuilder().setName(name).setMade(found.map(Space::getMade).orElse(0L)).setSeen(seen.getVersion()).build();
         return calls.call(StarlingGrpc.getDeleteSpaceMethod(), request, parts -> true)
                 .exceptionallyCompose(
                         failure -> failure instanceof StarlingException known && known.code() == Status.Code.NOT_FOUND
-                                ? CompletableFuture.completedFuture(true)
+                                ? CompletableFuture.completedFuture(found.isPresent())
                                 : CompletableFuture.failedFuture(failure));
     }
 }

@@ -152,6 +152,14 @@ public final class QueryRules {
         }
     }
 
+    /** What a call says of itself, so that a late copy of it changes nothing. */
+    public static void checkCall(long seen, String requestId) {
+        checkWhole("seen", seen);
+        if (!requestId.isEmpty()) {
+            checkText("the request's id", requestId, Limits.NAME_BYTES);
+        }
+    }
+
     private static void checkNearest(Nearest nearest) {
         checkKnown("nearest", nearest);
         require("nearest.lon", nearest.hasLon());

@@ -39,6 +39,7 @@ public final class SourceRules {
     private static void check(Watermark watermark) {
         QueryRules.checkKnown("a watermark", watermark);
         checkName(watermark.getSource());
+        QueryRules.checkCall(watermark.getSeen(), watermark.getRequestId());
         if (Integer.compareUnsigned(watermark.getParts(), PARTS) > 0) {
             throw BadInput.of(
                     "parts must be at most %d, but is %d", PARTS, Integer.toUnsignedLong(watermark.getParts()));

@@ -1,5 +1,6 @@
 package io.starling.model;
 
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import java.util.regex.Pattern;
 
@@ -21,6 +22,7 @@ public final class SpaceRules {
         QueryRules.checkWhole("maxIds", space.getMaxIds());
         QueryRules.checkWhole("writesPerSecond", space.getWritesPerSecond());
         QueryRules.checkWhole("standingQueries", space.getStandingQueries());
+        QueryRules.checkCall(space.getSeen(), space.getRequestId());
         if (space.hasUse() || space.getMade() != 0) {
             throw new BadInput("use and made are only for replies; leave them out");
         }
@@ -39,7 +41,9 @@ public final class SpaceRules {
         }
     }
 
-    public static void checkDeletable(String name) {
+    public static void check(DeleteSpaceRequest request) {
+        String name = request.getName();
+        QueryRules.checkCall(request.getSeen(), request.getRequestId());
         checkName(name);
         if (name.equals(DEFAULT)) {
             throw new BadInput("the space default cannot be deleted; remove its objects instead");

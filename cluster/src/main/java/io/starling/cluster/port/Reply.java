@@ -10,6 +10,11 @@ public interface Reply<T> {
     /** The node cannot answer now. The reason is meant for the user. */
     void unavailable(String reason);
 
+    /** The call has changed nothing, since its subject has changed after the caller saw it. No repeat would do better. */
+    default void outdated(String reason) {
+        unavailable(reason);
+    }
+
     /** Whether the caller has gone, so that work for it can be dropped without an outcome. */
     default boolean isAbandoned() {
         return false;

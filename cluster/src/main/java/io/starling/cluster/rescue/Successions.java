@@ -82,7 +82,7 @@ final class Successions {
                         .clearWriters()
                         .setStored(step)
                         .setKept(step))
-                .addAllSources(survey.state.sources().all())
+                .addAllSources(survey.state.sources().whole())
                 .setReconfiguration(configuration(cluster));
         return StateImage.newBuilder()
                 .setEntry(entry)

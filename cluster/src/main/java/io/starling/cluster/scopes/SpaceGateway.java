@@ -1,5 +1,6 @@
 package io.starling.cluster.scopes;
 
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
@@ -76,30 +77,22 @@ public final class SpaceGateway implements SpacePort {
 
     @Override
     public void put(Space space, Reply<Space> reply, Consumer<String> onInvalid) {
-        change(CommonRow.newBuilder().setPutSpace(space), result -> {
-            switch (result.getOutcome()) {
-                case APPLIED ->
-                    spread(
-                            result,
-                            reply,
-                            () -> accounts.named(space.getName())
-                                    .map(Account::describe)
-                                    .orElse(space));
-                case INVALID -> onInvalid.accept(result.getError());
-                default -> reply.unavailable(result.getError());
+        Space plain = space.toBuilder().clearSeen().clearRequestId().build();
+        long seen = orOwn(space.getSeen());
+        var row = CommonRow.newBuilder().setPutSpace(seen == 0 ? plain : space.toBuilder().setSeen(seen).build());
+        change(row, space.getName(), space.getSeen(), reply, result -> {
+            if (result.getOutcome() == Outcome.INVALID) {
+                onInvalid.accept(result.getError());
+            } else {
+                spread(result, reply, () -> accounts.named(space.getName()).map(Account::describe).orElse(plain));
             }
         });
     }
 
     @Override
     public void delete(DeleteSpaceRequest request, Reply<Boolean> reply) {
-        change(CommonRow.newBuilder().setDeleteSpace(request), result -> {
-            switch (result.getOutcome()) {
-                case APPLIED -> spread(result, reply, () -> true);
-                case DUPLICATE -> spread(result, reply, () -> false);
-                default -> reply.unavailable(result.getError());
-            }
-        });
+        var row = CommonRow.newBuilder().setDeleteSpace(request.toBuilder().setSeen(orOwn(request.getSeen())));
+        change(row, request.getName(), request.getSeen(), reply, result -> spread(result, reply, () -> result.getOutcome() == Outcome.APPLIED));
     }
 
     @Override
@@ -134,8 +127,30 @@ public final class SpaceGateway implements SpacePort {
         return new FenceGateway(writes.commonRows(), queries.fences(), space);
     }
 
-    private void change(CommonRow.Builder row, Consumer<FenceResult> then) {
-        writes.commonRows().offer(List.of(row.build()), (result, index) -> then.accept(result));
+    /** A caller who does not say what it saw has seen no more than was acknowledged when its call arrived. */
+    private long orOwn(long seen) {
+        return seen != 0 ? seen : writes.spaces().version();
+    }
+
+    private void change(CommonRow.Builder row, String name, long seen, Reply<?> reply, Consumer<FenceResult> then) {
+        if (seen != 0 && writes.spaces().version() == 0) {
+            reply.unavailable("This node cannot check `seen` below level 6. Run `starling upgrade`, or leave it out.");
+            return;
+        }
+        String overtaken = "Another call has put or deleted the space " + name + " meanwhile. Look at it, and call again.";
+        writes.commonRows().offer(List.of(row.build()), (result, index) -> {
+            switch (result.getOutcome()) {
+                case APPLIED, DUPLICATE, INVALID -> then.accept(result);
+                case SUPERSEDED -> {
+                    if (seen == 0) {
+                        reply.unavailable(overtaken);
+                    } else {
+                        reply.outdated(overtaken);
+                    }
+                }
+                default -> reply.unavailable(result.getError());
+            }
+        });
     }
 
     /** Replies once all gateways go by the list that the row has left. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.scopes;
 
+import io.starling.api.v1.Watermark;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
@@ -32,10 +33,16 @@ final class SpaceWrites implements WritePort {
 
     @Override
     public void vouch(VouchRequest request, Reply<VouchReply> reply) {
-        VouchRequest.Builder own = request.toBuilder();
-        own.getWatermarksBuilderList()
-                .forEach(word -> word.setSource(SpacePrefix.name(account.number, word.getSource())));
-        account.end().ifPresentOrElse(reply::unavailable, () -> router.vouch(own.build(), reply));
+        VouchRequest.Builder own = VouchRequest.newBuilder();
+        for (Watermark word : request.getWatermarksList()) {
+            long seen = word.getSeen() != 0 ? word.getSeen() : word.getSnapshot();
+            if (seen == 0 || seen >= account.made()) {
+                own.addWatermarks(word.toBuilder().setSource(SpacePrefix.name(account.number, word.getSource())));
+            }
+        }
+        Reply<VouchReply> told = own.getWatermarksCount() == request.getWatermarksCount() ? reply
+                : reply.after(answer -> answer.toBuilder().setError("the snapshot is from before the space " + account.name() + " was made; send that of a new reply").build());
+        account.end().ifPresentOrElse(reply::unavailable, () -> router.vouch(own.build(), told));
     }
 
     @Override

@@ -83,7 +83,7 @@ final class Cutter {
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random(), lostLeader, env.nanos());
         downtime = new DowntimeJudge(state, logs);
-        watermarks = new Watermarks(state);
+        watermarks = new Watermarks(state, env.level());
         timetable = new Timetable(env.nanos());
         audit = new Audit(env, state, this::growthLimit, () -> timetable.wantBy(env.nanos()));
         manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, audit);

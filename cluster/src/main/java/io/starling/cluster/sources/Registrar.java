@@ -1,5 +1,6 @@
 package io.starling.cluster.sources;
 
+import io.starling.model.RequestIds;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.api.v1.Watermark;
@@ -16,16 +17,22 @@ import java.util.List;
 
 /**
  * Works out how one cut changes the registry. A word that was said before a source was registered or retired cannot undo
- * that, however late it comes, since it names an earlier snapshot.
+ * that, however late it comes, since it names an earlier snapshot. Bookmarks are ordered in the same way.
  */
 final class Registrar {
     /** An older word to end may be that of a former run, and must not retire the source of the present one. */
     private static final long END_HOLDS_MICROS = SECONDS.toMicros(5);
 
+    private static final int MOST_REQUESTS = 16;
+
+    /** Whether every voter would store what orders bookmarks, requests and forgotten sources. */
+    final boolean keepsOrder;
+
     private final StateEntry.Builder entry;
     private SourceRegistry registry;
 
-    Registrar(SourceRegistry committed, StateEntry.Builder entry) {
+    Registrar(SourceRegistry committed, StateEntry.Builder entry, boolean keepsOrder) {
+        this.keepsOrder = keepsOrder;
         this.registry = committed;
         this.entry = entry;
     }
@@ -39,7 +46,10 @@ final class Registrar {
     void take(Watermark word) {
         SourceRecord before = registry.named(word.getSource());
         Phase phase = word.getSnapshot() == 0 ? before.getPhase() : word.getEnd() ? Phase.RETIRED : Phase.REGISTERED;
-        boolean late = word.getSnapshot() < before.getSince()
+        long seen = word.getSeen() != 0 ? word.getSeen() : word.getSnapshot();
+        long request = word.getEnd() ? RequestIds.hash(word.getRequestId()) : 0;
+        boolean late = Math.min(seen, word.getSnapshot()) < before.getSince()
+                || before.getEndedByList().contains(request)
                 || (word.getEnd() && entry.getSnapshot() - word.getSnapshot() > END_HOLDS_MICROS);
         if (late && phase != before.getPhase()) {
             throw BadInput.of(
@@ -51,14 +61,28 @@ final class Registrar {
         SourceRecord.Builder change = SourceRecord.newBuilder()
                 .setName(word.getSource())
                 .setPhase(phase)
+                .setFloor(before.getFloor())
                 .setSince(begins ? entry.getSnapshot() : before.getSince())
                 .setParts(phase == Phase.REGISTERED ? Math.max(before.getParts(), parts) : 0);
+        List<Long> endedBy = new ArrayList<>(before.getEndedByList());
+        if (keepsOrder && begins && request != 0) {
+            endedBy.add(request);
+        }
+        change.addAllEndedBy(endedBy.subList(Math.max(0, endedBy.size() - MOST_REQUESTS), endedBy.size()));
         int bookmarks = before.getBookmarksCount();
         for (var bookmark : word.getBookmarksMap().entrySet()) {
-            String stored = before.getBookmarksOrDefault(bookmark.getKey(), "");
-            bookmarks += stored.isEmpty() ? 1 : 0;
-            if (!stored.equals(bookmark.getValue())) {
-                change.putBookmarks(bookmark.getKey(), bookmark.getValue());
+            int part = bookmark.getKey();
+            String stored = before.getBookmarksOrDefault(part, "");
+            if (isOvertaken(word, before.getBookmarksSeenOrDefault(part, before.getFloor()))) {
+                if (stored.isEmpty()) {
+                    throw new BadInput("the snapshot is too old to save these bookmarks; send that of a new reply");
+                }
+            } else if (word.getSeen() != 0 || !stored.equals(bookmark.getValue())) {
+                bookmarks += stored.isEmpty() ? 1 : 0;
+                change.putBookmarks(part, bookmark.getValue());
+                if (keepsOrder) {
+                    change.putBookmarksSeen(part, seen != 0 ? seen : entry.getSnapshot() - 1);
+                }
             }
         }
         if (begins || change.getParts() != before.getParts() || change.getBookmarksCount() > 0) {
@@ -67,11 +91,16 @@ final class Registrar {
         }
     }
 
-    /** Forgets retired sources, those that have been so for longest first. */
+    /** A sender may use one {@code snapshot} for many words, but one {@code seen} for just one. */
+    private static boolean isOvertaken(Watermark word, long storedSeen) {
+        return word.getSeen() != 0 ? word.getSeen() <= storedSeen : word.getSnapshot() != 0 && word.getSnapshot() < storedSeen;
+    }
+
+    /** Forgets retired sources, those that have been unchanged for longest first. */
     private void makeRoom(String name, int size) {
         List<SourceRecord> others = new ArrayList<>(registry.all());
         others.removeIf(other -> other.getName().equals(name));
-        others.sort(Comparator.comparing(SourceRecord::getPhase).thenComparing(SourceRecord::getSince));
+        others.sort(Comparator.comparing(SourceRecord::getPhase).thenComparing(Registrar::lastChange));
         int parts = size + others.stream().mapToInt(Registrar::sizeOf).sum();
         int forgotten = 0;
         while (parts > SourceRules.PARTS || others.size() - forgotten >= SourceRules.SOURCES) {
@@ -82,22 +111,26 @@ final class Registrar {
             }
             parts -= sizeOf(others.get(forgotten++));
         }
-        forget(others.subList(0, forgotten));
+        forget(others.subList(0, forgotten), keepsOrder);
     }
 
     void forgetSpace(int space) {
         forget(registry.all().stream()
                 .filter(each -> SpacePrefix.spaceOf(each.getName()) == space)
-                .toList());
+                .toList(), false);
     }
 
-    private void forget(List<SourceRecord> sources) {
+    private void forget(List<SourceRecord> sources, boolean leavesFloor) {
         for (SourceRecord other : sources) {
             add(SourceRecord.newBuilder()
                     .setName(other.getName())
-                    .setPhase(Phase.FORGOTTEN)
+                    .setPhase(Phase.FORGOTTEN).setSince(leavesFloor ? lastChange(other) : 0)
                     .build());
         }
+    }
+
+    private static long lastChange(SourceRecord record) {
+        return record.getBookmarksSeenMap().values().stream().reduce(record.getSince(), Math::max);
     }
 
     private static int sizeOf(SourceRecord record) {

@@ -1,5 +1,6 @@
 package io.starling.cluster.sources;
 
+import io.starling.cluster.env.Level;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.VouchReply;
@@ -34,6 +35,7 @@ public final class Watermarks {
     private static final int MOST_BYTES_PER_CUT = 512 << 10;
 
     private final ClusterState state;
+    private final Level level;
     private final Map<Integer, UnnamedSource> unnamed = new TreeMap<>();
     private final Map<String, Parts> sources = new HashMap<>();
     private final Map<String, Gateway> gateways = new HashMap<>();
@@ -51,7 +53,8 @@ public final class Watermarks {
         SourceNotice notice = SourceNotice.getDefaultInstance();
     }
 
-    public Watermarks(ClusterState state) {
+    public Watermarks(ClusterState state, Level level) {
+        this.level = level;
         this.state = state;
     }
 
@@ -72,7 +75,7 @@ public final class Watermarks {
             previousTermStart =
                     state.commit().hasSources() ? state.commit().getSources().getTermStart() : termStart;
         }
-        var registrar = new Registrar(state.sources(), entry);
+        var registrar = new Registrar(state.sources(), entry, level.current() >= Level.SIX);
         gateways.keySet().removeIf(node -> state.configuration().member(node) == null);
         int bytes = 0;
         for (Gateway gateway : gateways.values()) {
@@ -159,7 +162,7 @@ public final class Watermarks {
         } else if (word.getDeleted()) {
             registrar.forgetSpace(word.getSpace());
         }
-        VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot);
+        VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot).setVersion(registrar.keepsOrder ? snapshot : 0);
         for (Watermark watermark : word.getNamed().getWatermarksList()) {
             try {
                 take(watermark, registrar, reply);
@@ -171,10 +174,11 @@ public final class Watermarks {
     }
 
     private void take(Watermark word, Registrar registrar, VouchReply.Builder reply) {
-        if (word.getSnapshot() > state.snapshot()) {
+        long named = Math.max(word.getSnapshot(), word.getSeen());
+        if (named > state.snapshot()) {
             throw BadInput.of(
                     "this cluster has not reached the snapshot %d; send that of a reply, and no clock's time",
-                    word.getSnapshot());
+                    named);
         }
         registrar.take(word);
         SourceRecord record = registrar.registry().named(word.getSource());

@@ -1,5 +1,6 @@
 package io.starling.cluster.spaces;
 
+import io.starling.cluster.env.Level;
 import io.starling.api.v1.SpaceList;
 import io.starling.cluster.cuts.ReadBarrier;
 import io.starling.cluster.env.Address;
@@ -58,6 +59,11 @@ public final class SpaceDesk {
         });
     }
 
+    /** What a caller has seen who has read this gateway's list. 0 while the cluster cannot check that. Any thread may ask. */
+    public long version() {
+        return env.level().current() >= Level.SIX ? Math.max(1, accounts.version()) : 0;
+    }
+
     public void onView(View view) {
         use.onView(view);
     }
@@ -101,6 +107,7 @@ public final class SpaceDesk {
         if (reader.floor != 0 && census.reached() >= reader.floor && (overdue || use.allHave(reader.version))) {
             reader.reply.done(SpaceList.newBuilder()
                     .addAllSpaces(accounts.all().stream().map(Account::describe).toList())
+                    .setVersion(version())
                     .build());
             return true;
         } else if (overdue) {

@@ -49,7 +49,7 @@ public final class ClusterState {
                         .setNumber(number)
                         .setSnapshot(snapshot)
                         .setCommit(commit)
-                        .addAllSources(sources.all())
+                        .addAllSources(sources.whole())
                         .setReconfiguration(configuration.whole()))
                 .build();
     }

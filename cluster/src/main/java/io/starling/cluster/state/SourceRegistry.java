@@ -1,5 +1,7 @@
 package io.starling.cluster.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.starling.cluster.wire.SourceRecord;
 import java.util.Collection;
 import java.util.Map;
@@ -9,34 +11,48 @@ import java.util.TreeMap;
 public final class SourceRegistry {
     private final Map<String, SourceRecord> records = new TreeMap<>();
 
+    /** No forgotten source had changed after this snapshot. */
+    private long floor;
+
     public SourceRegistry copy() {
         var copy = new SourceRegistry();
         copy.records.putAll(records);
+        copy.floor = floor;
         return copy;
     }
 
     public void apply(SourceRecord change) {
         if (change.getPhase() == SourceRecord.Phase.FORGOTTEN) {
             records.remove(change.getName());
+            floor = Math.max(floor, change.getSince());
         } else {
             records.merge(
                     change.getName(),
                     change,
                     (before, next) -> next.toBuilder()
                             .putAllBookmarks(before.getBookmarksMap())
-                            .putAllBookmarks(next.getBookmarksMap())
+                            .putAllBookmarks(next.getBookmarksMap()).putAllBookmarksSeen(before.getBookmarksSeenMap()).putAllBookmarksSeen(next.getBookmarksSeenMap())
                             .build());
         }
     }
 
-    /** An unknown source is one that has been retired for ever. */
+    /** An unknown source is retired, and may be the one that was forgotten last. */
     public SourceRecord named(String name) {
         SourceRecord known = records.get(name);
-        return known != null ? known : SourceRecord.newBuilder().setName(name).build();
+        return known != null ? known : SourceRecord.newBuilder().setName(name).setSince(floor).setFloor(floor).build();
     }
 
-    /** In the order of their names. As changes, they make this registry from nothing. */
+    /** In the order of their names. */
     public Collection<SourceRecord> all() {
         return records.values();
+    }
+
+    /** The changes that make this registry from nothing. */
+    public List<SourceRecord> whole() {
+        List<SourceRecord> changes = new ArrayList<>(all());
+        if (floor != 0) {
+            changes.add(SourceRecord.newBuilder().setPhase(SourceRecord.Phase.FORGOTTEN).setSince(floor).build());
+        }
+        return changes;
     }
 }

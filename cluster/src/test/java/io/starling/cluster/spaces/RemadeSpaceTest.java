@@ -1,5 +1,6 @@
 package io.starling.cluster.spaces;
 
+import io.starling.api.v1.Watermark;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -87,6 +88,40 @@ class RemadeSpaceTest extends ThreeNodes {
                 .satisfies(result -> assertThat(result.getChange().getReset()).isTrue())
                 .satisfies(result ->
                         assertThat(result.getChange().getEnteredList()).hasSize(1));
+    }
+
+    @Test
+    void noReportAppliesAfterTheDeletion() {
+        WriteRequest.Builder request = WriteRequest.newBuilder();
+        for (int id = 0; id < 30_000; id++) { // More than one step clears away.
+            request.addWritesBuilder().setId("car" + id).setSeq(++seq).setLon(14).setLat(52);
+        }
+        Ports old = in("c", FLEET);
+        nodes.<WriteReply>ask(reply -> old.writes().write(request.build(), reply::done));
+        world.runFor(millis(1_000));
+        keepTheListFromC();
+        List<WriteReply> replies = new ArrayList<>();
+        for (int round = 0; round < 100; round++) {
+            var some = WriteRequest.newBuilder().addAllWrites(request.getWritesList().subList(29_900, 30_000)).addWrites(request.getWrites(0));
+            some.getWritesBuilderList().forEach(write -> write.setSeq(++seq));
+            world.after(millis(round), () -> old.writes().write(some.build(), replies::add));
+        }
+
+        delete(FLEET, 0);
+
+        long deleted = nodes.ask(nodes.ports("a").spaces()::list).orElseThrow().getVersion();
+        assertThat(replies).hasSize(100).flatMap(WriteReply::getSnapshotsList).allMatch(applied -> applied < deleted);
+    }
+
+    @Test
+    void aWatermarkOfTheFormerSpaceRegistersNoSource() {
+        var word = Watermark.newBuilder().setSource("fixes");
+        word.setSnapshot(vouch(in("a", FLEET), word).getSnapshot());
+
+        remake();
+
+        assertThat(vouch(in("a", FLEET), word).getError()).contains("before the space fleet was made");
+        assertThat(vouch(in("a", FLEET), word.clearSnapshot().setRecall(true)).getRegistered()).isFalse();
     }
 
     private void remake() {

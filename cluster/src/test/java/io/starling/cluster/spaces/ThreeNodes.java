@@ -1,5 +1,8 @@
 package io.starling.cluster.spaces;
 
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.Watermark;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,6 +51,11 @@ abstract class ThreeNodes {
                 DeleteSpaceRequest.newBuilder().setName(name).setMade(made).build();
         return nodes.<Boolean>ask(reply -> nodes.ports("a").spaces().delete(request, reply))
                 .orElseThrow();
+    }
+
+    VouchReply vouch(Ports ports, Watermark.Builder word) {
+        var request = VouchRequest.newBuilder().addWatermarks(word).build();
+        return nodes.<VouchReply>ask(reply -> ports.writes().vouch(request, reply)).orElseThrow();
     }
 
     Ports in(String node, String space) {

@@ -510,6 +510,23 @@ class BalancerTest {
     }
 
     @Test
+    void aNumberedPostAppliesOnceAndNeverAfterALaterOne() throws Exception {
+        String unwatch = "{\"op\":\"unwatch\",\"query\":\"%s\"}";
+        near.nodeApi = "127.0.0.1:" + gateway.port;
+        try (var reader = gateway.watch("")) {
+            String path = "/v1/watch/" + reader.id + "?post=";
+            for (Served through : List.of(gateway, node)) {
+                assertThat(through.post(path + 2, unwatch.formatted("second")).body()).contains("{\"lines\":1}");
+                assertThat(through.post(path + 1, unwatch.formatted("first")).statusCode()).isEqualTo(409);
+            }
+            node.post(path + 3, unwatch.formatted("third"));
+            assertThat(far.watchRequests.stream().flatMap(request -> request.getOpsList().stream()))
+                    .extracting(WatchOp::getUnwatch)
+                    .containsExactly("second", "third");
+        }
+    }
+
+    @Test
     void withoutAnIdADrainThatItsSenderHasGivenUpIsRefused() throws Exception {
         assertThat(givenUp(gateway, "/v1/drain", "{\"node\":\"a\"}")).contains("409", "Starling-Request-Id");
     }

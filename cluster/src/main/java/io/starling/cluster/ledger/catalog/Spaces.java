@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import org.jspecify.annotations.Nullable;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.cluster.wire.DeletedSpace;
@@ -19,6 +20,8 @@ import java.util.stream.Collectors;
 
 /** The catalog's spaces. Several threads may read it at once, while none changes it. */
 public final class Spaces {
+    final SpaceHistory history = new SpaceHistory(this);
+
     private final Map<String, NumberedSpace> byName = new TreeMap<>();
 
     /** The step of each deletion. They stay, since a table that is behind has yet to come to it. */
@@ -82,19 +85,34 @@ public final class Spaces {
         int number = isNew ? lastNumber + 1 : known == null ? SpacePrefix.DEFAULT : known.getNumber();
         add(NumberedSpace.newBuilder()
                 .setNumber(number)
-                .setSpace(space.toBuilder().setMade(made))
+                .setSpace(stored(space, made))
                 .build());
         version = snapshot;
         return true;
     }
 
+    /** Whether the space is there, with these very limits. */
+    boolean has(Space put) {
+        NumberedSpace known = byName.get(put.getName());
+        return known != null && known.getSpace().equals(stored(put, known.getSpace().getMade()));
+    }
+
+    @Nullable NumberedSpace meantBy(DeleteSpaceRequest request) {
+        NumberedSpace known = byName.get(request.getName());
+        return known == null
+                || known.getNumber() == SpacePrefix.DEFAULT
+                || (request.getMade() != 0 && request.getMade() != known.getSpace().getMade()) ? null : known;
+    }
+
+    /** A call that leaves the list as it is still outdates those that were sent before it. */
+    void touch(long snapshot) {
+        version = snapshot;
+    }
+
     /** Returns the number that it had, if there was such a space. */
     OptionalInt delete(DeleteSpaceRequest request, long step, long snapshot) {
-        NumberedSpace known = byName.get(request.getName());
-        if (known == null
-                || known.getNumber() == SpacePrefix.DEFAULT
-                || (request.getMade() != 0
-                        && request.getMade() != known.getSpace().getMade())) {
+        NumberedSpace known = meantBy(request);
+        if (known == null) {
             return OptionalInt.empty();
         }
         byName.remove(request.getName());
@@ -108,6 +126,7 @@ public final class Spaces {
         var stored = StoredSpaces.newBuilder().setVersion(version).addAllSpaces(byName.values());
         deletions.forEach((number, step) ->
                 stored.addDeleted(DeletedSpace.newBuilder().setNumber(number).setStep(step)));
+        history.store(stored);
         return stored.build();
     }
 
@@ -116,11 +135,16 @@ public final class Spaces {
         byName.clear();
         withMaxIds.clear();
         version = stored.getVersion();
+        history.reach(stored);
         stored.getSpacesList().forEach(this::add);
         for (DeletedSpace deleted : stored.getDeletedList()) {
             deletions.put(deleted.getNumber(), deleted.getStep());
             lastNumber = Math.max(lastNumber, deleted.getNumber());
         }
+    }
+
+    private static Space stored(Space put, long made) {
+        return put.toBuilder().setMade(made).clearSeen().clearRequestId().build();
     }
 
     private void add(NumberedSpace space) {

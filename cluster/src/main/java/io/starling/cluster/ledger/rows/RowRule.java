@@ -36,7 +36,10 @@ public enum RowRule {
     HORIZON(5),
 
     /** A restore moves the times of its backup into this cluster's snapshot time. */
-    TRANSLATED_BACKUPS(5);
+    TRANSLATED_BACKUPS(5),
+
+    /** A report is refused once its space is deleted, even if its object has yet to be cleared away. */
+    DELETED_AT_ONCE(6);
 
     final int since;
 

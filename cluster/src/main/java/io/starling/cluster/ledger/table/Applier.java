@@ -135,6 +135,7 @@ public final class Applier {
             if (slot == IdIndex.ABSENT
                     || sheet.has(BatchLegend.AFTER_SEQ, i)
                     || table.pages.shrinks() != shrinks
+                    || table.spaces.hasEnded(slot, row)
                     || !effects.applyUsual(table, slot, row, sheet.texts())) {
                 slot = applyUnusual(table, i, i - from);
             }

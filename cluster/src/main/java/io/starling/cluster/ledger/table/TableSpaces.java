@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.catalog.Spaces;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.wire.ShardIds;
@@ -89,6 +90,11 @@ public final class TableSpaces {
 
     void onChanged() {
         changedAt = table.snapshot;
+    }
+
+    /** Whether the row is to be refused since the object in this slot is of a deleted space. */
+    boolean hasEnded(int slot, Row row) {
+        return mayHaveDeleted && row.follows(RowRule.DELETED_AT_ONCE) && catalog.isDeletedBy(of(slot), step);
     }
 
     /** Whether the row's space is deleted, or has no place for the row's id. */

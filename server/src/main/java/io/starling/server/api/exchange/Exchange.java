@@ -219,6 +219,13 @@ public final class Exchange implements Budget.Holder {
             }
 
             @Override
+            public void outdated(String reason) {
+ run(() -> {
+ throw new Refusal(HttpResponseStatus.CONFLICT, reason);
+ });
+ }
+
+            @Override
             public void unavailable(String reason) {
                 run(() -> refuse(Refusal.unavailable(reason)));
             }

@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Guards a request without an id, whose late copy could undo what its caller has sent since. Such a copy has the bytes of
+ * Guards a request that says too little of itself to be checked where it commits, and whose late copy could undo what its caller has sent since. Such a copy has the bytes of
  * a new request. What gives it away is that its sender has given up on it, and so has closed the connection.
  */
 public final class LateCopies {
@@ -22,6 +22,15 @@ public final class LateCopies {
         afterHalf(exchange, () -> afterHalf(exchange, () -> exchange.run(exchange.hasInputEnded() ? refuse : task)));
     }
 
+    /** The same, unless the request says what its sender has seen. */
+    public static void unlessSeen(long seen, Exchange exchange, Runnable task) {
+        if (seen == 0) {
+            ifStillAwaited(exchange, task::run);
+        } else {
+            task.run();
+        }
+    }
+
     private static void afterHalf(Exchange exchange, Runnable task) {
         var unused = exchange.channel.eventLoop().schedule(task, WAIT_MS / 2, TimeUnit.MILLISECONDS);
     }
@@ -30,6 +39,6 @@ public final class LateCopies {
         return new Refusal(
                 HttpResponseStatus.CONFLICT,
                 "this may be the late copy of an earlier request, since its sender has closed the connection;"
-                        + " keep that open until the reply, or give each request a Starling-Request-Id");
+                        + " keep that open until the reply, or give a watch or drain a Starling-Request-Id, and any other call `seen`");
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.model.BadInput;
@@ -13,6 +14,9 @@ import java.util.Map;
 public final class UrlParameters {
     /** Every path takes it. */
     public static final String SPACE = "space";
+
+    /** The version that the caller of a change has read. */
+    public static final String SEEN = "seen";
 
     private UrlParameters() {}
 
@@ -36,6 +40,16 @@ public final class UrlParameters {
             throw BadInput.of("the URL parameter %s is empty", name);
         }
         return values == null ? "" : values.get(0);
+    }
+
+    /** 0 if it is absent. */
+    public static long whole(HttpRequest request, String name) {
+        String text = text(request, name);
+        Long value = Longs.tryParse(text.isEmpty() ? "0" : text);
+        if (value == null || value < 0) {
+            throw BadInput.of("the URL parameter %s must be a whole number from 0, but is %s", name, BadInput.quote(text));
+        }
+        return value;
     }
 
     public static boolean flag(HttpRequest request, String name, boolean ifAbsent) {

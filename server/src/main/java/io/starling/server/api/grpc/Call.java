@@ -170,6 +170,11 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
             }
 
             @Override
+            public void outdated(String reason) {
+ fail(Status.FAILED_PRECONDITION, reason);
+ }
+
+            @Override
             public void unavailable(String reason) {
                 fail(Status.UNAVAILABLE, reason);
             }

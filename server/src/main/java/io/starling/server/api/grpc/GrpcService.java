@@ -216,7 +216,7 @@ public final class GrpcService {
     }
 
     private void retireSource(RetireRequest request, Call<?> call) {
-        Retirements.retire(call.scope.ports.writes(), request.getSource(), call.reply(reply -> answer(call, reply)));
+        Retirements.retire(call.scope.ports.writes(), request, call.reply(reply -> answer(call, reply)));
     }
 
     private void putSpace(Space space, Call<?> call) {
@@ -226,7 +226,7 @@ public final class GrpcService {
     }
 
     private void deleteSpace(DeleteSpaceRequest request, Call<?> call) {
-        SpaceRules.checkDeletable(request.getName());
+        SpaceRules.check(request);
         ports.spaces().delete(request, call.reply(existed -> {
             if (existed) {
                 answer(call, DeleteSpaceReply.getDefaultInstance());

@@ -1,5 +1,7 @@
 package io.starling.server.api.guard;
 
+import io.starling.model.QueryRules;
+import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.RetireReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
@@ -13,14 +15,16 @@ import java.util.function.Consumer;
 public final class Retirements {
     private Retirements() {}
 
-    public static void retire(WritePort port, String source, Reply<RetireReply> reply) {
+    public static void retire(WritePort port, RetireRequest request, Reply<RetireReply> reply) {
+        String source = request.getSource();
+        QueryRules.checkCall(request.getSeen(), request.getRequestId());
         SourceRules.checkName(source);
         say(port, Watermark.newBuilder().setSource(source).setRecall(true), reply, known -> {
             if (known.getRegistered()) {
                 var end = Watermark.newBuilder()
                         .setSource(source)
                         .setSnapshot(known.getSnapshot())
-                        .setEnd(true);
+                        .setSeen(request.getSeen()).setRequestId(request.getRequestId()).setEnd(true);
                 say(
                         port,
                         end,
@@ -40,7 +44,7 @@ public final class Retirements {
                 if (reply.getError().isEmpty()) {
                     then.accept(reply);
                 } else {
-                    caller.unavailable("The source was registered anew meanwhile. Stop its reader, and try again.");
+                    caller.outdated("The source was registered anew meanwhile. Stop its reader, and try again.");
                 }
             }
 

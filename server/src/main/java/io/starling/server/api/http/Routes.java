@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import io.starling.server.api.watch.WatchBody;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
@@ -145,7 +146,7 @@ final class Routes {
                     ReadCalls.ABSENT);
         }
         if (path.startsWith(STREAMS)) {
-            return new Route(POST, Role.READ, exchange -> reads.steer(exchange, path.substring(STREAMS.length())));
+            return new Route(POST, Role.READ, exchange -> reads.steer(exchange, path.substring(STREAMS.length())), WatchBody.POST);
         }
         return switch (path) {
             case WriteBody.PATH -> new Route(POST, Role.WRITE, this::write, WriteBody.LIVE);
@@ -162,7 +163,7 @@ final class Routes {
                 new Route(
                         POST,
                         Role.ADMIN,
-                        asked -> SourceRoutes.retire(asked, asked.ports().writes()));
+                        asked -> SourceRoutes.retire(asked, asked.ports().writes()), UrlParameters.SEEN);
             case "/v1/fences" ->
                 posted
                         ? new Route(

@@ -1,5 +1,8 @@
 package io.starling.server.api.http;
 
+import io.starling.server.api.guard.Repeats;
+import io.starling.server.api.exchange.UrlParameters;
+import io.starling.api.v1.RetireRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.port.WritePort;
@@ -34,12 +37,10 @@ final class SourceRoutes {
     }
 
     static void retire(Exchange exchange, WritePort port) {
-        exchange.read(new WholeBody(
-                exchange,
-                json -> Retirements.retire(
-                        port,
-                        SourceReader.retiredName(json),
-                        exchange.reply(reply -> answer(exchange, "{\"retired\":" + reply.getRetired() + "}\n")))));
+        exchange.read(new WholeBody(exchange, json -> {
+            var request = RetireRequest.newBuilder().setSource(SourceReader.retiredName(json)).setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN)).setRequestId(Repeats.idOf(exchange.request)).build();
+            Retirements.retire(port, request, exchange.reply(reply -> answer(exchange, "{\"retired\":" + reply.getRetired() + "}\n")));
+        }));
     }
 
     private static void answer(Exchange exchange, String json) {

@@ -1,5 +1,7 @@
 package io.starling.server.api.http;
 
+import io.starling.server.api.guard.Repeats;
+import io.starling.server.api.exchange.UrlParameters;
 import com.google.protobuf.Message;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -18,16 +20,18 @@ import java.nio.charset.StandardCharsets;
 
 /** Serves the paths on which an operator makes, lists and deletes spaces. */
 final class SpaceCalls {
+    private static final String MADE = "made";
+
     private SpaceCalls() {}
 
     /** For the path of one space. */
     static Route route(HttpMethod method, String name) {
         if (method.equals(HttpMethod.DELETE)) {
-            return new Route(method, Role.OPERATOR, exchange -> delete(exchange, name));
+            return new Route(method, Role.OPERATOR, exchange -> delete(exchange, name), UrlParameters.SEEN, MADE);
         } else if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)) {
             return new Route(HttpMethod.GET, Role.OPERATOR, exchange -> get(exchange, name));
         }
-        return new Route(HttpMethod.PUT, Role.OPERATOR, exchange -> put(exchange, name));
+        return new Route(HttpMethod.PUT, Role.OPERATOR, exchange -> put(exchange, name), UrlParameters.SEEN);
     }
 
     static void list(Exchange exchange) {
@@ -48,26 +52,26 @@ final class SpaceCalls {
 
     private static void put(Exchange exchange, String name) {
         exchange.read(new WholeBody(exchange, json -> {
-            Space space = SpaceReader.parse(name, json);
+            Space space = SpaceReader.parse(name, json).toBuilder().setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN)).setRequestId(Repeats.idOf(exchange.request)).build();
             SpaceRules.check(space);
-            exchange.ports()
+            LateCopies.unlessSeen(space.getSeen(), exchange, () -> exchange.ports()
                     .spaces()
                     .put(
                             space,
                             exchange.reply(made -> answer(exchange, made)),
                             error -> exchange.run(() -> {
                                 throw new BadInput(error);
-                            }));
+                            })));
         }));
     }
 
     private static void delete(Exchange exchange, String name) throws IOException {
-        SpaceRules.checkDeletable(name);
-        LateCopies.ifStillAwaited(
-                exchange,
+        var request = DeleteSpaceRequest.newBuilder().setName(name).setMade(UrlParameters.whole(exchange.request, MADE)).setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN)).setRequestId(Repeats.idOf(exchange.request)).build();
+        SpaceRules.check(request);
+        LateCopies.unlessSeen(request.getSeen(), exchange,
                 () -> exchange.ports()
                         .spaces()
-                        .delete(DeleteSpaceRequest.newBuilder().setName(name).build(), exchange.reply(existed -> {
+                        .delete(request, exchange.reply(existed -> {
                             if (!existed) {
                                 throw unknown(name);
                             }

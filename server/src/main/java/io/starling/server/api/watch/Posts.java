@@ -1,5 +1,7 @@
 package io.starling.server.api.watch;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.server.api.exchange.Refusal;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
 import io.starling.api.v1.WatchOp;
@@ -41,6 +43,23 @@ final class Posts {
                 taken = linesBefore + lines.size();
                 stream.accept(lines.subList((int) known, lines.size()));
             }
+        }
+    }
+
+    /** One stream's numbered posts. Only the highest number counts, so there is nothing to forget. */
+    static final class Series {
+        private long number;
+        private Post post = new Post();
+
+        /** As {@link Post#pass}, unless a later post has come first. */
+        synchronized void pass(long given, long linesBefore, List<Line> lines, Consumer<List<Line>> stream) {
+            if (given < number) {
+                throw new Refusal(HttpResponseStatus.CONFLICT, "this is post " + given + ", but the stream has had post " + number + "; give a new post a higher number");
+            } else if (given > number) {
+                number = given;
+                post = new Post();
+            }
+            post.pass(linesBefore, lines, stream);
         }
     }
 

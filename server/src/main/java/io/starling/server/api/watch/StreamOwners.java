@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.exchange.UrlParameters;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -114,8 +115,10 @@ public final class StreamOwners {
         if (!exchange.scope().spansAll()) {
             request.header(CallHeaders.SPACE.name(), exchange.scope().space);
         }
+        long number = UrlParameters.whole(exchange.request, WatchBody.POST);
+        String path = WatchStream.PATH + "/" + id + (number == 0 ? "" : "?" + WatchBody.POST + "=" + number);
         HttpClient http = client();
-        var unused = CompletableFuture.supplyAsync(() -> URI.create(origin(address) + WatchStream.PATH + "/" + id))
+        var unused = CompletableFuture.supplyAsync(() -> URI.create(origin(address) + path))
                 .thenCompose(uri -> http.sendAsync(request.uri(uri).build(), HttpResponse.BodyHandlers.ofByteArray()))
                 .whenComplete((reply, failure) -> exchange.run(() -> {
                     if (reply == null) {

@@ -1,5 +1,6 @@
 package io.starling.server.api.watch;
 
+import io.starling.server.api.exchange.UrlParameters;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
@@ -18,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Passes a body's lines to a stream. Those of a later request wait for the opening body's. */
 public final class WatchBody implements Body, Lines.Taker {
+    /** The URL parameter that numbers the posts to a stream. */
+    public static final String POST = "post";
+
     /** A chunked opening body that brings less than this in a period is being kept open, and holds nobody up. */
     private static final int TRICKLE_BYTES = 16 << 10;
 
@@ -26,6 +30,7 @@ public final class WatchBody implements Body, Lines.Taker {
     private final Exchange exchange;
     private final WatchStream stream;
     private final boolean opening;
+    private final long number;
     private final LineSplitter splitter;
     private final List<Line> lines = new ArrayList<>();
     private long count;
@@ -41,6 +46,7 @@ public final class WatchBody implements Body, Lines.Taker {
         this.exchange = exchange;
         this.stream = stream;
         this.opening = opening;
+        number = UrlParameters.whole(exchange.request, POST);
         splitter = new LineSplitter(Limits.MESSAGE_BYTES, exchange.memory, this);
     }
 
@@ -129,6 +135,8 @@ public final class WatchBody implements Body, Lines.Taker {
         String requestId = Repeats.idOf(exchange.request);
         if (opening || lines.stream().allMatch(WatchBody::isPing)) {
             stream.submit(lines);
+        } else if (number != 0) {
+            stream.series.pass(number, count, lines, stream::submit);
         } else if (!requestId.isEmpty()) {
             stream.post(requestId).pass(count, lines, stream::submit);
         } else if (noteRepeats() && !suspected) {

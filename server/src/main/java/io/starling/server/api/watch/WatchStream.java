@@ -41,6 +41,8 @@ public final class WatchStream implements QueryPort.Subscriber {
     /** Completes once lines from other requests no longer have to wait for the opening body's. */
     final CompletableFuture<@Nullable Void> opened = new CompletableFuture<>();
 
+    final Posts.Series series = new Posts.Series();
+
     // Once both are set, an event loop that took lines for it might have to wait for a worker's lock.
     volatile boolean hasLargeInput;
     volatile boolean hasLaterRequests;
