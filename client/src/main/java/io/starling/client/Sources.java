@@ -123,7 +123,7 @@ public final class Sources {
 
     /** All attempts of a change name this, so that no late one undoes what came after it. */
     private CompletableFuture<Long> version(String source) {
-        return say(Watermark.newBuilder().setSource(source)).thenApply(VouchReply::getVersion);
+        return say(Watermark.newBuilder().setSource(source)).thenApply(reply -> reply.getTakesSeen() ? reply.getSnapshot() : 0);
     }
 
     private CompletableFuture<VouchReply> say(Watermark.Builder word) {

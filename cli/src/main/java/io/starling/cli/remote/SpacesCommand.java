@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceUse;
 import io.starling.model.BadInput;
@@ -57,7 +58,7 @@ public final class SpacesCommand {
     int delete(
             @Mixin ServerOptions server,
             @Parameters(paramLabel = "NAME", description = "Any but default.") String name) {
-        SpaceRules.checkDeletable(name);
+        SpaceRules.check(DeleteSpaceRequest.newBuilder().setName(name).build());
         try (var client = server.in("").connectBriefly()) {
             if (!ServerOptions.await(client.spaces().delete(name))) {
                 throw BadInput.of("there is no space %s; `starling spaces list` has the names", BadInput.quote(name));

@@ -162,7 +162,7 @@ public final class Watermarks {
         } else if (word.getDeleted()) {
             registrar.forgetSpace(word.getSpace());
         }
-        VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot).setVersion(registrar.keepsOrder ? snapshot : 0);
+        VouchReply.Builder reply = VouchReply.newBuilder().setSnapshot(snapshot).setTakesSeen(registrar.keepsOrder);
         for (Watermark watermark : word.getNamed().getWatermarksList()) {
             try {
                 take(watermark, registrar, reply);

@@ -85,7 +85,7 @@ class LateCallsTest extends ThreeNodes {
     @Test
     void aSourceThatWasForgottenForRoomIsNotBroughtBack() {
         var register = word().setSnapshot(recall().getSnapshot());
-        var bookmark = word().setSeen(recall().getVersion()).putBookmarks(0, "old");
+        var bookmark = word().setSeen(recall().getSnapshot()).putBookmarks(0, "old");
         vouch(any(), register);
         vouch(any(), word().setSnapshot(recall().getSnapshot()).setEnd(true));
         for (int other = 0; other < SourceRules.SOURCES; other++) {
@@ -114,8 +114,8 @@ class LateCallsTest extends ThreeNodes {
         Watermark.Builder word = word();
         switch (random.nextInt(3)) {
             case 0 -> word.setSnapshot(read.getSnapshot());
-            case 1 -> word.setSeen(read.getVersion()).setParts(2).putBookmarks(random.nextInt(2), "at " + random.nextInt(3));
-            default -> word.setEnd(true).setSeen(seen(read.getVersion())).setRequestId(id());
+            case 1 -> word.setSeen(read.getSnapshot()).setParts(2).putBookmarks(random.nextInt(2), "at " + random.nextInt(3));
+            default -> word.setEnd(true).setSeen(seen(read.getSnapshot())).setRequestId(id());
         }
         // A gateway reads the snapshot of a retirement when that arrives.
         return ports -> vouch(ports, word.getEnd() ? word.setSnapshot(recall().getSnapshot()) : word);
@@ -124,7 +124,7 @@ class LateCallsTest extends ThreeNodes {
     private Object state(Subject subject) {
         return switch (subject) {
             case SPACES -> spaces().getSpacesList();
-            case SOURCES -> recall().toBuilder().clearSnapshot().clearVersion().build();
+            case SOURCES -> recall().toBuilder().clearSnapshot().build();
         };
     }
 

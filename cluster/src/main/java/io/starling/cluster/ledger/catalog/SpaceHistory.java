@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import io.starling.cluster.wire.CommonRow;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
  * The latest puts and deletes of spaces, by which a call acts only on what its sender saw. One that is older than the last
  * change of its name is DUPLICATE if there is nothing left for it to do, and else SUPERSEDED.
  */
-final class SpaceHistory {
+public final class SpaceHistory {
     /** So all spaces can be deleted and made at once. This is part of the disk format. */
     static final int MOST_CALLS = 2 * SpaceRules.SPACES;
 
@@ -32,14 +33,22 @@ final class SpaceHistory {
         this.spaces = spaces;
     }
 
-    FenceResult.Builder guard(Space put, long snapshot, Supplier<FenceResult.Builder> effect) {
-        long request = hash(put.getRequestId(), put.toBuilder().clearSeen());
-        return guard(new Call(put.getName(), put.getSeen(), request, spaces.has(put)), snapshot, effect);
+    /** Runs a row's effect, unless that is a late put or delete of a space. */
+    public FenceResult guard(CommonRow row, long snapshot, Supplier<FenceResult> effect) {
+        if (!row.hasPutSpace() && !row.hasDeleteSpace()) {
+            return effect.get();
+        }
+        Call call = row.hasPutSpace() ? callOf(row.getPutSpace()) : callOf(row.getDeleteSpace());
+        return judge(call, snapshot, () -> effect.get().toBuilder()).build();
     }
 
-    FenceResult.Builder guard(DeleteSpaceRequest delete, long snapshot, Supplier<FenceResult.Builder> effect) {
+    private Call callOf(Space put) {
+        return new Call(put.getName(), put.getSeen(), hash(put.getRequestId(), put.toBuilder().clearSeen()), spaces.has(put));
+    }
+
+    private Call callOf(DeleteSpaceRequest delete) {
         long request = hash(delete.getRequestId(), delete.toBuilder().clearSeen());
-        return guard(new Call(delete.getName(), delete.getSeen(), request, spaces.meantBy(delete) == null), snapshot, effect);
+        return new Call(delete.getName(), delete.getSeen(), request, spaces.meantBy(delete) == null);
     }
 
     void store(StoredSpaces.Builder stored) {
@@ -52,7 +61,7 @@ final class SpaceHistory {
         floor = calls.isEmpty() ? stored.getVersion() : stored.getCallsAfter();
     }
 
-    private FenceResult.Builder guard(Call call, long snapshot, Supplier<FenceResult.Builder> effect) {
+    private FenceResult.Builder judge(Call call, long snapshot, Supplier<FenceResult.Builder> effect) {
         if (call.seen == 0) { // A row from below level 6.
             FenceResult.Builder result = effect.get();
             floor = Math.max(floor, spaces.version());

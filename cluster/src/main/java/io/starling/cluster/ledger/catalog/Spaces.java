@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 
 /** The catalog's spaces. Several threads may read it at once, while none changes it. */
 public final class Spaces {
-    final SpaceHistory history = new SpaceHistory(this);
+    public final SpaceHistory history = new SpaceHistory(this);
 
     private final Map<String, NumberedSpace> byName = new TreeMap<>();
 
