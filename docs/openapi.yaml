@@ -151,6 +151,7 @@ paths:
       summary: Sends more lines to an open stream, best at the node that opened it. Needs the role read.
       parameters:
         - {name: stream, in: path, required: true, schema: {type: string}}
+        - {name: post, in: query, description: A rising number that all copies of one post share., schema: {type: integer, minimum: 1}}
       requestBody: {$ref: "#/components/requestBodies/WatchLines"}
       responses:
         "200":
@@ -158,7 +159,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [lines], properties: {lines: {type: integer}}}
-        "409": {description: "It has no Starling-Request-Id, repeats an earlier line, and its sender has closed the connection."}
+        "409": {description: "A post with a higher number has come. Or it has neither number nor Starling-Request-Id, repeats an earlier line, and its sender has closed the connection."}
         default: {$ref: "#/components/responses/Error"}
   /v1/objects/{id}:
     get:
@@ -291,7 +292,7 @@ paths:
           description: By name.
           content:
             application/json:
-              schema: {type: object, properties: {spaces: {type: array, items: {$ref: "#/components/schemas/Space"}}}}
+              schema: {type: object, properties: {spaces: {type: array, items: {$ref: "#/components/schemas/Space"}}, version: {type: integer, format: int64}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/spaces/{name}:
     description: Needs the role admin, and a token without a space.
@@ -300,12 +301,15 @@ paths:
     put:
       operationId: putSpace
       summary: Makes a space, or replaces all its limits.
+      parameters:
+        - {$ref: "#/components/parameters/Seen"}
       requestBody:
         content:
           application/json:
             schema: {$ref: "#/components/schemas/SpaceLimits"}
       responses:
         "200": {$ref: "#/components/responses/Space"}
+        "409": {description: "The name has been put or deleted since seen. Or it lacks seen, and its sender has closed the connection."}
         default: {$ref: "#/components/responses/Error"}
     get:
       operationId: getSpace
@@ -316,7 +320,11 @@ paths:
     delete:
       operationId: deleteSpace
       summary: Removes a space with all its data.
+      parameters:
+        - {$ref: "#/components/parameters/Seen"}
+        - {name: made, in: query, description: Only the space that this snapshot made., schema: {$ref: "#/components/schemas/Snapshot"}}
       responses:
+        "409": {description: As for a put.}
         "200":
           description: No gateway serves it any longer.
           content:
@@ -361,6 +369,8 @@ paths:
     post:
       operationId: retireSource
       summary: Stops waiting for a source. Needs the role admin.
+      parameters:
+        - {$ref: "#/components/parameters/Seen"}
       requestBody:
         required: true
         content:
@@ -372,6 +382,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [retired], properties: {retired: {type: boolean}}}
+        "409": {description: The source has been registered anew.}
         default: {$ref: "#/components/responses/Error"}
   /v1/init:
     post:
@@ -443,6 +454,14 @@ paths:
           content: {text/plain: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Error"}
 components:
+  parameters:
+    Seen:
+      name: seen
+      in: query
+      description: >-
+        What the caller read before its first attempt: the version of /v1/spaces or /v1/status, or a snapshot from /v1/sources.
+        The call changes nothing if its subject has changed since. Needs level 6.
+      schema: {type: integer, format: int64, minimum: 0}
   securitySchemes:
     token: {type: http, scheme: bearer}
   requestBodies:

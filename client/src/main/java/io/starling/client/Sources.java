@@ -74,18 +74,21 @@ public final class Sources {
      * @return whether it was registered
      */
     public CompletableFuture<Boolean> retire(String source) {
-        return version(source).thenCompose(seen -> calls.call(
-                StarlingGrpc.getRetireSourceMethod(),
-                RetireRequest.newBuilder().setSource(source).setSeen(seen).build(),
-                replies -> replies.get(0).getRetired()));
+        return version(source)
+                .thenCompose(seen -> calls.call(
+                        StarlingGrpc.getRetireSourceMethod(),
+                        RetireRequest.newBuilder()
+                                .setSource(source)
+                                .setSeen(seen)
+                                .build(),
+                        replies -> replies.get(0).getRetired()));
     }
 
     /** Has the cluster keep up to 64 bytes for each of up to 3,000 parts, such as how far it has been read. */
     public CompletableFuture<Void> saveBookmarks(String source, Map<Integer, String> byPart) {
         int parts = byPart.isEmpty() ? 0 : Collections.max(byPart.keySet()) + 1;
         var word = Watermark.newBuilder().setSource(source).setParts(parts).putAllBookmarks(byPart);
-        return version(source).thenCompose(seen -> say(word.setSeen(seen)))
-                .thenAccept(Sources::check);
+        return version(source).thenCompose(seen -> say(word.setSeen(seen))).thenAccept(Sources::check);
     }
 
     /** By part, what was saved. A retired source keeps its bookmarks until others need the room. */
@@ -123,7 +126,8 @@ public final class Sources {
 
     /** All attempts of a change name this, so that no late one undoes what came after it. */
     private CompletableFuture<Long> version(String source) {
-        return say(Watermark.newBuilder().setSource(source)).thenApply(reply -> reply.getTakesSeen() ? reply.getSnapshot() : 0);
+        return say(Watermark.newBuilder().setSource(source))
+                .thenApply(reply -> reply.getTakesSeen() ? reply.getSnapshot() : 0);
     }
 
     private CompletableFuture<VouchReply> say(Watermark.Builder word) {

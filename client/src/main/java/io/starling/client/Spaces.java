@@ -1,14 +1,14 @@
 package io.starling.client;
 
-import io.starling.api.v1.SpaceList;
-import java.util.Optional;
 import io.grpc.Status;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.ListSpacesRequest;
 import io.starling.api.v1.Space;
+import io.starling.api.v1.SpaceList;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.client.internal.gateways.Calls;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,7 +24,15 @@ public final class Spaces {
 
     /** Makes a space, or replaces all its limits. Once this completes, every gateway goes by it. */
     public CompletableFuture<Space> put(Space space) {
-        return read().thenCompose(seen -> calls.call(StarlingGrpc.getPutSpaceMethod(), seen.getVersion() == 0 ? space : Space.newBuilder().setSeen(seen.getVersion()).mergeFrom(space).build(), parts -> parts.get(0)));
+        return read().thenCompose(seen -> calls.call(
+                StarlingGrpc.getPutSpaceMethod(),
+                seen.getVersion() == 0
+                        ? space
+                        : Space.newBuilder()
+                                .setSeen(seen.getVersion())
+                                .mergeFrom(space)
+                                .build(),
+                parts -> parts.get(0)));
     }
 
     /** By name, each with its use. */
@@ -38,16 +46,23 @@ public final class Spaces {
     }
 
     private CompletableFuture<SpaceList> read() {
-        return calls.call(StarlingGrpc.getListSpacesMethod(), ListSpacesRequest.getDefaultInstance(), parts -> parts.get(0));
+        return calls.call(
+                StarlingGrpc.getListSpacesMethod(), ListSpacesRequest.getDefaultInstance(), parts -> parts.get(0));
     }
 
     /** An absent space is deleted too, since a put of it may be on its way. One that was there may be gone by an earlier attempt. */
     private CompletableFuture<Boolean> delete(String name, SpaceList seen) {
-        Optional<Space> found = seen.getSpacesList().stream().filter(space -> space.getName().equals(name)).findAny();
+        Optional<Space> found = seen.getSpacesList().stream()
+                .filter(space -> space.getName().equals(name))
+                .findAny();
         if (found.isEmpty() && seen.getVersion() == 0) {
             return CompletableFuture.completedFuture(false);
         }
-        var request = DeleteSpaceRequest.newBuilder().setName(name).setMade(found.map(Space::getMade).orElse(0L)).setSeen(seen.getVersion()).build();
+        var request = DeleteSpaceRequest.newBuilder()
+                .setName(name)
+                .setMade(found.map(Space::getMade).orElse(0L))
+                .setSeen(seen.getVersion())
+                .build();
         return calls.call(StarlingGrpc.getDeleteSpaceMethod(), request, parts -> true)
                 .exceptionallyCompose(
                         failure -> failure instanceof StarlingException known && known.code() == Status.Code.NOT_FOUND

@@ -9,6 +9,8 @@ public final class RequestIds {
 
     /** The form in which the cluster stores one, or 0 for none. */
     public static long hash(String id) {
-        return id.isEmpty() ? 0 : UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+        return id.isEmpty()
+                ? 0
+                : UUID.nameUUIDFromBytes(id.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
     }
 }

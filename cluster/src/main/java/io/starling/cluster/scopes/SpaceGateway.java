@@ -1,9 +1,9 @@
 package io.starling.cluster.scopes;
 
-import io.starling.api.v1.Outcome;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
 import io.starling.cluster.events.FenceGateway;
@@ -79,12 +79,18 @@ public final class SpaceGateway implements SpacePort {
     public void put(Space space, Reply<Space> reply, Consumer<String> onInvalid) {
         Space plain = space.toBuilder().clearSeen().clearRequestId().build();
         long seen = orOwn(space.getSeen());
-        var row = CommonRow.newBuilder().setPutSpace(seen == 0 ? plain : space.toBuilder().setSeen(seen).build());
+        var row = CommonRow.newBuilder()
+                .setPutSpace(seen == 0 ? plain : space.toBuilder().setSeen(seen).build());
         change(row, space.getName(), space.getSeen(), reply, result -> {
             if (result.getOutcome() == Outcome.INVALID) {
                 onInvalid.accept(result.getError());
             } else {
-                spread(result, reply, () -> accounts.named(space.getName()).map(Account::describe).orElse(plain));
+                spread(
+                        result,
+                        reply,
+                        () -> accounts.named(space.getName())
+                                .map(Account::describe)
+                                .orElse(plain));
             }
         });
     }
@@ -92,7 +98,12 @@ public final class SpaceGateway implements SpacePort {
     @Override
     public void delete(DeleteSpaceRequest request, Reply<Boolean> reply) {
         var row = CommonRow.newBuilder().setDeleteSpace(request.toBuilder().setSeen(orOwn(request.getSeen())));
-        change(row, request.getName(), request.getSeen(), reply, result -> spread(result, reply, () -> result.getOutcome() == Outcome.APPLIED));
+        change(
+                row,
+                request.getName(),
+                request.getSeen(),
+                reply,
+                result -> spread(result, reply, () -> result.getOutcome() == Outcome.APPLIED));
     }
 
     @Override
@@ -137,7 +148,8 @@ public final class SpaceGateway implements SpacePort {
             reply.unavailable("This node cannot check `seen` below level 6. Run `starling upgrade`, or leave it out.");
             return;
         }
-        String overtaken = "Another call has put or deleted the space " + name + " meanwhile. Look at it, and call again.";
+        String overtaken =
+                "Another call has put or deleted the space " + name + " meanwhile. Look at it, and call again.";
         writes.commonRows().offer(List.of(row.build()), (result, index) -> {
             switch (result.getOutcome()) {
                 case APPLIED, DUPLICATE, INVALID -> then.accept(result);

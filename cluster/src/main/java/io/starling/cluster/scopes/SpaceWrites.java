@@ -1,10 +1,10 @@
 package io.starling.cluster.scopes;
 
-import io.starling.api.v1.Watermark;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.Watermark;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
@@ -40,8 +40,12 @@ final class SpaceWrites implements WritePort {
                 own.addWatermarks(word.toBuilder().setSource(SpacePrefix.name(account.number, word.getSource())));
             }
         }
-        Reply<VouchReply> told = own.getWatermarksCount() == request.getWatermarksCount() ? reply
-                : reply.after(answer -> answer.toBuilder().setError("the snapshot is from before the space " + account.name() + " was made; send that of a new reply").build());
+        Reply<VouchReply> told = own.getWatermarksCount() == request.getWatermarksCount()
+                ? reply
+                : reply.after(answer -> answer.toBuilder()
+                        .setError("the snapshot is from before the space " + account.name()
+                                + " was made; send that of a new reply")
+                        .build());
         account.end().ifPresentOrElse(reply::unavailable, () -> router.vouch(own.build(), told));
     }
 

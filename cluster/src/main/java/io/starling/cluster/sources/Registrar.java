@@ -1,6 +1,5 @@
 package io.starling.cluster.sources;
 
-import io.starling.model.RequestIds;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.api.v1.Watermark;
@@ -9,6 +8,7 @@ import io.starling.cluster.wire.SourceRecord;
 import io.starling.cluster.wire.SourceRecord.Phase;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.model.BadInput;
+import io.starling.model.RequestIds;
 import io.starling.model.SourceRules;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
@@ -93,7 +93,9 @@ final class Registrar {
 
     /** A sender may use one {@code snapshot} for many words, but one {@code seen} for just one. */
     private static boolean isOvertaken(Watermark word, long storedSeen) {
-        return word.getSeen() != 0 ? word.getSeen() <= storedSeen : word.getSnapshot() != 0 && word.getSnapshot() < storedSeen;
+        return word.getSeen() != 0
+                ? word.getSeen() <= storedSeen
+                : word.getSnapshot() != 0 && word.getSnapshot() < storedSeen;
     }
 
     /** Forgets retired sources, those that have been unchanged for longest first. */
@@ -115,16 +117,19 @@ final class Registrar {
     }
 
     void forgetSpace(int space) {
-        forget(registry.all().stream()
-                .filter(each -> SpacePrefix.spaceOf(each.getName()) == space)
-                .toList(), false);
+        forget(
+                registry.all().stream()
+                        .filter(each -> SpacePrefix.spaceOf(each.getName()) == space)
+                        .toList(),
+                false);
     }
 
     private void forget(List<SourceRecord> sources, boolean leavesFloor) {
         for (SourceRecord other : sources) {
             add(SourceRecord.newBuilder()
                     .setName(other.getName())
-                    .setPhase(Phase.FORGOTTEN).setSince(leavesFloor ? lastChange(other) : 0)
+                    .setPhase(Phase.FORGOTTEN)
+                    .setSince(leavesFloor ? lastChange(other) : 0)
                     .build());
         }
     }

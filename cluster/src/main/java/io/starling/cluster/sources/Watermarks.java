@@ -1,11 +1,11 @@
 package io.starling.cluster.sources;
 
-import io.starling.cluster.env.Level;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.Watermark;
 import io.starling.cluster.cuts.Snapshots;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.Commit;
@@ -177,8 +177,7 @@ public final class Watermarks {
         long named = Math.max(word.getSnapshot(), word.getSeen());
         if (named > state.snapshot()) {
             throw BadInput.of(
-                    "this cluster has not reached the snapshot %d; send that of a reply, and no clock's time",
-                    named);
+                    "this cluster has not reached the snapshot %d; send that of a reply, and no clock's time", named);
         }
         registrar.take(word);
         SourceRecord record = registrar.registry().named(word.getSource());

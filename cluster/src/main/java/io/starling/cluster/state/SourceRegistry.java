@@ -1,9 +1,9 @@
 package io.starling.cluster.state;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.starling.cluster.wire.SourceRecord;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -31,7 +31,9 @@ public final class SourceRegistry {
                     change,
                     (before, next) -> next.toBuilder()
                             .putAllBookmarks(before.getBookmarksMap())
-                            .putAllBookmarks(next.getBookmarksMap()).putAllBookmarksSeen(before.getBookmarksSeenMap()).putAllBookmarksSeen(next.getBookmarksSeenMap())
+                            .putAllBookmarks(next.getBookmarksMap())
+                            .putAllBookmarksSeen(before.getBookmarksSeenMap())
+                            .putAllBookmarksSeen(next.getBookmarksSeenMap())
                             .build());
         }
     }
@@ -39,7 +41,13 @@ public final class SourceRegistry {
     /** An unknown source is retired, and may be the one that was forgotten last. */
     public SourceRecord named(String name) {
         SourceRecord known = records.get(name);
-        return known != null ? known : SourceRecord.newBuilder().setName(name).setSince(floor).setFloor(floor).build();
+        return known != null
+                ? known
+                : SourceRecord.newBuilder()
+                        .setName(name)
+                        .setSince(floor)
+                        .setFloor(floor)
+                        .build();
     }
 
     /** In the order of their names. */
@@ -51,7 +59,10 @@ public final class SourceRegistry {
     public List<SourceRecord> whole() {
         List<SourceRecord> changes = new ArrayList<>(all());
         if (floor != 0) {
-            changes.add(SourceRecord.newBuilder().setPhase(SourceRecord.Phase.FORGOTTEN).setSince(floor).build());
+            changes.add(SourceRecord.newBuilder()
+                    .setPhase(SourceRecord.Phase.FORGOTTEN)
+                    .setSince(floor)
+                    .build());
         }
         return changes;
     }

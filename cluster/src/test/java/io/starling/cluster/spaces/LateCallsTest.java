@@ -1,20 +1,20 @@
 package io.starling.cluster.spaces;
 
-import java.util.HashSet;
-import java.util.Set;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
-import io.starling.api.v1.Watermark;
 import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.Watermark;
 import io.starling.cluster.port.Ports;
 import io.starling.model.SourceRules;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -57,7 +57,9 @@ class LateCallsTest extends ThreeNodes {
             for (int copy = 0; copy < 3; copy++) {
                 int late = random.nextInt(sent.size());
                 sent.get(late).accept(any());
-                assertThat(state(subject)).as("call %d again after call %d", late + 1, sent.size()).isEqualTo(before);
+                assertThat(state(subject))
+                        .as("call %d again after call %d", late + 1, sent.size())
+                        .isEqualTo(before);
             }
         }
         assertThat(states).hasSizeGreaterThan(1);
@@ -68,7 +70,8 @@ class LateCallsTest extends ThreeNodes {
         Space put = named("trial").setSeen(spaces().getVersion()).build();
         assertThat(delete("trial", 0)).isFalse();
 
-        assertThat(nodes.<Space>ask(reply -> any().spaces().put(put, reply, Assertions::fail))).isEmpty();
+        assertThat(nodes.<Space>ask(reply -> any().spaces().put(put, reply, Assertions::fail)))
+                .isEmpty();
         assertThat(spaces().getSpacesList()).map(Space::getName).containsExactly("default");
     }
 
@@ -95,17 +98,26 @@ class LateCallsTest extends ThreeNodes {
 
         assertThat(vouch(any(), register).getError()).contains("too old");
         assertThat(vouch(any(), bookmark).getError()).contains("too old");
-        assertThat(vouch(any(), register.setSnapshot(recall().getSnapshot())).getError()).isEmpty();
+        assertThat(vouch(any(), register.setSnapshot(recall().getSnapshot())).getError())
+                .isEmpty();
     }
 
     private Consumer<Ports> changeSpace() {
         String name = "fleet" + random.nextInt(2);
         long seen = seen(spaces().getVersion());
         if (random.nextInt(3) == 0) {
-            var delete = DeleteSpaceRequest.newBuilder().setName(name).setSeen(seen).setRequestId(id()).build();
+            var delete = DeleteSpaceRequest.newBuilder()
+                    .setName(name)
+                    .setSeen(seen)
+                    .setRequestId(id())
+                    .build();
             return ports -> nodes.<Boolean>ask(reply -> ports.spaces().delete(delete, reply));
         }
-        Space put = named(name).setMaxIds(random.nextInt(4)).setSeen(seen).setRequestId(id()).build();
+        Space put = named(name)
+                .setMaxIds(random.nextInt(4))
+                .setSeen(seen)
+                .setRequestId(id())
+                .build();
         return ports -> nodes.<Space>ask(reply -> ports.spaces().put(put, reply, Assertions::fail));
     }
 
@@ -114,7 +126,8 @@ class LateCallsTest extends ThreeNodes {
         Watermark.Builder word = word();
         switch (random.nextInt(3)) {
             case 0 -> word.setSnapshot(read.getSnapshot());
-            case 1 -> word.setSeen(read.getSnapshot()).setParts(2).putBookmarks(random.nextInt(2), "at " + random.nextInt(3));
+            case 1 ->
+                word.setSeen(read.getSnapshot()).setParts(2).putBookmarks(random.nextInt(2), "at " + random.nextInt(3));
             default -> word.setEnd(true).setSeen(seen(read.getSnapshot())).setRequestId(id());
         }
         // A gateway reads the snapshot of a retirement when that arrives.

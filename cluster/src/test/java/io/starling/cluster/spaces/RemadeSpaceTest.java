@@ -1,6 +1,5 @@
 package io.starling.cluster.spaces;
 
-import io.starling.api.v1.Watermark;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +10,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchFrame;
 import io.starling.api.v1.WatchRequest;
+import io.starling.api.v1.Watermark;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Encodings;
@@ -94,7 +94,11 @@ class RemadeSpaceTest extends ThreeNodes {
     void noReportAppliesAfterTheDeletion() {
         WriteRequest.Builder request = WriteRequest.newBuilder();
         for (int id = 0; id < 30_000; id++) { // More than one step clears away.
-            request.addWritesBuilder().setId("car" + id).setSeq(++seq).setLon(14).setLat(52);
+            request.addWritesBuilder()
+                    .setId("car" + id)
+                    .setSeq(++seq)
+                    .setLon(14)
+                    .setLat(52);
         }
         Ports old = in("c", FLEET);
         nodes.<WriteReply>ask(reply -> old.writes().write(request.build(), reply::done));
@@ -102,7 +106,9 @@ class RemadeSpaceTest extends ThreeNodes {
         keepTheListFromC();
         List<WriteReply> replies = new ArrayList<>();
         for (int round = 0; round < 100; round++) {
-            var some = WriteRequest.newBuilder().addAllWrites(request.getWritesList().subList(29_900, 30_000)).addWrites(request.getWrites(0));
+            var some = WriteRequest.newBuilder()
+                    .addAllWrites(request.getWritesList().subList(29_900, 30_000))
+                    .addWrites(request.getWrites(0));
             some.getWritesBuilderList().forEach(write -> write.setSeq(++seq));
             world.after(millis(round), () -> old.writes().write(some.build(), replies::add));
         }
@@ -121,7 +127,8 @@ class RemadeSpaceTest extends ThreeNodes {
         remake();
 
         assertThat(vouch(in("a", FLEET), word).getError()).contains("before the space fleet was made");
-        assertThat(vouch(in("a", FLEET), word.clearSnapshot().setRecall(true)).getRegistered()).isFalse();
+        assertThat(vouch(in("a", FLEET), word.clearSnapshot().setRecall(true)).getRegistered())
+                .isFalse();
     }
 
     private void remake() {

@@ -1,13 +1,13 @@
 package io.starling.cluster.spaces;
 
-import io.starling.api.v1.VouchReply;
-import io.starling.api.v1.VouchRequest;
-import io.starling.api.v1.Watermark;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
+import io.starling.api.v1.VouchReply;
+import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.Watermark;
 import io.starling.cluster.node.WholeNodes;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.sim.World;
@@ -55,7 +55,8 @@ abstract class ThreeNodes {
 
     VouchReply vouch(Ports ports, Watermark.Builder word) {
         var request = VouchRequest.newBuilder().addWatermarks(word).build();
-        return nodes.<VouchReply>ask(reply -> ports.writes().vouch(request, reply)).orElseThrow();
+        return nodes.<VouchReply>ask(reply -> ports.writes().vouch(request, reply))
+                .orElseThrow();
     }
 
     Ports in(String node, String space) {

@@ -516,8 +516,10 @@ class BalancerTest {
         try (var reader = gateway.watch("")) {
             String path = "/v1/watch/" + reader.id + "?post=";
             for (Served through : List.of(gateway, node)) {
-                assertThat(through.post(path + 2, unwatch.formatted("second")).body()).contains("{\"lines\":1}");
-                assertThat(through.post(path + 1, unwatch.formatted("first")).statusCode()).isEqualTo(409);
+                assertThat(through.post(path + 2, unwatch.formatted("second")).body())
+                        .contains("{\"lines\":1}");
+                assertThat(through.post(path + 1, unwatch.formatted("first")).statusCode())
+                        .isEqualTo(409);
             }
             node.post(path + 3, unwatch.formatted("third"));
             assertThat(far.watchRequests.stream().flatMap(request -> request.getOpsList().stream()))

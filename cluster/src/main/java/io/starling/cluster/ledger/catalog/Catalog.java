@@ -148,6 +148,10 @@ public final class Catalog {
 
     /** Takes the {@link GrowthLimit} of the row's batch. */
     public FenceResult apply(CommonRow row, int limit) {
+        return spaces.history.guard(row, snapshot, () -> effect(row, limit));
+    }
+
+    private FenceResult effect(CommonRow row, int limit) {
         return switch (row.getOfCase()) {
             case PUT, DELETE -> edit(row, limit).build();
             case FORWARDER -> move(row.getForwarder()).build();

@@ -1,14 +1,14 @@
 package io.starling.cluster.ledger.catalog;
 
-import io.starling.cluster.wire.CommonRow;
+import com.google.protobuf.MessageLite;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
+import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.SpaceCall;
 import io.starling.cluster.wire.StoredSpaces;
 import io.starling.model.SpaceRules;
-import com.google.protobuf.MessageLite;
 import java.util.ArrayDeque;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -17,7 +17,7 @@ import java.util.function.Supplier;
  * The latest puts and deletes of spaces, by which a call acts only on what its sender saw. One that is older than the last
  * change of its name is DUPLICATE if there is nothing left for it to do, and else SUPERSEDED.
  */
-public final class SpaceHistory {
+final class SpaceHistory {
     /** So all spaces can be deleted and made at once. This is part of the disk format. */
     static final int MOST_CALLS = 2 * SpaceRules.SPACES;
 
@@ -34,7 +34,7 @@ public final class SpaceHistory {
     }
 
     /** Runs a row's effect, unless that is a late put or delete of a space. */
-    public FenceResult guard(CommonRow row, long snapshot, Supplier<FenceResult> effect) {
+    FenceResult guard(CommonRow row, long snapshot, Supplier<FenceResult> effect) {
         if (!row.hasPutSpace() && !row.hasDeleteSpace()) {
             return effect.get();
         }
@@ -43,7 +43,11 @@ public final class SpaceHistory {
     }
 
     private Call callOf(Space put) {
-        return new Call(put.getName(), put.getSeen(), hash(put.getRequestId(), put.toBuilder().clearSeen()), spaces.has(put));
+        return new Call(
+                put.getName(),
+                put.getSeen(),
+                hash(put.getRequestId(), put.toBuilder().clearSeen()),
+                spaces.has(put));
     }
 
     private Call callOf(DeleteSpaceRequest delete) {
@@ -74,7 +78,8 @@ public final class SpaceHistory {
             }
             late |= earlier.getSnapshot() > call.seen && earlier.getName().equals(call.name);
         }
-        FenceResult.Builder result = late ? unchanged(call.isMet ? Outcome.DUPLICATE : Outcome.SUPERSEDED) : effect.get();
+        FenceResult.Builder result =
+                late ? unchanged(call.isMet ? Outcome.DUPLICATE : Outcome.SUPERSEDED) : effect.get();
         boolean succeeded = result.getOutcome() == Outcome.APPLIED || result.getOutcome() == Outcome.DUPLICATE;
         if (!late || (succeeded && call.request != 0)) {
             calls.add(SpaceCall.newBuilder()
@@ -97,6 +102,8 @@ public final class SpaceHistory {
     }
 
     private static long hash(String requestId, MessageLite.Builder call) {
-        return requestId.isEmpty() ? 0 : UUID.nameUUIDFromBytes(call.build().toByteArray()).getLeastSignificantBits();
+        return requestId.isEmpty()
+                ? 0
+                : UUID.nameUUIDFromBytes(call.build().toByteArray()).getLeastSignificantBits();
     }
 }

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.Space;
 import io.starling.cluster.wire.DeletedSpace;
@@ -17,10 +16,11 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's spaces. Several threads may read it at once, while none changes it. */
 public final class Spaces {
-    public final SpaceHistory history = new SpaceHistory(this);
+    final SpaceHistory history = new SpaceHistory(this);
 
     private final Map<String, NumberedSpace> byName = new TreeMap<>();
 
@@ -94,14 +94,19 @@ public final class Spaces {
     /** Whether the space is there, with these very limits. */
     boolean has(Space put) {
         NumberedSpace known = byName.get(put.getName());
-        return known != null && known.getSpace().equals(stored(put, known.getSpace().getMade()));
+        return known != null
+                && known.getSpace().equals(stored(put, known.getSpace().getMade()));
     }
 
-    @Nullable NumberedSpace meantBy(DeleteSpaceRequest request) {
+    @Nullable
+    NumberedSpace meantBy(DeleteSpaceRequest request) {
         NumberedSpace known = byName.get(request.getName());
         return known == null
-                || known.getNumber() == SpacePrefix.DEFAULT
-                || (request.getMade() != 0 && request.getMade() != known.getSpace().getMade()) ? null : known;
+                        || known.getNumber() == SpacePrefix.DEFAULT
+                        || (request.getMade() != 0
+                                && request.getMade() != known.getSpace().getMade())
+                ? null
+                : known;
     }
 
     /** A call that leaves the list as it is still outdates those that were sent before it. */

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.catalog.Spaces;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ShardIds;
 import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;

@@ -220,10 +220,10 @@ public final class Exchange implements Budget.Holder {
 
             @Override
             public void outdated(String reason) {
- run(() -> {
- throw new Refusal(HttpResponseStatus.CONFLICT, reason);
- });
- }
+                run(() -> {
+                    throw new Refusal(HttpResponseStatus.CONFLICT, reason);
+                });
+            }
 
             @Override
             public void unavailable(String reason) {

@@ -47,7 +47,8 @@ public final class UrlParameters {
         String text = text(request, name);
         Long value = Longs.tryParse(text.isEmpty() ? "0" : text);
         if (value == null || value < 0) {
-            throw BadInput.of("the URL parameter %s must be a whole number from 0, but is %s", name, BadInput.quote(text));
+            throw BadInput.of(
+                    "the URL parameter %s must be a whole number from 0, but is %s", name, BadInput.quote(text));
         }
         return value;
     }

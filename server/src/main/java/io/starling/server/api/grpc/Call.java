@@ -171,8 +171,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
 
             @Override
             public void outdated(String reason) {
- fail(Status.FAILED_PRECONDITION, reason);
- }
+                fail(Status.FAILED_PRECONDITION, reason);
+            }
 
             @Override
             public void unavailable(String reason) {

@@ -1,13 +1,13 @@
 package io.starling.server.api.guard;
 
-import io.starling.model.QueryRules;
-import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.RetireReply;
+import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.Watermark;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.WritePort;
+import io.starling.model.QueryRules;
 import io.starling.model.SourceRules;
 import java.util.function.Consumer;
 
@@ -24,7 +24,9 @@ public final class Retirements {
                 var end = Watermark.newBuilder()
                         .setSource(source)
                         .setSnapshot(known.getSnapshot())
-                        .setSeen(request.getSeen()).setRequestId(request.getRequestId()).setEnd(true);
+                        .setSeen(request.getSeen())
+                        .setRequestId(request.getRequestId())
+                        .setEnd(true);
                 say(
                         port,
                         end,

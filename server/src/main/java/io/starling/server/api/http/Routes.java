@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import io.starling.server.api.watch.WatchBody;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
@@ -20,6 +19,7 @@ import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.standby.Readiness;
 import io.starling.server.api.watch.StreamOwners;
+import io.starling.server.api.watch.WatchBody;
 import io.starling.server.api.watch.WatchStream;
 import io.starling.server.api.watch.WebSocket;
 import java.io.IOException;
@@ -146,7 +146,11 @@ final class Routes {
                     ReadCalls.ABSENT);
         }
         if (path.startsWith(STREAMS)) {
-            return new Route(POST, Role.READ, exchange -> reads.steer(exchange, path.substring(STREAMS.length())), WatchBody.POST);
+            return new Route(
+                    POST,
+                    Role.READ,
+                    exchange -> reads.steer(exchange, path.substring(STREAMS.length())),
+                    WatchBody.POST);
         }
         return switch (path) {
             case WriteBody.PATH -> new Route(POST, Role.WRITE, this::write, WriteBody.LIVE);
@@ -163,7 +167,8 @@ final class Routes {
                 new Route(
                         POST,
                         Role.ADMIN,
-                        asked -> SourceRoutes.retire(asked, asked.ports().writes()), UrlParameters.SEEN);
+                        asked -> SourceRoutes.retire(asked, asked.ports().writes()),
+                        UrlParameters.SEEN);
             case "/v1/fences" ->
                 posted
                         ? new Route(

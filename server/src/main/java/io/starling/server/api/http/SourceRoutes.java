@@ -1,15 +1,15 @@
 package io.starling.server.api.http;
 
-import io.starling.server.api.guard.Repeats;
-import io.starling.server.api.exchange.UrlParameters;
-import io.starling.api.v1.RetireRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.port.WritePort;
 import io.starling.model.SourceRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Retirements;
 import io.starling.server.api.json.SourceReader;
 import java.nio.charset.StandardCharsets;
@@ -38,8 +38,15 @@ final class SourceRoutes {
 
     static void retire(Exchange exchange, WritePort port) {
         exchange.read(new WholeBody(exchange, json -> {
-            var request = RetireRequest.newBuilder().setSource(SourceReader.retiredName(json)).setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN)).setRequestId(Repeats.idOf(exchange.request)).build();
-            Retirements.retire(port, request, exchange.reply(reply -> answer(exchange, "{\"retired\":" + reply.getRetired() + "}\n")));
+            var request = RetireRequest.newBuilder()
+                    .setSource(SourceReader.retiredName(json))
+                    .setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN))
+                    .setRequestId(Repeats.idOf(exchange.request))
+                    .build();
+            Retirements.retire(
+                    port,
+                    request,
+                    exchange.reply(reply -> answer(exchange, "{\"retired\":" + reply.getRetired() + "}\n")));
         }));
     }
 

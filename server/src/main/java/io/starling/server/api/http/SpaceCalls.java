@@ -1,7 +1,5 @@
 package io.starling.server.api.http;
 
-import io.starling.server.api.guard.Repeats;
-import io.starling.server.api.exchange.UrlParameters;
 import com.google.protobuf.Message;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -12,7 +10,9 @@ import io.starling.model.SpaceRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
+import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.json.SpaceReader;
 import java.io.IOException;
@@ -52,31 +52,42 @@ final class SpaceCalls {
 
     private static void put(Exchange exchange, String name) {
         exchange.read(new WholeBody(exchange, json -> {
-            Space space = SpaceReader.parse(name, json).toBuilder().setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN)).setRequestId(Repeats.idOf(exchange.request)).build();
+            Space space = SpaceReader.parse(name, json).toBuilder()
+                    .setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN))
+                    .setRequestId(Repeats.idOf(exchange.request))
+                    .build();
             SpaceRules.check(space);
-            LateCopies.unlessSeen(space.getSeen(), exchange, () -> exchange.ports()
-                    .spaces()
-                    .put(
-                            space,
-                            exchange.reply(made -> answer(exchange, made)),
-                            error -> exchange.run(() -> {
-                                throw new BadInput(error);
-                            })));
+            LateCopies.unlessSeen(
+                    space.getSeen(),
+                    exchange,
+                    () -> exchange.ports()
+                            .spaces()
+                            .put(
+                                    space,
+                                    exchange.reply(made -> answer(exchange, made)),
+                                    error -> exchange.run(() -> {
+                                        throw new BadInput(error);
+                                    })));
         }));
     }
 
     private static void delete(Exchange exchange, String name) throws IOException {
-        var request = DeleteSpaceRequest.newBuilder().setName(name).setMade(UrlParameters.whole(exchange.request, MADE)).setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN)).setRequestId(Repeats.idOf(exchange.request)).build();
+        var request = DeleteSpaceRequest.newBuilder()
+                .setName(name)
+                .setMade(UrlParameters.whole(exchange.request, MADE))
+                .setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN))
+                .setRequestId(Repeats.idOf(exchange.request))
+                .build();
         SpaceRules.check(request);
-        LateCopies.unlessSeen(request.getSeen(), exchange,
-                () -> exchange.ports()
-                        .spaces()
-                        .delete(request, exchange.reply(existed -> {
-                            if (!existed) {
-                                throw unknown(name);
-                            }
-                            exchange.response.end("{\"deleted\":true}\n".getBytes(StandardCharsets.UTF_8));
-                        })));
+        LateCopies.unlessSeen(
+                request.getSeen(),
+                exchange,
+                () -> exchange.ports().spaces().delete(request, exchange.reply(existed -> {
+                    if (!existed) {
+                        throw unknown(name);
+                    }
+                    exchange.response.end("{\"deleted\":true}\n".getBytes(StandardCharsets.UTF_8));
+                })));
     }
 
     private static void answer(Exchange exchange, Message message) throws IOException {

@@ -1,10 +1,10 @@
 package io.starling.server.api.watch;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.starling.server.api.exchange.Refusal;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.Hashing;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.WatchOp;
+import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.json.Line;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -54,7 +54,10 @@ final class Posts {
         /** As {@link Post#pass}, unless a later post has come first. */
         synchronized void pass(long given, long linesBefore, List<Line> lines, Consumer<List<Line>> stream) {
             if (given < number) {
-                throw new Refusal(HttpResponseStatus.CONFLICT, "this is post " + given + ", but the stream has had post " + number + "; give a new post a higher number");
+                throw new Refusal(
+                        HttpResponseStatus.CONFLICT,
+                        "this is post " + given + ", but the stream has had post " + number
+                                + "; give a new post a higher number");
             } else if (given > number) {
                 number = given;
                 post = new Post();

@@ -1,6 +1,5 @@
 package io.starling.server.api.watch;
 
-import io.starling.server.api.exchange.UrlParameters;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -11,6 +10,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.net.Tls;

@@ -1,12 +1,12 @@
 package io.starling.server.api.watch;
 
-import io.starling.server.api.exchange.UrlParameters;
 import io.netty.handler.codec.http.HttpUtil;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.LineSplitter;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
