@@ -124,8 +124,9 @@ export class Starling {
 
   /** Makes a space, or replaces all its limits. */
   async putSpace(name: string, limits: SpaceLimits = {}): Promise<Space> {
+    const body = { ...limits };
     const { version } = await this.#spaces();
-    return (await this.#read<Space>(pathOf(name, { seen: version }), limits, 'PUT'))!;
+    return (await this.#read<Space>(pathOf(name, { seen: version }), body, 'PUT'))!;
   }
 
   /** Removes a space with all its data, if there is one. */
