@@ -51,7 +51,7 @@ class Cluster:
         return process
 
     def start_verify(self, *options: object) -> Callable[[], None]:
-        """Returns what waits for its verdict. That may name only the known issue which SimulationTest expects to fail."""
+        """Returns what waits for its verdict. That may name only the failure that SimulationTest expects."""
         process = self.start("./starling", "verify", *options, stdout=subprocess.PIPE)
 
         def check() -> None:

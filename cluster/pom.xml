@@ -14,6 +14,8 @@
     <tests.inThreads>true</tests.inThreads>
     <!-- A simulation does not mind pauses, and this collector costs it least. -->
     <argLine>-XX:+UseParallelGC -XX:MaxNewSize=2g</argLine>
+    <simulations.jvm />
+    <jvm>${simulations.jvm}</jvm>
   </properties>
 
   <dependencies>
