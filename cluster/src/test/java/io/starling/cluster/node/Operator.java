@@ -29,7 +29,13 @@ public final class Operator {
 
     /** While there is no cluster, every seed gets its own call, so that the calls race. */
     public Node start(NodeSettings settings, Platform platform) {
-        return onStarted(settings, Node.start(settings, platform));
+        return start(settings, platform, Level.unstored());
+    }
+
+    public Node start(NodeSettings settings, Platform platform, Level level) {
+        return onStarted(settings, Node.start(settings, platform, level, () -> {
+            throw new IllegalStateException("This node cannot be recovered.");
+        }));
     }
 
     /** The same for a node that can be recovered. The task starts it again, once it has crashed for that. */

@@ -6,6 +6,7 @@ import io.starling.api.v1.NodeStatus;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.client.WorldLoop;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.node.Node;
 import io.starling.cluster.node.Operator;
@@ -96,6 +97,7 @@ final class Cluster {
 
     final World world;
     final Prices prices;
+    Releases releases = new Releases(Level.ofThisRelease());
 
     /** Whether nodes after the third may share a machine or a zone. */
     final boolean sharesMachines;
@@ -134,6 +136,11 @@ final class Cluster {
     private ClusterStatus status = ClusterStatus.getDefaultInstance();
 
     Cluster(World world, int size) {
+        this(world, size, new Releases(Level.ofThisRelease()));
+    }
+
+    Cluster(World world, int size, Releases releases) {
+        this.releases = releases;
         this.world = world;
         this.random = world.random().split();
         prices = new Prices(world, 1);
@@ -240,7 +247,7 @@ final class Cluster {
         SimNode machine = world.node(name).boot();
         running.remove(name);
         machine.inProcess(() -> {
-            Node node = operator.start(settings.get(name), machine);
+            Node node = operator.start(settings.get(name), machine, releases.levelFor(name));
             running.put(name, node);
             if (node.ports().isPresent()) {
                 gateways.put(name, new Gateway(machine, node));

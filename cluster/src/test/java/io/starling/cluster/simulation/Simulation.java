@@ -2,9 +2,12 @@ package io.starling.cluster.simulation;
 
 import static io.starling.cluster.sim.World.millis;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.Watchdog;
 import io.starling.cluster.sim.World;
@@ -75,15 +78,20 @@ final class Simulation {
 
     /** A cluster of five or seven, whose every bout is an ambush that starts at this kind of moment. */
     Simulation(long seed, Moment.Kind aim) {
-        this(seed, (from, to, message) -> message, aim);
+        this(seed, (from, to, message) -> message, aim, Level.ofThisRelease());
     }
 
     /** The tap may plant a bug, by rewriting messages. */
     Simulation(long seed, Network.Tap tap) {
-        this(seed, tap, null);
+        this(seed, tap, null, Level.ofThisRelease());
     }
 
-    private Simulation(long seed, Network.Tap tap, Moment.@Nullable Kind aim) {
+    /** A cluster that has faults at the level before the newest, during its upgrade, and after that. */
+    static Simulation upgrading(long seed) {
+        return new Simulation(seed, (from, to, message) -> message, null, Level.oldestOf(Level.ofThisRelease()));
+    }
+
+    private Simulation(long seed, Network.Tap tap, Moment.@Nullable Kind aim, int level) {
         this.aim = aim;
         this.seed = seed;
         world = new World(seed);
@@ -101,7 +109,7 @@ final class Simulation {
             return passed;
         });
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
-        cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2));
+        cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2), new Releases(level));
         spreadChecks.addAll(cluster.spreadChecks);
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
@@ -130,7 +138,7 @@ final class Simulation {
 
     /** Judges freshness from the first try of each write in the default space. The seed picks the senders' habit. */
     Simulation countingTries() {
-        writers.habit = Habit.values()[(int) (seed % Habit.values().length)];
+        writers.habit = List.of(Habit.values()).get((int) (seed % Habit.values().length));
         return this;
     }
 
@@ -168,6 +176,9 @@ final class Simulation {
             world.runFor(random.nextLong(millis(300)));
         }
         awaitWhole();
+        if (cluster.releases.installed < Level.ofThisRelease()) {
+            upgrade();
+        }
         for (int bouts = random.nextInt(1, 4); bouts > 0; bouts--) {
             bout();
         }
@@ -184,6 +195,35 @@ final class Simulation {
         proveProgress();
         riders.forEach(Rider::close);
         return writers.finish();
+    }
+
+    /** The operator keeps asking for the commit, which so may come in the midst of faults. */
+    private void upgrade() {
+        bout();
+        cluster.releases.installed++;
+        for (String node : List.copyOf(cluster.names())) {
+            note("roll " + node);
+            world.node(node).crash();
+            outliveOldProcesses();
+            awaitWhole();
+        }
+        Reply<ClusterStatus> ignored = new Reply<>() {
+            @Override
+            public void done(ClusterStatus status) {}
+
+            @Override
+            public void unavailable(String reason) {}
+        };
+        every(
+                1_000,
+                () -> cluster.anyGateway()
+                        .ifPresent(gateway ->
+                                gateway.call(() -> gateway.ports.admin().upgrade(Level.ofThisRelease(), ignored))));
+        bout();
+        await(
+                this::mendAndAsk,
+                () -> cluster.status().getLevel() == Level.ofThisRelease(),
+                () -> "no upgrade, since " + cluster.status().getUpgradeObstacle());
     }
 
     private void startClients() {

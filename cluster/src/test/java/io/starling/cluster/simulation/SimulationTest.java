@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SimulationTest {
@@ -26,6 +27,12 @@ class SimulationTest {
         Simulation.Summary summary = new Simulation(seed).run();
         assertThat(summary.writes()).isPositive();
         assertThat(summary.answers()).isPositive();
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7})
+    void keepsEveryPromiseThroughAnUpgrade(long seed) {
+        assertThat(Simulation.upgrading(seed).run().answers()).isPositive();
     }
 
     @Test

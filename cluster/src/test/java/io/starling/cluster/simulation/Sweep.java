@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
-/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a bug, an aim or TRIES. */
+/** Runs seeds on all cores, and exits 1 if any fails. It takes the first seed, the count, and maybe a bug, an aim, TRIES or UPGRADE. */
 public final class Sweep {
     private final LongAdder millis = new LongAdder();
     private final LongAdder writes = new LongAdder();
@@ -59,6 +59,8 @@ public final class Sweep {
     private static Simulation special(long seed, String name) {
         if (name.equals("TRIES")) {
             return new Simulation(seed).countingTries();
+        } else if (name.equals("UPGRADE")) {
+            return Simulation.upgrading(seed);
         }
         return Arrays.stream(Moment.Kind.values()).anyMatch(kind -> kind.name().equals(name))
                 ? new Simulation(seed, Moment.Kind.valueOf(name))
