@@ -148,7 +148,11 @@ final class Checkpoints {
             boolean needsLog = !copy.stranded || isUnsaved(copy) || (copy.step > 0 && backlog.stored() <= startStep);
             step = Math.min(step, needsLog ? copy.saved : copy.needsAfter());
         }
-        deleteLogThrough(step);
+        if (log.hasSegmentThrough(step)) {
+            // Or a new copy could start from nothing, and report steps as stored that are in memory alone.
+            backlog.dropThrough(1);
+            deleteLogThrough(step);
+        }
     }
 
     void deleteLogThrough(long step) {

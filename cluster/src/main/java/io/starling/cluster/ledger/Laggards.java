@@ -43,7 +43,8 @@ final class Laggards {
                     || backlog.ready(copy.step + 1, copy.shard) != null;
             copy.seenStep = copy.step;
             copy.idleTicks = moves ? 0 : copy.idleTicks + 1;
-            boolean forgotten = copy.step < backlog.head().getKept()
+            boolean forgotten = copy.step
+                            < Math.max(backlog.head().getKept(), backlog.base().getNumber())
                     && (isStuck(copy) || (copy.step == 0 && backlog.step(1) == null));
             if (copy.step < backlog.stored() && (forgotten || copy.idleTicks > HOPELESS_TICKS)) {
                 copy.strand();

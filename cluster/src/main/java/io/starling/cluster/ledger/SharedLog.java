@@ -145,10 +145,15 @@ final class SharedLog {
         finished.forEach(each -> each.review(head));
     }
 
+    /** Whether the oldest segment says nothing about the steps after this one. */
+    boolean hasSegmentThrough(long step) {
+        return !finished.isEmpty() && finished.getFirst().endsBy(step);
+    }
+
     /** Nobody needs the steps up to this one. Keeps a few segments for reuse, and returns those to be deleted. */
     List<Long> takeSegmentsThrough(long step) {
         List<Long> taken = new ArrayList<>();
-        while (!finished.isEmpty() && finished.getFirst().endsBy(step)) {
+        while (hasSegmentThrough(step)) {
             (spares.size() < MOST_SPARES ? spares : taken).add(finished.removeFirst().number);
         }
         return taken;
