@@ -58,6 +58,20 @@ public final class ChangeBuffer {
         head(key, PackedMember.LEFT);
     }
 
+    /**
+     * The key of a member that is <em>replaced</em> may enter in the same change. Such members come first, and no client
+     * may get them in this form.
+     */
+    public void left(int key, boolean replaced) {
+        left(key, replaced, EMPTY, 0, 0);
+    }
+
+    /** The same with the member's id, unless that has no bytes. It begins with its length. No client may get one. */
+    public void left(int key, boolean replaced, byte[] id, int idAt, int idBytes) {
+        head(key, PackedMember.LEFT | (replaced ? PackedMember.REPLACED : 0) | (idBytes > 0 ? PackedMember.NAMED : 0));
+        append(id, idAt, idBytes, snapshot);
+    }
+
     /** With an id it enters, and else it moves. */
     public void add(PackedMember member) {
         int at = addReport(member, member.idBytes > 0, member.stateBytes > 0, member.idBytes + member.stateBytes);
@@ -89,11 +103,23 @@ public final class ChangeBuffer {
             size += length;
             return;
         }
-        for (var reader = new ChangeReader().open(change, offset, offset + length, writtenAt); reader.next(); ) {
+        appendRest(new ChangeReader().open(change, offset, offset + length, writtenAt), true);
+    }
+
+    /** Adds the items that the reader has yet to come to. */
+    public void appendRest(ChangeReader reader, boolean withLeaversIds) {
+        while (reader.next()) {
+            PackedMember member = reader.member();
             switch (reader.step()) {
                 case RESET -> count(reader.count());
-                case LEFT -> left(reader.key());
-                case ENTERED, MOVED -> add(reader.member());
+                case LEFT ->
+                    left(
+                            reader.key(),
+                            reader.isReplaced(),
+                            member.bytes(),
+                            member.idAt,
+                            withLeaversIds ? member.idBytes : 0);
+                case ENTERED, MOVED -> add(member);
             }
         }
     }
@@ -128,7 +154,7 @@ public final class ChangeBuffer {
         size = PackedMember.writeState(bytes, at, source.getEpoch(), labels);
     }
 
-    private void head(int number, int kind) {
+    private void head(int number, long kind) {
         reserve(Long.BYTES);
         size = Varints.putWord(bytes, size, Integer.toUnsignedLong(number) << PackedMember.KIND_BITS | kind);
     }

@@ -25,6 +25,7 @@ public final class ChangeReader {
     private int end;
     private int kind;
     private int count;
+    private boolean replaced;
 
     /** Whether the change applies to an empty result. */
     public static boolean isReset(byte[] change, int offset, int length) {
@@ -34,6 +35,13 @@ public final class ChangeReader {
     /** How many of its first bytes say so. */
     public static int resetBytes(byte[] change, int offset, int length) {
         return isReset(change, offset, length) ? Varints.skip(change, offset) - offset : 0;
+    }
+
+    /** Whether any of its members is {@linkplain ChangeBuffer#left(int, boolean) replaced}. */
+    public static boolean replacesAny(byte[] change, int offset, int length) {
+        return length > 0
+                && (change[offset] & KIND_MASK) == PackedMember.LEFT
+                && (Varints.get(change, offset) & PackedMember.REPLACED) != 0;
     }
 
     /** The key of the member that it begins with, or anything if there is none. */
@@ -60,10 +68,13 @@ public final class ChangeReader {
         long head = varint(in);
         kind = (int) head & KIND_MASK;
         member.key = (int) (head >>> PackedMember.KIND_BITS);
+        replaced = (head & PackedMember.REPLACED) != 0;
         if (kind == PackedMember.RESET) {
             count = member.key - 1;
         } else if (kind != PackedMember.LEFT) {
             readMember(in);
+        } else {
+            readId(in, (head & PackedMember.NAMED) != 0);
         }
         if (at > end) {
             throw new Cursor.Broken("a change ends in the middle of a member");
@@ -79,7 +90,12 @@ public final class ChangeReader {
         return member.key;
     }
 
-    /** The one that entered or moved, until the next step. */
+    /** Whether the step is that of a member who left, and whose key may enter later in the change. */
+    public boolean isReplaced() {
+        return replaced;
+    }
+
+    /** The step's member, until the next. One that left has only its key, and between nodes perhaps its id. */
     public PackedMember member() {
         return member;
     }
@@ -132,9 +148,7 @@ public final class ChangeReader {
         }
         member.seq = varint(in);
         member.reported = snapshot - varint(in);
-        member.idAt = at;
-        member.idBytes = kind == PackedMember.ENTERED ? 1 + Byte.toUnsignedInt(in[at]) : 0;
-        at += member.idBytes;
+        readId(in, kind == PackedMember.ENTERED);
         member.stateAt = at;
         if ((flags & PackedMember.HAS_STATE) != 0) {
             varint(in);
@@ -142,6 +156,12 @@ public final class ChangeReader {
             at += labelBytes;
         }
         member.stateBytes = at - member.stateAt;
+    }
+
+    private void readId(byte[] in, boolean present) {
+        member.idAt = at;
+        member.idBytes = present ? 1 + Byte.toUnsignedInt(in[at]) : 0;
+        at += member.idBytes;
     }
 
     private long varint(byte[] in) {

@@ -23,6 +23,9 @@ public final class PackedMember {
     static final int ENTERED = 1;
     static final int MOVED = 2;
     static final int RESET = 3;
+    // Above the key of a member that left. Only nodes send these to each other.
+    static final long NAMED = 1L << (KIND_BITS + Integer.SIZE);
+    static final long REPLACED = NAMED << 1;
     // A member's flags.
     static final int SPEED_CLASS = 7;
     static final int HAS_METERS = 8;

@@ -266,7 +266,7 @@ final class CheckedRegion implements PartialSink {
                     .as("moved %s", moved)
                     .isTrue();
         }
-        // The ledger waits weeks before it uses a key again. Here one can leave and enter in one change.
+        // The key of a replaced member leaves and enters in one change.
         subscriber.members.apply(
                 Change.newBuilder().addAllLeft(change.getLeftList()).build());
         subscriber.members.apply(change.toBuilder().clearLeft().build());

@@ -7,12 +7,15 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Folds the changes of a result's parts into one, without knowing its members. The parts stood at one snapshot
- * before the changes and stand at one after them, so an object was in one part at most, and is in one at most. A key
- * names one object throughout, since the ledger uses a key again only long after its object has gone.
+ * before the changes and stand at one after them, so an object was in one part at most, and is in one at most.
+ *
+ * <p>A key names one object only for as long as that stays in one part. So a member that leaves is the one that enters with
+ * its key only if it left with the same id. Otherwise it is replaced, which is right whether or not they are the same.
  */
 public final class NetChange {
     private static final int NO_PART = -1;
@@ -21,14 +24,41 @@ public final class NetChange {
     /** A table left larger than this would cost a cache miss for each key of the many small folds. */
     private static final int SMALL_FOLD = 512;
 
-    /** What became of one object. */
+    /** What a fold says of the members that left. */
+    public enum Leavers {
+        /** They keep any ids, for a later fold. */
+        NAMED,
+        NAMELESS,
+        /** None is replaced, and a key that comes back is taken for the same object, as a gateway of 0.6.0 needs. */
+        BY_KEY
+    }
+
+    /** What became of one key. */
     private static final class Fate {
         /** All that is known of it. */
         final PackedMember member = new PackedMember();
 
-        boolean wasMember;
+        int wasIn;
         int lastSeenIn;
         int heldBy;
+
+        // Whether the member that had the key at first has left its part, and where the id lies that it left with.
+        boolean hasLeft;
+        int leftIdAt;
+        int leftIdBytes;
+
+        boolean replaced;
+
+        boolean mayBeAnother(byte[] bytes) {
+            return hasLeft
+                    && heldBy != NO_PART
+                    && !Arrays.equals(
+                            bytes, leftIdAt, leftIdAt + leftIdBytes, bytes, member.idAt, member.idAt + member.idBytes);
+        }
+
+        void writeLeft(byte[] bytes, Leavers leavers, ChangeBuffer change) {
+            change.left(member.key, replaced, bytes, leftIdAt, leavers == Leavers.NAMED ? leftIdBytes : 0);
+        }
     }
 
     private final ChangeReader reader = new ChangeReader();
@@ -57,12 +87,16 @@ public final class NetChange {
     }
 
     /** Leaves out the parts' resets, and writes nothing if the changes cancel out. */
-    public void fold(byte[] bytes, boolean moves, ChangeBuffer change) {
+    public void fold(byte[] bytes, boolean moves, Leavers leavers, ChangeBuffer change) {
         if (entries.size() == 1) {
             int from = bounds.getInt(0);
             int to = bounds.getInt(1);
             from += ChangeReader.resetBytes(bytes, from, to - from);
-            change.append(bytes, from, to - from, snapshots.getLong(0));
+            if (leavers == Leavers.NAMELESS) {
+                change.appendRest(reader.open(bytes, from, to, snapshots.getLong(0)), false);
+            } else {
+                change.append(bytes, from, to - from, snapshots.getLong(0));
+            }
             clear();
             return;
         }
@@ -77,7 +111,14 @@ public final class NetChange {
             }
         }
         for (int i = 0; i < count; i++) {
-            write(fates.get(i), moves, change);
+            Fate fate = fates.get(i);
+            fate.replaced = leavers != Leavers.BY_KEY && fate.mayBeAnother(bytes);
+            if (fate.replaced) {
+                fate.writeLeft(bytes, leavers, change);
+            }
+        }
+        for (int i = 0; i < count; i++) {
+            write(fates.get(i), bytes, moves, leavers, change);
         }
         clear();
     }
@@ -102,7 +143,12 @@ public final class NetChange {
         Fate fate = fateOf(reader.key());
         if (fate.lastSeenIn != part) {
             fate.lastSeenIn = part;
-            fate.wasMember |= reader.step() != ChangeReader.Step.ENTERED;
+            fate.wasIn = reader.step() == ChangeReader.Step.ENTERED ? fate.wasIn : part;
+        }
+        if (reader.step() == ChangeReader.Step.LEFT && fate.wasIn == part && !fate.hasLeft) {
+            fate.hasLeft = true;
+            fate.leftIdAt = reader.member().idAt;
+            fate.leftIdBytes = reader.member().idBytes;
         }
         if (fate.heldBy != NO_PART && fate.heldBy != part) {
             return; // It ended up in an earlier part, so it only passes through this one.
@@ -125,19 +171,21 @@ public final class NetChange {
         }
         Fate fate = fates.get(count++);
         fate.member.clear(key);
-        fate.wasMember = false;
+        fate.wasIn = NO_PART;
+        fate.hasLeft = false;
         fate.lastSeenIn = NO_PART;
         fate.heldBy = NO_PART;
         return fate;
     }
 
-    private static void write(Fate fate, boolean moves, ChangeBuffer change) {
+    private static void write(Fate fate, byte[] bytes, boolean moves, Leavers leavers, ChangeBuffer change) {
+        boolean held = fate.wasIn != NO_PART && !fate.replaced;
         if (fate.heldBy == NO_PART) {
-            if (fate.wasMember) {
-                change.left(fate.member.key);
+            if (held) {
+                fate.writeLeft(bytes, leavers, change);
             }
-        } else if (!fate.wasMember || moves) {
-            fate.member.idBytes = fate.wasMember ? 0 : fate.member.idBytes;
+        } else if (!held || moves) {
+            fate.member.idBytes = held ? 0 : fate.member.idBytes;
             change.add(fate.member);
         }
         fate.member.lieIn(NO_BYTES); // Or it would keep the array from the collector.

@@ -3,17 +3,12 @@ package io.starling.cluster.changes;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
 import io.starling.api.Cursor;
-import io.starling.model.Limits;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The changes of one result that its reader could not take yet. They are folded whenever they have doubled, so they
  * never take much more than the result does, and the reader gets each member's newest state once.
  */
 public class OwedChange {
-    /** Changes that are further apart must not be folded, since a key may have gone to another object by then. */
-    public static final long LONGEST_MICROS = TimeUnit.SECONDS.toMicros(Limits.LEAST_GONE_SECONDS) / 2;
-
     private static final int LEAST_FOLDED_BYTES = 1024;
     private static final int OVERHEAD_BYTES = 150;
     private static final int KEPT_BYTES = 1 << 20;
@@ -26,11 +21,13 @@ public class OwedChange {
     }
 
     private final boolean moves;
+    private final NetChange.Leavers leavers;
     private final ProtoBuffer changes = new ProtoBuffer();
     private int foldedBytes;
 
     /** @param moves whether the reader wants to hear of members that stay */
-    public OwedChange(boolean moves) {
+    public OwedChange(boolean moves, NetChange.Leavers leavers) {
+        this.leavers = leavers;
         this.moves = moves;
     }
 
@@ -63,7 +60,7 @@ public class OwedChange {
             folded.append(bytes, start, ChangeReader.resetBytes(bytes, start, length), snapshot);
             folder.net.add(0, start, start + length, writtenAt);
         }
-        folder.net.fold(bytes, moves, folded);
+        folder.net.fold(bytes, moves, leavers, folded);
         return folded;
     }
 

@@ -73,7 +73,7 @@ final class GatewaySession implements FrameSender.Parts {
     }
 
     static int numberOf(long tag) {
-        return (int) ((tag & ~PartialSink.LEAN_MOVES) >>> NUMBER_SHIFT);
+        return (int) ((tag & ~(PartialSink.LEAN_MOVES | PartialSink.NAMED_LEAVERS)) >>> NUMBER_SHIFT);
     }
 
     void onMessage(RegionMessage message) {
@@ -256,6 +256,7 @@ final class GatewaySession implements FrameSender.Parts {
         }
         part.id = install.part;
         part.moves = install.moves || install.nearest;
+        part.takesReplaced = install.takesReplaced;
         census.add(part.id);
         if (!room.fits(install.chargedBytes - part.bytes)) {
             end(part.id);
@@ -281,6 +282,7 @@ final class GatewaySession implements FrameSender.Parts {
         }
         region.begin();
         long flags = (install.once ? ONCE : 0) | (install.lean ? PartialSink.LEAN_MOVES : 0);
+        flags |= install.namesLeavers ? PartialSink.NAMED_LEAVERS : 0;
         part.start(install, bytes, region, (long) number << NUMBER_SHIFT | flags | part.id);
         region.endQueryWork();
         long mostBytes = (long) part.k * region.longestMemberBytes();

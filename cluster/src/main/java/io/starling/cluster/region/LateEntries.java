@@ -2,6 +2,7 @@ package io.starling.cluster.region;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.ChangeBuffer;
+import io.starling.cluster.changes.NetChange;
 import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.region.PartialEntries.Kind;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * anchor of the highest rank that has passed while it gathered, which any other host that is no later reports too.
  */
 final class LateEntries {
+    /** A gateway of 0.6.0 goes by keys alone, and counts on no longer span than this. */
+    private static final long LONGEST_SPAN_MICROS = 30_000_000;
+
     /** All that one part has to say of a span. */
     private static final class Owed extends OwedChange {
         @Nullable
@@ -30,8 +34,8 @@ final class LateEntries {
         @Nullable
         Map<Kind, Double> notes;
 
-        Owed(boolean moves) {
-            super(moves);
+        Owed(HostedPart part) {
+            super(part.moves, part.takesReplaced ? NetChange.Leavers.NAMED : NetChange.Leavers.BY_KEY);
         }
     }
 
@@ -115,7 +119,7 @@ final class LateEntries {
 
     private void goOn(Span span, long snapshot) {
         Span before = toAnchor;
-        if (snapshot - (before == null ? span : before).from > OwedChange.LONGEST_MICROS) {
+        if (snapshot - (before == null ? span : before).from > LONGEST_SPAN_MICROS) {
             seal();
         } else if (Snapshots.anchorRank(span.through) > (before == null ? -1 : Snapshots.anchorRank(before.through))) {
             toAnchor = before == null ? span : join(before, span);
@@ -142,7 +146,7 @@ final class LateEntries {
                 if (part == null) {
                     continue;
                 }
-                owed = new Owed(part.moves);
+                owed = new Owed(part);
                 span.parts.put(entry.part(), owed);
             } else {
                 bytes -= owed.bytes();

@@ -62,6 +62,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     long mostBytesAtOneSnapshot;
     int results;
     int pieces;
+    int piecesOfLeavers;
     int progresses;
     int progressesWithStaleness;
     long longestSilenceNanos;
@@ -252,6 +253,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
         watched.partial = result.getMore();
         if (result.getMore()) {
             pieces++;
+            piecesOfLeavers += !change.getReset() && keys.size() == change.getLeftCount() ? 1 : 0;
         } else {
             watched.answered = true;
             watched.exactAt = at;

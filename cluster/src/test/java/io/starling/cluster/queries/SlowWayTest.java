@@ -146,13 +146,18 @@ class SlowWayTest {
         List<Installs.Seen> installs = tapInstalls(rig);
         slow.backlogBytes = 1 << 30;
         int results = slow.results;
+        int pieces = slow.pieces;
+        int piecesOfLeavers = slow.piecesOfLeavers;
         rig.world.runFor(millis(3000));
 
         slow.checksOneIn = 0;
         slow.backlogBytes = 0;
         assertThat(rig.world.runUntil(() -> slow.results > results, millis(30))).isTrue();
 
-        assertThat(slow.results - results).isEqualTo(NAMES);
+        // Members whose keys have come back leave in a piece of their own.
+        int morePieces = slow.pieces - pieces;
+        assertThat(morePieces).isEqualTo(slow.piecesOfLeavers - piecesOfLeavers).isLessThanOrEqualTo(NAMES);
+        assertThat(slow.results - results - morePieces).isEqualTo(NAMES);
         assertThat(slow.behindMicros("area0")).isLessThan(25_000);
         assertThat(installs).isEmpty();
         assertThat(other.mostBehindMicros).isLessThan(35_000);

@@ -33,7 +33,7 @@ final class Town {
 
     static final int STEPS = 40;
 
-    private record Row(int key, int lon, int lat, long seq, long reported, String tag, int headingE7) {}
+    private record Row(int key, String id, int lon, int lat, long seq, long reported, String tag, int headingE7) {}
 
     private static final int SPEED = 10;
 
@@ -45,6 +45,10 @@ final class Town {
     /** Unless this is 0, each such tag has a number below it at its end. */
     int oddKinds;
 
+    /** How often a change gives the key to a new object. */
+    double reuseShare;
+
+    private int newIds;
     private final SplittableRandom random;
     private final Row[] rows;
     private final Map<Integer, List<String>> moreTags = new HashMap<>();
@@ -56,7 +60,7 @@ final class Town {
         this.random = random;
         rows = new Row[objects];
         for (int key = 0; key < objects; key++) {
-            rows[key] = new Row(key, place(), place(), 1, snapshot, tag(), 0);
+            rows[key] = new Row(key, "id-" + key, place(), place(), 1, snapshot, tag(), 0);
         }
         history.put(snapshot, rows.clone());
     }
@@ -70,14 +74,13 @@ final class Town {
     void cut(long snapshot, int changes, ShardWatcher watcher) {
         for (Row row : relabeled) {
             moreTags.put(row.key, longestTags(uniqueTags ? row.key : 0));
-            rows[row.key] = new Row(row.key, row.lon, row.lat, row.seq + 1, snapshot, row.tag, row.headingE7);
+            rows[row.key] = new Row(row.key, row.id, row.lon, row.lat, row.seq + 1, snapshot, row.tag, row.headingE7);
             watcher.placed(row.key, true, true, row.lon, row.lat);
         }
         relabeled.clear();
         for (Row row : scripted) {
             Row old = rows[row.key];
-            rows[row.key] = new Row(row.key, row.lon, row.lat, old.seq + 1, snapshot, row.tag, 0);
-            watcher.placed(row.key, true, true, old.lon, old.lat);
+            put(new Row(row.key, row.id, row.lon, row.lat, old.seq + 1, snapshot, row.tag, 0), true, watcher);
         }
         scripted.clear();
         for (int i = 0; i < changes; i++) {
@@ -85,14 +88,14 @@ final class Town {
             boolean jump = random.nextInt(10) == 0;
             Row row = new Row(
                     old.key,
+                    reuseShare > 0 && random.nextDouble() < reuseShare ? newId() : old.id,
                     jump ? place() : old.lon + STEP_E7 * random.nextInt(-1, 2),
                     jump ? place() : old.lat + STEP_E7 * random.nextInt(-1, 2),
                     old.seq + 1,
                     snapshot,
                     random.nextInt(5) == 0 ? tag() : old.tag,
                     random.nextInt(-1_800_000_000, 1_800_000_000));
-            rows[row.key] = row;
-            watcher.placed(row.key, !row.tag.equals(old.tag), true, old.lon, old.lat);
+            put(row, !row.tag.equals(old.tag), watcher);
         }
         history.put(snapshot, rows.clone());
         for (int shard = 0; shard < Shards.COUNT; shard++) {
@@ -112,7 +115,27 @@ final class Town {
 
     /** With the next cut, the object reports this place and tag. */
     void report(int key, int lonE7, int latE7, String tag) {
-        scripted.add(new Row(key, lonE7, latE7, 0, 0, tag, 0));
+        scripted.add(new Row(key, rows[key].id, lonE7, latE7, 0, 0, tag, 0));
+    }
+
+    /** With the next cut, the object is removed and forgotten, and a new one gets its key. */
+    void reuse(int key, int lonE7, int latE7, String tag) {
+        scripted.add(new Row(key, newId(), lonE7, latE7, 0, 0, tag, 0));
+    }
+
+    private String newId() {
+        return "new-" + ++newIds;
+    }
+
+    private void put(Row row, boolean labelsChanged, ShardWatcher watcher) {
+        Row old = rows[row.key];
+        rows[row.key] = row;
+        if (row.id.equals(old.id)) {
+            watcher.placed(row.key, labelsChanged, true, old.lon, old.lat);
+        } else {
+            watcher.removed(row.key, old.lon, old.lat);
+            watcher.placed(row.key, true, false, 0, 0);
+        }
     }
 
     int place() {
@@ -171,7 +194,7 @@ final class Town {
                             || query.getFilter().getAnyList().contains(row.tag))
                     && !query.getFilter().getNoneList().contains(row.tag)) {
                 members.add(Member.newBuilder()
-                        .setId("id-" + row.key)
+                        .setId(row.id)
                         .setSeq(row.seq)
                         .setLonE7(row.lon)
                         .setMeters(meters)
@@ -271,7 +294,7 @@ final class Town {
 
     private void fill(Row row, ObjectState into) {
         into.key = row.key;
-        into.idBytes = ByteString.copyFromUtf8("id-" + row.key).toByteArray();
+        into.idBytes = ByteString.copyFromUtf8(row.id).toByteArray();
         into.idOffset = 0;
         into.idLength = into.idBytes.length;
         into.lonE7 = row.lon;

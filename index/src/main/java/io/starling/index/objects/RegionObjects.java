@@ -9,6 +9,7 @@ import io.starling.model.Invariant;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -47,6 +48,9 @@ public final class RegionObjects {
 
     /** Pairs: a position in the history, and the set, the record of fields or the complement of the slot that it is the last to need. */
     private final LongArrayFIFOQueue retired = new LongArrayFIFOQueue();
+
+    /** The slots of dropped objects that the history still needs, and whose keys have passed to others. */
+    private final IntOpenHashSet keyless = new IntOpenHashSet(0);
 
     private boolean logging;
     private boolean settled;
@@ -114,6 +118,15 @@ public final class RegionObjects {
     /** Returns a view of the changes since a snapshot that it {@link #remembers}. */
     public Past past(long snapshot) {
         return new Past(history, history.positionAfter(snapshot));
+    }
+
+    public boolean anyHasLostItsKey() {
+        return !keyless.isEmpty();
+    }
+
+    /** Whether the object was dropped, and another has come with its key. */
+    public boolean hasLostItsKey(int slot) {
+        return anyHasLostItsKey() && keyless.contains(slot);
     }
 
     public void onSettled(long snapshot) {
@@ -258,7 +271,10 @@ public final class RegionObjects {
         if (known != IntsByKey.NONE && ids.compare(known, pending.ids, start, pending.idLength(report)) == 0) {
             return known;
         }
-        dropIfHeld(known); // The key has passed to another object.
+        if (known != IntsByKey.NONE) {
+            dropIfHeld(known);
+            keyless.add(known);
+        }
         int slot = table.allocate(pending.key(report));
         ids.set(slot, pending.ids, start, pending.idLength(report));
         slotsByKey.put(pending.key(report), slot);
@@ -344,6 +360,7 @@ public final class RegionObjects {
                 batch.add(setOrSlot);
             } else if (table.wasDroppedAt(~setOrSlot, position)) {
                 slotsByKey.remove(table.key(~setOrSlot), ~setOrSlot);
+                keyless.remove(~setOrSlot);
                 table.free(~setOrSlot);
             }
             if (batch.size() == BATCH) {

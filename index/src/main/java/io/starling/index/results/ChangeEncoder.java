@@ -22,12 +22,21 @@ final class ChangeEncoder {
     private final LabelTable labels;
     private final PackedMember member = new PackedMember();
     private final FieldSet fields = new FieldSet();
+    private final byte[] id = new byte[ID_ROOM_BYTES];
     private byte[] included = {};
 
     ChangeEncoder(RegionObjects fleet) {
         table = fleet.table;
         ids = fleet.ids;
         labels = fleet.labels;
+    }
+
+    void left(int slot, boolean replaced, boolean named, ChangeBuffer change) {
+        if (replaced || named) {
+            change.left(table.key(slot), replaced, id, 0, named ? ids.write(slot, id, 0) : 0);
+        } else {
+            change.left(table.key(slot));
+        }
     }
 
     void leanMove(int slot, double meters, ChangeBuffer change) {

@@ -193,19 +193,20 @@ public final class ChangeWriter {
         fetch();
         int from = 0;
         int to = 0;
-        boolean lean = false;
+        long form = 0;
         for (int at = 0; at < changeWords; at += WORDS) {
             int kind = Packed.high(changes[at + FLAGS_AND_COUNT]);
             if ((kind & REFUSED) != 0) {
                 sink.refused(changes[at + TAG]);
                 continue;
             }
-            boolean wantsLean = (changes[at + TAG] & PartialSink.LEAN_MOVES) != 0 && (kind & WHOLE_MOVES) == 0;
-            if ((kind & REPEAT) == 0 || wantsLean != lean) {
+            long wantedForm = changes[at + TAG]
+                    & (PartialSink.NAMED_LEAVERS | ((kind & WHOLE_MOVES) == 0 ? PartialSink.LEAN_MOVES : 0));
+            if ((kind & REPEAT) == 0 || wantedForm != form) {
                 from = (kind & REPEAT) == 0 ? to : from;
                 to = (int) changes[at + EVENTS_END];
-                lean = wantsLean;
-                encode((kind & RESET) != 0, lean, kind >>> INCLUDES_SHIFT, from, to);
+                form = wantedForm;
+                encode((kind & RESET) != 0, form, kind >>> INCLUDES_SHIFT, from, to);
             }
             sink.partial(
                     changes[at + TAG],
@@ -237,15 +238,24 @@ public final class ChangeWriter {
         change.begin(snapshot, KEPT_BYTES);
     }
 
-    private void encode(boolean reset, boolean lean, int includes, int from, int to) {
+    private void encode(boolean reset, long form, int includes, int from, int to) {
+        boolean lean = (form & PartialSink.LEAN_MOVES) != 0;
+        boolean named = (form & PartialSink.NAMED_LEAVERS) != 0;
         change.begin(snapshot, Integer.MAX_VALUE);
         if (reset) {
             change.reset();
         }
+        for (int event = from; fleet.anyHasLostItsKey() && event != to; event++) {
+            if (kinds[event] == LEFT && fleet.hasLostItsKey(slots[event])) {
+                encoder.left(slots[event], true, named, change);
+            }
+        }
         for (int event = from; event != to; event++) {
             int slot = slots[event];
             if (kinds[event] == LEFT) {
-                change.left(fleet.table.key(slot));
+                if (!fleet.hasLostItsKey(slot)) {
+                    encoder.left(slot, false, named, change);
+                }
             } else if (kinds[event] == MOVED && lean && !fleet.log.isRestated(slot)) {
                 encoder.leanMove(slot, meters[event], change);
             } else {

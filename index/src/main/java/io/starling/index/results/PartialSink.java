@@ -20,6 +20,9 @@ public interface PartialSink {
     /** With this bit in its tag, a query's moves leave out an epoch and labels that have not changed. */
     long LEAN_MOVES = 1L << 62;
 
+    /** With this bit in its tag, a query's members leave with their ids. */
+    long NAMED_LEAVERS = 1L << 63;
+
     /**
      * Reports that one query's result within the region has changed. A query's first change is a reset, unless it
      * started from a result that the subscriber had.

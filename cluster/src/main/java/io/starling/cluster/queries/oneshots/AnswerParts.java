@@ -9,6 +9,7 @@ import io.starling.cluster.changes.Unpacker;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.queries.plans.Search;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,6 +50,7 @@ final class AnswerParts implements Answers {
     private final List<Piece> changes;
 
     private final ChangeReader reader = new ChangeReader();
+    private final IntArrayList leaving = new IntArrayList(0);
     private final IntOpenHashSet leftLater = new IntOpenHashSet(0);
     private final Int2ObjectOpenHashMap<PackedMember> movedLater = new Int2ObjectOpenHashMap<>(0);
     /** Members that have been read. Those before {@link #given} are in earlier parts. */
@@ -111,13 +113,13 @@ final class AnswerParts implements Answers {
         }
     }
 
-    /** A key occurs once at most in a change, so what is noted here bears only on earlier changes. */
+    /** What is noted here bears only on earlier changes. The key of a replaced member may enter in this one. */
     private void read(Piece piece) {
         reader.open(piece.change, 0, piece.change.length, piece.snapshot);
         while (reader.next()) {
             switch (reader.step()) {
                 case RESET -> {}
-                case LEFT -> leftLater.add(reader.key());
+                case LEFT -> leaving.add(reader.key());
                 case MOVED -> movedLater.putIfAbsent(reader.key(), member());
                 case ENTERED -> {
                     if (!leftLater.contains(reader.key())) {
@@ -127,6 +129,8 @@ final class AnswerParts implements Answers {
                 }
             }
         }
+        leftLater.addAll(leaving);
+        leaving.clear();
     }
 
     private PackedMember member() {

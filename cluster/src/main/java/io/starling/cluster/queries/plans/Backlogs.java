@@ -1,7 +1,6 @@
 package io.starling.cluster.queries.plans;
 
 import com.google.protobuf.ByteString;
-import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.region.PartialEntries;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
@@ -71,8 +70,7 @@ final class Backlogs {
         // A nearest query's k members must come together, whatever they take. An area can start again in pieces.
         boolean alone = plan.search.isNearest() && liveBytes == rows[plan.backlog + BYTES];
         boolean resetIsLess = !small && plan.merge != null && rows[plan.backlog + BYTES] > plan.merge.bytes();
-        return snapshot - oldest(plan) > OwedChange.LONGEST_MICROS
-                || (!small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes && !alone)));
+        return !small && ((resetIsLess && snapshot > oldest(plan)) || (liveBytes > mostBytes && !alone));
     }
 
     void add(Plan plan, long snapshot, PartialEntries.Reader entry) {

@@ -44,10 +44,7 @@ final class NearestMerge {
     private long[] rows = new long[0];
 
     private byte[] encoded = new byte[0];
-    /** Keys that the reader holds and that have left their part, perhaps for another. */
-    private int[] departed = new int[USUAL_SLOTS];
-
-    private int departures;
+    private final Departures departures = new Departures();
 
     /** Where the next member goes in {@link #encoded}, and how much of what lies before is in use. */
     private int end;
@@ -67,7 +64,7 @@ final class NearestMerge {
     }
 
     long bytes() {
-        return encoded.length + (long) Long.BYTES * rows.length;
+        return encoded.length + departures.bytes() + (long) Long.BYTES * rows.length;
     }
 
     /** The distance of the member with this rank, from 0. */
@@ -82,7 +79,7 @@ final class NearestMerge {
 
     /** The reader is about to get a reset. */
     void forgetSent() {
-        departures = 0;
+        departures.clear();
         for (int rank = 0; rank < size; rank++) {
             rows[rank * COLUMNS + STORED] &= ~SENT;
         }
@@ -127,21 +124,23 @@ final class NearestMerge {
 
     /** Writes what turns the reader's members into the first k. The parts stand at one snapshot. */
     void diff(int k, ChangeBuffer change, PackedMember scratch) {
+        for (int row = 0; row < Math.min(k, size) * COLUMNS && !departures.isEmpty(); row += COLUMNS) {
+            if ((rows[row + STORED] & SENT) == 0
+                    && departures.takeBack((int) rows[row + NAME], encoded, idAt(row), idBytes(row), change)) {
+                rows[row + STORED] |= SENT;
+            }
+        }
         for (int rank = 0; rank < size; rank++) {
             int row = rank * COLUMNS;
             long stored = rows[row + STORED];
             if (rank >= k) {
                 unsend(row);
             } else if ((stored & (SENT | CHANGED)) != SENT) {
-                boolean held = (stored & SENT) != 0 || undepart((int) rows[row + NAME]);
-                write(row, held, change, scratch);
+                write(row, (stored & SENT) != 0, change, scratch);
                 rows[row + STORED] = (stored & ~(CHANGED | RESTATED)) | SENT;
             }
         }
-        for (int i = 0; i < departures; i++) {
-            change.left(departed[i]);
-        }
-        departures = 0;
+        departures.moveTo(change);
         if (encoded.length / 4 > usedBytes + LEAST_SPARE_BYTES) {
             compact(0);
         }
@@ -253,22 +252,8 @@ final class NearestMerge {
     private void unsend(int row) {
         if ((rows[row + STORED] & SENT) != 0) {
             rows[row + STORED] &= ~SENT;
-            if (departures == departed.length) {
-                departed = Arrays.copyOf(departed, 2 * departures);
-            }
-            departed[departures++] = (int) rows[row + NAME];
+            departures.add((int) rows[row + NAME], encoded, idAt(row), idBytes(row));
         }
-    }
-
-    /** Returns whether the key had departed. */
-    private boolean undepart(int key) {
-        for (int i = 0; i < departures; i++) {
-            if (departed[i] == key) {
-                departed[i] = departed[--departures];
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean precedes(int row, int other) {

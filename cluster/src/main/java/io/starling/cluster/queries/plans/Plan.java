@@ -119,6 +119,9 @@ public abstract class Plan {
     boolean queuedToStart;
     boolean queuedForPace;
 
+    /** Members may leave its parts with their ids, which are not for the reader. */
+    boolean namesLeavers;
+
     /** For an area that counts: what its reader was last told, or -1. */
     int toldCount;
 
@@ -212,7 +215,7 @@ public abstract class Plan {
 
     /** Whether it has one part whose entries are its reader's changes as they stand. */
     final boolean passesThrough() {
-        return parts == 1 && merge == null && backlog == Backlogs.NONE;
+        return parts == 1 && merge == null && !namesLeavers && backlog == Backlogs.NONE;
     }
 
     /** The test of which boxes it would need if it were placed now. */

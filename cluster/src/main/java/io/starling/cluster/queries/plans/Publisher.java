@@ -295,7 +295,7 @@ final class Publisher {
             change.reset();
         }
         if (plan.merge == null) {
-            netChange.fold(backlogs.bytes(), plan.search.moves, change);
+            netChange.fold(backlogs.bytes(), plan.search.moves, NetChange.Leavers.NAMELESS, change);
         }
         backlogs.removeThrough(plan, snapshot);
         delivery.conclude(plan, snapshot, usual, change.array(), 0, change.size());

@@ -1,5 +1,6 @@
 package io.starling.cluster.queries.streams;
 
+import io.starling.api.ChangeBuffer;
 import io.starling.api.ChangeReader;
 import io.starling.api.PackedResults;
 import io.starling.api.v1.WatchFrame;
@@ -30,6 +31,8 @@ final class HeldResults {
         private final ArrayDeque<ProtoBuffer> buffers = new ArrayDeque<>();
 
         private final Unpacker unpacker = new Unpacker();
+        private final ChangeReader reader = new ChangeReader();
+        private final ChangeBuffer leavers = new ChangeBuffer();
         private final long mostHeldBytes;
         private long heldBytes;
 
@@ -107,6 +110,10 @@ final class HeldResults {
     }
 
     void add(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
+        if (ChangeReader.replacesAny(change, offset, length)) {
+            addReplacing(snapshot, number, change, offset, length, more);
+            return;
+        }
         int from = offset;
         if (length > FRAME_BYTES) {
             // A key occurs once at most and a reset comes first, so a change can be cut between any two members.
@@ -118,6 +125,23 @@ final class HeldResults {
             }
         }
         write(snapshot, number, change, from, offset + length - from, more);
+    }
+
+    /** A subscriber gets a key once at most in a change, so the replaced members leave in a piece of their own. */
+    private void addReplacing(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
+        ChangeBuffer leavers = spares.leavers;
+        leavers.begin(snapshot, FRAME_BYTES);
+        int rest = offset;
+        int end = offset + length;
+        for (ChangeReader item = spares.reader.open(change, offset, end, snapshot);
+                item.next() && item.isReplaced(); ) {
+            leavers.left(item.key());
+            rest = item.position();
+        }
+        add(snapshot, number, leavers.array(), 0, leavers.size(), more || rest < end);
+        if (rest < end) {
+            add(snapshot, number, change, rest, end - rest, more);
+        }
     }
 
     /** Nothing more may be said of the query that has had this number. */

@@ -3,6 +3,7 @@ package io.starling.cluster.queries.streams;
 import com.google.protobuf.ByteString;
 import io.starling.api.ChangeBuffer;
 import io.starling.api.v1.Progress;
+import io.starling.cluster.changes.NetChange;
 import io.starling.cluster.changes.OwedChange;
 import io.starling.cluster.changes.ProtoBuffer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -32,7 +33,7 @@ final class LateResults implements HeldResults.Sink {
         boolean more;
 
         Owed(boolean moves) {
-            super(moves);
+            super(moves, NetChange.Leavers.NAMELESS);
         }
     }
 
@@ -42,7 +43,6 @@ final class LateResults implements HeldResults.Sink {
 
         ByteString receipts = ByteString.EMPTY;
         List<Progress.Builder> progress = List.of();
-        long from = Long.MAX_VALUE;
     }
 
     private final Shared shared;
@@ -73,10 +73,6 @@ final class LateResults implements HeldResults.Sink {
 
     @Override
     public void add(long snapshot, int number, byte[] change, int offset, int length, boolean more) {
-        if (snapshot - gathering.from > OwedChange.LONGEST_MICROS) {
-            seal(List.of());
-        }
-        gathering.from = Math.min(gathering.from, snapshot);
         Owed owed = gathering.results.getAndMoveToLast(number);
         long bytesBefore = owed == null ? 0 : owed.bytes();
         if (owed == null) {
