@@ -172,12 +172,17 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Starts to move all work off a node, given by its name or public address. {@link #status} shows when it is done. */
     public CompletableFuture<ClusterStatus> drain(String node) {
-        return drain(node, false);
+        return drain(DrainRequest.newBuilder().setNode(node));
     }
 
     /** Lets a draining or drained node take work again. */
     public CompletableFuture<ClusterStatus> undoDrain(String node) {
-        return drain(node, true);
+        return drain(DrainRequest.newBuilder().setNode(node).setUndo(true));
+    }
+
+    /** Retires an absent node, machine or zone even if it has the only copy of something, which is then given up. */
+    public CompletableFuture<ClusterStatus> drainLostDisk(String node) {
+        return drain(DrainRequest.newBuilder().setNode(node).setDiskLost(true));
     }
 
     /** Commits a level, after which no earlier release can run. If the status has a lower one, it says why. */
@@ -232,12 +237,8 @@ public final class StarlingClient implements AutoCloseable {
         return loop;
     }
 
-    private CompletableFuture<ClusterStatus> drain(String node, boolean undo) {
-        var request = DrainRequest.newBuilder()
-                .setNode(node)
-                .setUndo(undo)
-                .setRequestId(UUID.randomUUID().toString())
-                .build();
+    private CompletableFuture<ClusterStatus> drain(DrainRequest.Builder drain) {
+        DrainRequest request = drain.setRequestId(UUID.randomUUID().toString()).build();
         return calls.call(StarlingGrpc.getDrainMethod(), request, StarlingClient::only);
     }
 

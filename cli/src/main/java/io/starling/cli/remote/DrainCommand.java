@@ -32,13 +32,19 @@ public final class DrainCommand implements Callable<Integer> {
     @Option(names = "--undo", description = "Let the node take work again.")
     boolean undo;
 
+    @Option(
+            names = "--disk-lost",
+            description = "Retire an absent node even if it has the only copy of something, which is then given up.")
+    boolean diskLost;
+
     @Option(names = "--wait", paramLabel = "SECONDS", description = "How long to wait. Default: ${DEFAULT-VALUE}.")
     long waitSeconds = 600;
 
     @Override
     public Integer call() throws InterruptedException {
         try (var client = server.connect()) {
-            ClusterStatus cluster = ServerOptions.await(undo ? client.undoDrain(node) : client.drain(node));
+            ClusterStatus cluster = ServerOptions.await(
+                    undo ? client.undoDrain(node) : diskLost ? client.drainLostDisk(node) : client.drain(node));
             if (cluster.getLostList().stream().anyMatch(NodeStatus::getDrained)) {
                 return retired();
             }
@@ -68,11 +74,14 @@ public final class DrainCommand implements Callable<Integer> {
                 Thread.sleep(POLL_MILLIS);
                 cluster = ServerOptions.await(client.status());
                 Optional<NodeStatus> member = find(cluster);
-                if (member.isEmpty()) {
-                    // The cluster removes a silent node, and does not wait for one that was draining.
+                String name = state.getName();
+                // A silent node is soon removed, but stays a keeper of each shard until others have all of it.
+                if (member.isEmpty()
+                        && cluster.getShardsList().stream()
+                                .noneMatch(shard -> shard.getReplicasList().contains(name))) {
                     return retired();
                 }
-                state = member.get();
+                state = member.orElse(state);
             }
             System.out.println(state.getName() + " is drained, and can be stopped.");
         }

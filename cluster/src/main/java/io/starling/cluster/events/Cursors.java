@@ -13,23 +13,26 @@ import java.util.zip.CRC32C;
 /**
  * Writes and reads the cursors of one channel. Users keep them, so the layout is a stored format: in base64url, the
  * layout's number (1 byte), the cluster (8), the channel's CRC32C (4), the snapshot (8), shard (1) and ordinal (4), and a
- * CRC32C of all that. One thread may use it at a time.
+ * CRC32C of all that. Layout 2 is for a reader that does without missing events: before the last CRC32C, it has the
+ * snapshot up to which it does (8) and a zero. One thread may use it at a time.
  */
 final class Cursors {
     private static final byte LAYOUT = 1;
+    private static final byte EXCUSING_LAYOUT = 2;
     private static final int CLUSTER = 1;
     private static final int CHANNEL = 9;
     private static final int SNAPSHOT = 13;
     private static final int SHARD = 21;
     private static final int ORDINAL = 22;
-    private static final int CHECK = 26;
+    private static final int EXCUSED = 26;
     private static final int BYTES = 30;
+    private static final int EXCUSING_BYTES = 39;
 
-    private final ByteBuffer raw = ByteBuffer.allocate(BYTES);
-    private final byte[] text = new byte[BYTES / 3 * 4];
+    private final ByteBuffer raw;
+    private final byte[] text;
 
     /** What a cursor says. */
-    record Parsed(long cluster, Position position) {
+    record Parsed(long cluster, Position position, long excusedThrough) {
         /** Why it means nothing in this cluster, if so. */
         Optional<String> foreignTo(long own) {
             return cluster == own
@@ -40,14 +43,25 @@ final class Cursors {
     }
 
     Cursors(long cluster, String channel) {
-        raw.put(0, LAYOUT).putLong(CLUSTER, cluster).putInt(CHANNEL, hash(channel));
+        this(cluster, channel, 0);
+    }
+
+    /** Takes the snapshot up to which the reader does without missing events, or 0. */
+    Cursors(long cluster, String channel, long excusedThrough) {
+        raw = excusedThrough == 0
+                ? ByteBuffer.allocate(BYTES).put(0, LAYOUT)
+                : ByteBuffer.allocate(EXCUSING_BYTES).put(0, EXCUSING_LAYOUT).putLong(EXCUSED, excusedThrough);
+        text = new byte[raw.limit() / 3 * 4];
+        raw.putLong(CLUSTER, cluster).putInt(CHANNEL, hash(channel));
     }
 
     static Parsed parse(String cursor, String channel) {
         ByteBuffer raw = ByteBuffer.wrap(decode(cursor));
-        if (raw.limit() != BYTES
-                || raw.get(0) != LAYOUT
-                || raw.getInt(CHECK) != check(raw.array(), CHECK)
+        boolean excuses = raw.limit() == EXCUSING_BYTES;
+        int checked = raw.limit() - Integer.BYTES;
+        if ((raw.limit() != BYTES && !excuses)
+                || raw.get(0) != (excuses ? EXCUSING_LAYOUT : LAYOUT)
+                || raw.getInt(checked) != check(raw.array(), checked)
                 || Byte.toUnsignedInt(raw.get(SHARD)) > Shards.COUNT
                 || raw.getLong(SNAPSHOT) < (raw.get(SHARD) == Shards.COUNT ? 0 : 1)
                 || raw.getInt(ORDINAL) + 1 <= 0) {
@@ -59,7 +73,9 @@ final class Cursors {
                     BadInput.quote(SpacePrefix.plain(channel)));
         }
         return new Parsed(
-                raw.getLong(CLUSTER), new Position(raw.getLong(SNAPSHOT), raw.get(SHARD), raw.getInt(ORDINAL)));
+                raw.getLong(CLUSTER),
+                new Position(raw.getLong(SNAPSHOT), raw.get(SHARD), raw.getInt(ORDINAL)),
+                excuses ? raw.getLong(EXCUSED) : 0);
     }
 
     String text(Position position) {
@@ -69,7 +85,8 @@ final class Cursors {
     /** The array is valid until the next call. */
     byte[] ascii(long snapshot, int shard, int ordinal) {
         raw.putLong(SNAPSHOT, snapshot).put(SHARD, (byte) shard).putInt(ORDINAL, ordinal);
-        raw.putInt(CHECK, check(raw.array(), CHECK));
+        int checked = raw.limit() - Integer.BYTES;
+        raw.putInt(checked, check(raw.array(), checked));
         Base64.getUrlEncoder().encode(raw.array(), text);
         return text;
     }

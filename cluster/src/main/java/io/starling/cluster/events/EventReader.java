@@ -27,6 +27,9 @@ final class EventReader extends Errand implements FencePort.Events {
     private final String channel;
     private final boolean fromNow;
     private final Cursors.@Nullable Parsed after;
+    /** It has been told of a gap up to this snapshot, and goes on without the missing events. */
+    private final long excusedThrough;
+
     private final List<ShardQueue> queues = new ArrayList<>();
     private final EventFetcher fetcher;
 
@@ -43,6 +46,7 @@ final class EventReader extends Errand implements FencePort.Events {
         channel = request.getChannel();
         fromNow = request.getAfter().equals(NOW);
         after = fromNow || request.getAfter().isEmpty() ? null : Cursors.parse(request.getAfter(), channel);
+        excusedThrough = after == null ? 0 : after.excusedThrough();
         fetcher = new EventFetcher(this, channel, queues);
     }
 
@@ -87,10 +91,20 @@ final class EventReader extends Errand implements FencePort.Events {
     @Override
     void onAnswer(String node, FenceMessage answer, long nowNanos) {
         fetcher.onAnswer(node, answer.getEventsResult(), nowNanos);
-        queues.stream()
-                .flatMapToLong(queue -> endOfLoss(queue, nowNanos).stream())
-                .max()
-                .ifPresent(this::onKeptOnlyAfter);
+        long missingThrough = 0;
+        boolean expired = true;
+        for (ShardQueue queue : queues) {
+            long end = endOfLoss(queue, nowNanos).orElse(0);
+            if (end > excusedThrough) {
+                missingThrough = Math.max(missingThrough, end);
+                expired &= queue.expired || end <= queue.goneThrough;
+            } else if (end != 0) {
+                queue.skipThrough(end);
+            }
+        }
+        if (missingThrough != 0) {
+            onGap(missingThrough, expired);
+        }
     }
 
     @Override
@@ -137,13 +151,17 @@ final class EventReader extends Errand implements FencePort.Events {
                 : OptionalLong.empty();
     }
 
-    private void onKeptOnlyAfter(long snapshot) {
-        if (seeksOldest()) {
-            startAt(Position.endOf(snapshot));
+    private void onGap(long through, boolean expired) {
+        if (expired && seeksOldest()) {
+            startAt(Position.endOf(through));
             return;
         }
-        String why = "the cursor is from " + time(position.snapshot()) + ", but events are kept only from "
-                + time(snapshot) + " on; read without a cursor to begin there, and ask for the fences' members";
+        String cause = expired
+                ? "the cursor is from " + time(position.snapshot()) + ", but events are kept only from " + time(through)
+                        + " on; read without a cursor to begin there"
+                : "some events up to " + time(through) + " are on no member's disk; start any node that still has them";
+        String why = cause + ", or go on with those that are left after the cursor "
+                + new Cursors(reads.cluster, channel, through).text(position) + " and ask for the fences' members";
         end(reply -> reply.gone().accept(why));
     }
 
@@ -167,11 +185,11 @@ final class EventReader extends Errand implements FencePort.Events {
         }
         Position reached =
                 within ? new Position(last.through + 1, last.shard, last.skip - 1) : Position.endOf(last.through);
+        var cursors = new Cursors(reads.cluster, channel, position.snapshot() <= excusedThrough ? excusedThrough : 0);
         position = reached.compareTo(position) > 0 ? reached : position;
         begun = true;
         repliedNanos = nowNanos;
         waiting = null;
-        var cursors = new Cursors(reads.cluster, channel);
         int bytes = runs.stream().mapToInt(EventRun::bytesLeft).sum();
         reads.sentBytes.accept(bytes);
         boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), last.through, nowNanos);

@@ -32,6 +32,9 @@ final class ShardQueue {
     /** Up to where one of those has let events go for good. It may still be fetching later ones. */
     long goneThrough;
 
+    /** One of those knows that all the events which it lacks have expired. */
+    boolean expired;
+
     private final ArrayDeque<EventRun> runs = new ArrayDeque<>(2);
 
     ShardQueue(int shard, Position after) {
@@ -57,11 +60,13 @@ final class ShardQueue {
         if (answer.getKeptAfter() > through) {
             keptAfter.put(node, answer.getKeptAfter());
             goneThrough = Math.max(goneThrough, answer.getGoneThrough());
+            expired |= !answer.getUnexpired();
             return false;
         }
         boolean further = answer.getThrough() > through || !answer.getEvents().isEmpty();
         confirmed = true;
         keptAfter.clear();
+        expired = false;
         long last = through + 1;
         int ofLast = skip;
         if (!answer.getEvents().isEmpty()) {
@@ -76,6 +81,14 @@ final class ShardQueue {
         through = whole ? answer.getThrough() : last - 1;
         skip = whole ? 0 : ofLast;
         return further;
+    }
+
+    /** Does without the events up to this snapshot that it has not fetched. */
+    void skipThrough(long snapshot) {
+        through = snapshot;
+        skip = 0;
+        keptAfter.clear();
+        expired = false;
     }
 
     /** Moves the events up to this snapshot to the list. */

@@ -218,7 +218,7 @@ final class Checkpoints {
 
         /** It must not replace a later checkpoint, nor bring a deleted one back. */
         private boolean isWanted() {
-            return copies.get(copy.shard) == copy && !Masks.has(superseded, copy.shard) && copy.saved < step;
+            return copies.any(copy.shard) == copy && !Masks.has(superseded, copy.shard) && copy.saved < step;
         }
 
         private void goOn() {

@@ -101,6 +101,15 @@ final class FenceService {
         noteLack(copy);
     }
 
+    void onOffer(String node, int shard) {
+        repair.onOffer(node, shard);
+    }
+
+    /** Whether another node may have events of the shard that are not on this one's disk. */
+    boolean lacksEvents(int shard) {
+        return repair.lackOf(shard) != EventRepair.Lack.NOTHING;
+    }
+
     /** Answers the asks whose copies have caught up. */
     void flush() {
         waiting.removeIf(each -> answer(each.from, each.ask, env.nanos() - each.nanos > WAIT_NANOS));
@@ -113,6 +122,11 @@ final class FenceService {
         catalogRepair.tick();
         store.prune();
         store.events.trim(backlog.head().getSnapshot(), TimeUnit.NANOSECONDS.toMicros(env.nanos() - startNanos));
+        reviewEvents();
+    }
+
+    /** Due whenever the copies have other peers. */
+    void reviewEvents() {
         repair.tick(storedTwice());
         copies.forEach(this::noteLack);
     }
@@ -120,7 +134,7 @@ final class FenceService {
     /** Takes a report that has its copies. They share the catalog's memory. */
     void describe(LedgerReport.Builder report) {
         for (CopyReport.Builder copy : report.getCopiesBuilderList()) {
-            copy.setLacksEvents(repair.lackOf(copy.getShard()) != EventRepair.Lack.NOTHING);
+            copy.setLacksEvents(lacksEvents(copy.getShard()));
             copy.getSizeBuilder().setHeld(copy.getSize().getHeld() + store.catalog.editions.weight() / copies.count());
         }
         report.setOnlyDefault(store.catalog.spaces.all().isEmpty());
@@ -128,7 +142,10 @@ final class FenceService {
             FenceReport.Builder fences = store.events
                     .describe(report.getFencesBuilder())
                     .setFences(store.catalog.fenceCount())
-                    .setKeptAfter(repair.goneThrough())
+                    .setLostThrough(report.getCopiesList().stream()
+                            .filter(CopyReport::hasBehind)
+                            .mapToLong(copy -> repair.lostThrough(copy.getShard()))
+                            .reduce(0, Math::max))
                     .addAllForwarders(store.catalog.forwarders())
                     .putAllSpaces(store.catalog.spaces.names(store.catalog.forwarders().stream()
                             .map(each -> SpacePrefix.spaceOf(each.getName()))
@@ -154,7 +171,7 @@ final class FenceService {
             if (due) {
                 server.read(
                         ask.getEventsAsk(),
-                        repair::goneThrough,
+                        repair::expiredThrough,
                         result -> send(to, FenceMessage.newBuilder().setEventsResult(result)));
             }
             return due;

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.ledger.files.CatalogFile;
 import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.table.Applier;
@@ -35,33 +36,38 @@ public final class Inheritance {
         node = settings.name();
         first = succession.getState().getEntry();
         fences = new FenceStore(disk, settings.events(), copies);
-        // With any other catalog, its copies would differ from their peers.
-        kept = fences.catalog.step() != succession.getCatalogStep()
-                ? 0
-                : first.getReconfiguration().getShardsList().stream()
-                        .filter(shard -> shard.getShard().getReplicasList().contains(settings.name()))
-                        .mapToLong(shard -> Masks.of(shard.getNumber()))
-                        .sum();
+        kept = first.getReconfiguration().getShardsList().stream()
+                .filter(shard -> shard.getShard().getReplicasList().contains(settings.name()))
+                .mapToLong(shard -> Masks.of(shard.getNumber()))
+                .sum();
     }
 
     /** It may be repeated after a crash. */
     public void enter() {
+        // With any other catalog, its copies would come to differ from their peers. So they stay as older ones do.
+        boolean hasCatalog = fences.catalog.step() == succession.getCatalogStep();
+        if (!hasCatalog) {
+            CatalogFile.delete(disk);
+        }
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             Optional<ShardCopy> copy = Masks.has(kept, shard) ? planned(shard) : Optional.empty();
             if (copy.isEmpty()) {
                 disk.list().stream()
                         .filter(LedgerFiles.checkpoint(shard)::equals)
                         .forEach(disk::delete);
-                fences.events.log(shard).clear();
+                fences.events
+                        .log(shard)
+                        .deleteFilesBeyond(
+                                succession.getReport().getShards(shard).getSnapshot());
             } else if (copy.get().step < first.getNumber()) {
                 fences.events.log(shard).endAt(copy.get().table.fences.lastEvent());
-                if (copy.get().step >= succession.getSteps(shard)) {
+                if (hasCatalog && copy.get().step >= succession.getSteps(shard)) {
                     leap(copy.get());
                 }
             }
         }
         disk.list().stream()
-                .filter(name -> kept == 0 || LedgerFiles.segmentNumber(name) >= 0)
+                .filter(name -> LedgerFiles.segmentNumber(name) >= 0)
                 .forEach(disk::delete);
     }
 

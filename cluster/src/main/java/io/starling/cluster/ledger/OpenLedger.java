@@ -18,6 +18,7 @@ import io.starling.cluster.wire.LedgerReport;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.RescueMessage;
+import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.View;
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class OpenLedger {
     private final ImageFetcher imageFetcher;
     private final Upgrade upgrade;
     private final Salvage salvage;
+    private final Handovers handovers;
     private final Reads reads;
     private final CopyChecks checks;
     private final FenceService fences;
@@ -63,6 +65,7 @@ final class OpenLedger {
     private final DoubleConsumer tableBytesGauge;
 
     private long cluster;
+    private List<Shard> shards = List.of();
     private boolean heardStep;
     private boolean ticking;
     /** Whether the backlog and the log may hold batches that no copy needs, and when the last such came or was left. */
@@ -100,6 +103,7 @@ final class OpenLedger {
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
         upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
         salvage = new Salvage(env, lane, copies, backlog, checkpoints, fences);
+        handovers = new Handovers(env, copies, fences, this::delete);
         copiesGauge = env.meters().gauge("ledger_copies", "Shards of which this node has a copy.");
         tableBytesGauge = env.meters().gauge("ledger_table_bytes", "The size of this node's tables.");
         copies.forEach(this::onOpened);
@@ -126,6 +130,12 @@ final class OpenLedger {
             case IMAGE_CHUNK -> imageFetcher.onChunk(message.getImageChunk());
             case DIGEST -> checks.onDigest(from, message.getDigest());
             case COMPARISON_ASK -> checks.onAsk(message.getComparisonAsk());
+            case HANDOVER_ASK -> handovers.onAsk(from, message.getHandoverAsk());
+            case HANDOVER_RECEIPT -> {
+                if (!salvage.isHeld()) {
+                    handovers.onReceipt(from, message.getHandoverReceipt());
+                }
+            }
             case FENCES -> fences.onAsk(from, message.getFences());
             case FENCE_REPAIR -> fences.onRepair(from, message.getFenceRepair());
             case SPACES -> fences.spaces.onAsk(from, message.getSpaces().getAsk());
@@ -147,26 +157,30 @@ final class OpenLedger {
 
     void onView(View view) {
         cluster = view.getCluster();
+        shards = view.getShardsList();
         long founded = 0;
-        for (int shard = 0; shard < view.getShardsCount(); shard++) {
-            List<String> peers = new ArrayList<>(view.getShards(shard).getReplicasList());
-            boolean listed = peers.remove(env.self().node());
-            ShardCopy copy = copies.get(shard);
-            if (copy == null && listed) {
-                copy = openEmpty(shard);
-                founded |= Masks.of(shard);
+        for (int shard = 0; shard < shards.size(); shard++) {
+            List<String> peers = peersOf(shard);
+            ShardCopy copy = copies.any(shard);
+            if (isListed(shard)) {
+                founded |= copy == null ? Masks.of(shard) : 0;
+                keep(copy == null ? openEmpty(shard) : copy, peers);
+            } else if (!peers.isEmpty() && copy != null && !copy.former) {
+                handOver(copy, copy.step, false);
+            } else if (!peers.isEmpty()
+                    && copy == null
+                    && fences.store.events.log(shard).hasFiles()) {
+                handOver(
+                        openEmpty(shard),
+                        Math.max(1, backlog.head().getNumber()),
+                        false); // Its checkpoint is missing or damaged.
             }
-            if (copy != null && listed) {
-                copy.peers = peers;
-            } else if (copy != null && !peers.isEmpty()) {
-                delete(copy, peers);
-            } else if (!peers.isEmpty()) {
-                fences.store.events.log(shard).clear(); // A copy that had no checkpoint may have left some.
-            }
+            handovers.onKeepers(shard, peers);
         }
         if (founded != 0) {
             log.add(LogFact.newBuilder().setFounded(founded));
         }
+        fences.reviewEvents();
         detours.onView(view);
         fences.spaces.onView(view);
         upgrade.onView(view);
@@ -240,22 +254,53 @@ final class OpenLedger {
         keepTicking();
     }
 
-    private void delete(ShardCopy copy, List<String> keepers) {
-        LOG.debug("Shard {} has moved to {}, so this copy is deleted.", copy.shard, keepers);
-        copies.set(copy.shard, null);
-        watcher.closed(copy.shard);
-        checkpoints.delete(copy.shard);
-        fences.store.events.log(copy.shard).clear();
-        keepLeftovers();
+    private boolean isListed(int shard) {
+        return shards.get(shard).getReplicasList().contains(env.self().node());
     }
 
-    /** Only an image may follow a wrong copy, since this node's log may be what made it so. */
+    private List<String> peersOf(int shard) {
+        return shards.get(shard).getReplicasList().stream()
+                .filter(node -> !node.equals(env.self().node()))
+                .toList();
+    }
+
+    private void keep(ShardCopy copy, List<String> peers) {
+        if (handovers.cancel(copy.shard)) {
+            copy.former = false;
+            onOpened(copy);
+        }
+        copy.peers = copy.former ? List.of() : peers;
+    }
+
+    private void handOver(ShardCopy copy, long step, boolean wrong) {
+        copy.former = true;
+        copy.peers = List.of();
+        copy.strand();
+        watcher.closed(copy.shard);
+        fences.store.events.log(copy.shard).sync();
+        handovers.begin(copy.shard, step, wrong);
+    }
+
+    /** Not even a recovery may use the wrong table, but older events may be on this disk alone. */
     private void replace(ShardCopy wrong) {
-        delete(wrong, wrong.peers);
-        ShardCopy empty = openEmpty(wrong.shard);
-        empty.peers = wrong.peers;
-        empty.strand();
+        watcher.closed(wrong.shard);
+        handOver(openEmpty(wrong.shard), Math.min(wrong.step, Math.max(1, backlog.stored())), true);
+        handovers.onKeepers(wrong.shard, wrong.peers);
         fences.catalogRepair.distrust();
+    }
+
+    private void delete(int shard) {
+        LOG.debug("Shard {} is safe with {}, so this copy is deleted.", shard, peersOf(shard));
+        copies.set(shard, null);
+        checkpoints.delete(shard);
+        fences.store.events.log(shard).clear();
+        keepLeftovers();
+        if (isListed(shard)) {
+            // Only an image may follow a wrong copy, since this node's log may be what made it so.
+            ShardCopy empty = openEmpty(shard);
+            empty.peers = peersOf(shard);
+            empty.strand();
+        }
     }
 
     private ShardCopy openEmpty(int shard) {
@@ -303,6 +348,7 @@ final class OpenLedger {
         parking.tick();
         log.tick();
         fences.tick();
+        handovers.tick();
         cutter.tick();
         checkpoints.tick();
         imageServer.tick();
@@ -327,6 +373,9 @@ final class OpenLedger {
         for (ShardCopy copy : copies) {
             if (copy.step > report.getNewestStep()) {
                 report.setNewestStep(copy.step).setNewestSnapshot(copy.snapshot);
+            }
+            if (copy.former) {
+                continue;
             }
             var state = CopyReport.newBuilder()
                     .setShard(copy.shard)

@@ -94,9 +94,12 @@ final class Salvage {
         }
     }
 
-    /** Returns whether all is on disk. */
+    /** Returns whether all is on disk. The copies come first, since the log cannot be replayed under another's catalog. */
     private boolean freeze(String catalogSource) {
         frozen = true;
+        if (!saveNext()) {
+            return false;
+        }
         fences.catalogRepair.tick();
         if (!catalogSource.isEmpty()) {
             fences.catalogRepair.catchUpWith(catalogSource);
@@ -106,7 +109,7 @@ final class Salvage {
             fences.store.saveCatalog(lane);
             lane.submit(() -> {}, () -> savedCatalogStep = step);
         }
-        return saveNext() && step == savedCatalogStep;
+        return step == savedCatalogStep;
     }
 
     /** Saves one copy after another. Returns whether none is left. */

@@ -19,10 +19,17 @@ final class ShardCopies implements Iterable<ShardCopy> {
     private final @Nullable ShardCopy[] byShard = new ShardCopy[Shards.COUNT];
     private List<ShardCopy> all = List.of();
 
-    /** The number may come from a message, and be no shard's. */
+    /** The copy in service. The number may come from a message, and be no shard's. */
     @Nullable
     ShardCopy get(int shard) {
-        return Shards.isValid(shard) ? byShard[shard] : null;
+        ShardCopy copy = Shards.isValid(shard) ? byShard[shard] : null;
+        return copy == null || copy.former ? null : copy;
+    }
+
+    /** The copy, even if it is a former one. Iterations have those too. */
+    @Nullable
+    ShardCopy any(int shard) {
+        return byShard[shard];
     }
 
     void set(int shard, @Nullable ShardCopy copy) {

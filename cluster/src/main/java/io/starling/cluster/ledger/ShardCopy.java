@@ -37,6 +37,8 @@ final class ShardCopy {
 
     /** It is so far behind that it has stopped taking steps, and waits for an image. */
     boolean stranded;
+    /** It serves nobody, and stays stranded until {@link Handovers} lets it go or a view lists it again. */
+    boolean former;
     /** While it fetches an image: the step that the image will have reached at least. Else {@link #NONE}. */
     long fetchingFrom = NONE;
 

@@ -60,7 +60,7 @@ final class ClusterMeters {
         members.accept(configuration.members().size());
         regions.accept(configuration.regions().size());
         thinShards.accept((double) IntStream.range(0, Shards.COUNT)
-                .filter(shard -> planner.replicas.sound(shard).size() < Replicas.COPIES)
+                .filter(shard -> planner.soundness.sound(shard).size() < Replicas.COPIES)
                 .count());
         paceSeconds.accept(news.getPaceNanos() / 1e9);
         sourceSeconds.accept(news.getSourcesList().stream()

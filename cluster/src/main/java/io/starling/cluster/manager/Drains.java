@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Links;
@@ -48,6 +49,19 @@ final class Drains {
         return obstacle(member, news, rest, staying.size())
                 .or(() -> lack(rest, NodeRecord::getMayVote, votes, "three other nodes that may vote"))
                 .or(() -> brokenLink(member, news, rest));
+    }
+
+    /** Why the absent nodes must not be retired, after which an operator may empty their folders. */
+    Optional<String> refusalToRetire(DrainRequest request) {
+        return planner.membership.retiredBy(request).stream()
+                .map(Configuration::name)
+                .filter(node -> !request.getDiskLost()
+                        && configuration.member(node) == null
+                        && planner.soundness.shardsThatNeed(node) > 0)
+                .findFirst()
+                .map(node ->
+                        "%s is absent, and may have the only copy of writes or fence events of %d shards. Start it with its folder. If that is lost, use --disk-lost"
+                                .formatted(node, planner.soundness.shardsThatNeed(node)));
     }
 
     /** Once the node is gone, one end of a bad link may be out of the next leader's reach. */
@@ -184,7 +198,7 @@ final class Drains {
 
     private boolean otherCopiesCanCommit() {
         return IntStream.range(0, Shards.COUNT)
-                .allMatch(shard -> planner.replicas.sound(shard).stream()
+                .allMatch(shard -> planner.soundness.sound(shard).stream()
                                 .filter(this::stays)
                                 .count()
                         >= Spread.LEAST_HOLDERS);

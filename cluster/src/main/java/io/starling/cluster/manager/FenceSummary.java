@@ -8,8 +8,11 @@ import io.starling.cluster.wire.ForwarderCursor;
 import io.starling.cluster.wire.LedgerReport;
 import io.starling.model.BadInput;
 import io.starling.model.SpacePrefix;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What the ledger nodes' reports say of fences, their events and the forwarders. */
 final class FenceSummary {
@@ -43,6 +46,19 @@ final class FenceSummary {
     }
 
     List<String> problems() {
+        return Stream.concat(lostEvents().stream(), lateForwarders().stream()).toList();
+    }
+
+    private Optional<String> lostEvents() {
+        return reports.stream()
+                .map(FenceReport::getLostThrough)
+                .filter(through -> through != 0)
+                .max(Comparator.naturalOrder())
+                .map(through -> "Some fence events up to " + Instant.ofEpochMilli(through / 1000)
+                        + " are on no member's disk. Their readers get 410, with a cursor that goes on without them.");
+    }
+
+    private List<String> lateForwarders() {
         long keptMicros = reports.stream().mapToLong(this::keptMicros).min().orElse(Long.MAX_VALUE);
         return forwarders().stream()
                 .filter(forwarder -> behindMicros(forwarder) > keptMicros / 2)

@@ -10,6 +10,7 @@ import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Gateways;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.manager.roles.Situation;
+import io.starling.cluster.manager.roles.Soundness;
 import io.starling.cluster.manager.roles.Voters;
 import io.starling.cluster.memory.Fullness;
 import io.starling.cluster.memory.MemoryGauge;
@@ -28,6 +29,7 @@ final class Planner {
     private static final long GATHER_NANOS = SECONDS.toNanos(3);
 
     final Membership membership;
+    final Soundness soundness;
     final Replicas replicas;
     final Voters voters;
     final Regions regions;
@@ -71,7 +73,8 @@ final class Planner {
         roundNanos = nowNanos - ROUND_NANOS;
         restarted = !configuration.isMember(self, incarnation);
         membership = new Membership(configuration, roll, self, nowNanos);
-        replicas = new Replicas(configuration, roll, nowNanos);
+        soundness = new Soundness(configuration, roll);
+        replicas = new Replicas(configuration, roll, soundness, nowNanos);
         voters = new Voters(configuration, self);
         regions = new Regions(configuration, roll, nowNanos);
         gateways = new Gateways(configuration, roll, nowNanos);

@@ -80,6 +80,7 @@ final class StatusReport {
                         wantedVoters,
                         Stream.of(
                                         new DifferingCopies(configuration, roll).problems(),
+                                        planner.soundness.problems(),
                                         stalledDisks(),
                                         fences.problems(),
                                         planner.fullness.problems(),
@@ -109,7 +110,7 @@ final class StatusReport {
     private ShardStatus describe(int shard) {
         ShardStatus.Builder status = ShardStatus.newBuilder()
                 .addAllReplicas(configuration.shards().get(shard).getReplicasList());
-        for (NodeRecord node : planner.replicas.sound(shard)) {
+        for (NodeRecord node : planner.soundness.sound(shard)) {
             status.setCopies(status.getCopies() + 1);
             roll.of(node)
                     .flatMap(contact -> contact.copy(shard))
@@ -189,7 +190,7 @@ final class StatusReport {
         String name = Configuration.name(member);
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             if (configuration.shards().get(shard).getReplicasList().contains(name)
-                    && !planner.replicas.sound(shard).contains(member)) {
+                    && !planner.soundness.sound(shard).contains(member)) {
                 return false;
             }
         }

@@ -28,17 +28,22 @@ final class Stops {
 
     /** Why they should not go yet. */
     Optional<String> obstacle(CutNews news) {
-        return couldServe(news, node -> !isStopping(node) && isUpToDate(node, news), planner.replicas::sound)
+        return couldServe(news, node -> !isStopping(node) && isUpToDate(node, news), planner.soundness::sound)
                 ? Optional.empty()
                 : Optional.of("the nodes that stay could not serve alone. Bring back any that is down, or add one");
     }
 
-    /** The repair that should end before another node stops. What cannot be repaired is not waited for. */
+    /** The repair that should end before another node stops. */
     Optional<String> repair() {
         for (NodeRecord member : configuration.members()) {
             if (member.getHealth() == NodeRecord.Health.SILENT) {
                 return Optional.of(
                         Configuration.name(member) + " does not answer, and has yet to return or be removed");
+            }
+        }
+        for (String keeper : configuration.keepers()) {
+            if (configuration.member(keeper) == null) {
+                return Optional.of(keeper + " is absent, and has yet to return or have its copies replaced");
             }
         }
         if (IntStream.range(0, Shards.COUNT).anyMatch(this::regainsCopy)) {
@@ -51,7 +56,7 @@ final class Stops {
 
     private boolean regainsCopy(int shard) {
         List<String> replicas = configuration.shards().get(shard).getReplicasList();
-        return planner.replicas.sound(shard).size()
+        return planner.soundness.sound(shard).size()
                 < Math.min(Replicas.COPIES, configuration.membersAmong(replicas).size());
     }
 

@@ -185,10 +185,9 @@ final class Term {
             return;
         } else if (named.isPresent() && !configuration.hasTaken(caller.requestId)) {
             onDrain(caller, named.get(), call.getDrain());
-        } else if (planner.membership.retires(call.getDrain()) && !configuration.hasTaken(caller.requestId)) {
-            planner.membership.retire(call.getDrain(), caller.requestId);
-            drainsAsked.add(caller);
-            hurried = true;
+        } else if (!planner.membership.retiredBy(call.getDrain()).isEmpty()
+                && !configuration.hasTaken(caller.requestId)) {
+            onRetire(caller, call.getDrain());
         } else if (planner.upgrades.ask(call.getUpgrade())) {
             hurried = true;
         } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
@@ -215,6 +214,20 @@ final class Term {
                 .filter(node -> node.getName().equals(Configuration.name(member)))
                 .forEach(node -> node.setDrainObstacle(refusal.get()));
         answer(caller, AdminAnswer.newBuilder().setStatus(refused.build().toByteString()));
+    }
+
+    private void onRetire(Caller caller, DrainRequest request) {
+        Optional<String> refusal = planner.drains.refusalToRetire(request);
+        if (refusal.isEmpty()) {
+            planner.membership.retire(request, caller.requestId);
+            drainsAsked.add(caller);
+            hurried = true;
+        } else if (planner.hasHeardAll()) {
+            ClusterStatus refused = describe(env.nanos()).toBuilder()
+                    .addLost(NodeStatus.newBuilder().setName(request.getNode()).setDrainObstacle(refusal.get()))
+                    .build();
+            answer(caller, AdminAnswer.newBuilder().setStatus(refused.toByteString()));
+        }
     }
 
     private ClusterStatus describe(long nowNanos) {

@@ -85,7 +85,7 @@ public final class Rescue {
     /** Takes the plan that the operator has confirmed, if any, and the only cluster that may be recovered, or 0. */
     public void recover(String confirmed, long named, Reply<RecoverReply> reply) {
         calls.removeIf(RescueCall::isOver);
-        if (origin.hasReport() && confirmed.equals(origin.getReport().getPlan())) {
+        if (origin.hasReport() && Plan.parse(origin.getReport().getPlan()).fulfils(Plan.parse(confirmed))) {
             reply.done(origin.getReport());
         } else if (!border.hasJoined()) {
             reply.done(RecoverReply.newBuilder()

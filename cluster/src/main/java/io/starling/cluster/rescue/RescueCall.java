@@ -7,6 +7,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Masks;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.LedgerRemains;
 import io.starling.cluster.wire.LogRemains;
 import io.starling.cluster.wire.NodeRecord;
@@ -16,6 +17,7 @@ import io.starling.cluster.wire.RescueAsk.Stage;
 import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.Succession;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +57,9 @@ final class RescueCall {
 
     /** The actors that have answered in this stage. */
     private final Set<Address> answered = new HashSet<>();
+
+    /** By shard, how far the survivors had it when this call first looked. */
+    private final long[] reached = new long[Shards.COUNT];
 
     private Stage stage = Stage.LOOK;
     private long question;
@@ -153,16 +159,30 @@ final class RescueCall {
             reply.done(refusal.map(RecoverReply.newBuilder()::setRefusal)
                     .orElseGet(survey::report)
                     .build());
+        } else if (Plan.parse(confirmed).survivors() != survey.plan()) {
+            onOtherSurvivors(survey);
+        } else if (hasLess(survey)) {
+            over = true;
+            reply.done(RecoverReply.newBuilder()
+                    .setRefusal(
+                            "The survivors have less than the plan that was confirmed, so it was not carried out. Run recover without a confirmation for the present one.")
+                    .build());
         } else if (stage == Stage.FREEZE) {
             succession = new Successions(survey, env).after(lineage);
-        } else if (confirmed.equals(Long.toHexString(survey.plan()))) {
+        } else {
+            if (stage == Stage.LOOK) {
+                Arrays.setAll(reached, survey::reach);
+            }
             stage = Objects.requireNonNull(Stage.forNumber(stage.getNumber() + 1));
             question = env.random().nextLong();
             asked.retainAll(agents.keySet());
             answered.clear();
-        } else {
-            onOtherSurvivors(survey);
         }
+    }
+
+    private boolean hasLess(Survey survey) {
+        return !Plan.of(survey).fulfils(Plan.parse(confirmed))
+                || IntStream.range(0, Shards.COUNT).anyMatch(shard -> survey.reach(shard) < reached[shard]);
     }
 
     /** If the plan is under way, those that are missing may be restarting into the new cluster. */
@@ -170,7 +190,9 @@ final class RescueCall {
         over = true;
         String words = "The nodes that answer now are " + String.join(", ", survey.names())
                 + ", which is not the plan that was confirmed. Run recover without a confirmation for the present one.";
-        if (agents.values().stream().anyMatch(node -> confirmed.equals(Long.toHexString(node.getHeld())))) {
+        if (agents.values().stream()
+                .anyMatch(node -> node.getHeld() != 0
+                        && node.getHeld() == Plan.parse(confirmed).survivors())) {
             reply.unavailable(words);
         } else {
             reply.done(RecoverReply.newBuilder().setRefusal(words).build());

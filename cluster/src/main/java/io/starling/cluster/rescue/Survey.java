@@ -120,6 +120,11 @@ final class Survey {
                 .max(Comparator.comparingLong(CopyRemains::getSnapshot));
     }
 
+    /** That copy's snapshot, or 0. */
+    long reach(int shard) {
+        return best(shard).map(CopyRemains::getSnapshot).orElse(0L);
+    }
+
     /** The nodes that have that copy. */
     List<String> keepers(int shard) {
         Optional<CopyRemains> best = best(shard);
@@ -156,7 +161,7 @@ final class Survey {
 
     RecoverReply.Builder report() {
         return RecoverReply.newBuilder()
-                .setPlan(Long.toHexString(plan()))
+                .setPlan(Plan.of(this).text())
                 .setFormerClusterId(ClusterId.text(cluster))
                 .addAllSurvivors(names())
                 .addAllGone(gone(

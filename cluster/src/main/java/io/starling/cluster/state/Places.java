@@ -58,6 +58,12 @@ public final class Places {
         return node != null && node.getDrain() == NodeRecord.Drain.FULL;
     }
 
+    /** Whether the node is absent, and an operator has said that its disk is lost. */
+    public boolean hasLostDisk(String name) {
+        return absences.stream()
+                .anyMatch(absence -> absence.getNode().equals(nodes.get(name)) && absence.getDiskLost());
+    }
+
     /** Whether this change of voters gives no machine or zone, of three that are known, a majority that it had not. */
     public boolean keepsVotesSpread(List<String> voters, List<String> next) {
         for (Span span : List.of(Span.VOTING_MACHINES, Span.VOTING_ZONES)) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
@@ -163,12 +164,14 @@ final class Disaster {
                         .setChannel("all")
                         .setAfter(after)
                         .build());
+        List<String> gone = new ArrayList<>();
         for (int batch = 0; batch < 30; batch++) {
             FencePort.EventBatch next = nodes.<FencePort.EventBatch>ask(
-                            reply -> events.next(new FencePort.EventsReply(reply, gone -> {
-                                throw new AssertionError(gone);
+                            reply -> events.next(new FencePort.EventsReply(reply, why -> {
+                                gone.add(why);
+                                reply.unavailable(why);
                             })))
-                    .orElseThrow();
+                    .orElseThrow(() -> new AssertionError("No events: " + gone));
             try {
                 next.forEach((bytes, from, to, at) -> {
                     FenceEvent event = FenceEvent.parser().parseFrom(bytes, from, to - from);
@@ -205,6 +208,11 @@ final class Disaster {
                 }
             }
         }
+    }
+
+    ClusterStatus drain(String through, DrainRequest.Builder request) {
+        return nodes.<ClusterStatus>ask(reply -> nodes.ports(through).admin().drain(request.build(), reply))
+                .orElseThrow();
     }
 
     /** All other nodes lose power. */

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Mark;
@@ -59,11 +60,14 @@ class RecoverTest {
         }
         assertThat(cluster.awaitWhole("a", 3).getNodesList()).allMatch(NodeStatus::getVoter);
         cluster.world.node("c").wipe();
-        cluster.awaitWhole("a", 2);
+        cluster.world.runFor(millis(12_000));
+        assertThat(cluster.nodes.status("a").orElseThrow().getUnsettled()).startsWith("c is absent");
         assertThat(cluster.seqs("a").values()).hasSize(CARS).containsOnly(2L);
         assertThat(cluster.events("a")).isEqualTo(Map.of("ENTER depot", CARS, "LEAVE depot", CARS));
         assertThatThrownBy(() -> cluster.events("a", cursors.get(0), cursor -> {}))
                 .hasMessageContaining("the cursor is of the cluster " + cluster.formerId);
+        cluster.drain("a", DrainRequest.newBuilder().setNode("c"));
+        cluster.awaitWhole("a", 2);
     }
 
     /** Each shard has every write up to the snapshot that the report gives it, and none after. */

@@ -1,6 +1,7 @@
 package io.starling.cluster.sim;
 
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.ledger.files.LedgerFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A folder in memory that knows which writes are not synced yet. */
 public final class SimDisk implements Disk {
@@ -20,6 +23,7 @@ public final class SimDisk implements Disk {
 
     private final Map<String, SimFile> files = new TreeMap<>();
     private final BooleanSupplier full;
+    private final Consumer<String> beforeRemoval;
     long written;
     private long syncs;
     private int powerFailsAtSync;
@@ -28,10 +32,11 @@ public final class SimDisk implements Disk {
 
     /** A disk that belongs to no node. */
     public SimDisk() {
-        this(() -> false);
+        this(() -> false, name -> {});
     }
 
-    SimDisk(BooleanSupplier full) {
+    SimDisk(BooleanSupplier full, Consumer<String> beforeRemoval) {
+        this.beforeRemoval = beforeRemoval;
         this.full = full;
     }
 
@@ -52,16 +57,33 @@ public final class SimDisk implements Disk {
 
     @Override
     public void rename(String from, String to) {
+        if (LedgerFiles.segmentNumber(from) >= 0) {
+            beforeRemoval.accept(from); // It is about to be written over.
+        }
         SimFile file = files.remove(from);
         if (file == null) {
             throw new UncheckedIOException(new IOException("No such file: " + from));
         }
+        file.synced = null;
         files.put(to, file);
     }
 
     @Override
     public void delete(String name) {
+        if (files.containsKey(name)) {
+            beforeRemoval.accept(name);
+        }
         files.remove(name);
+    }
+
+    /** What a power cut would surely leave of the file, on a disk of its own. That is the same object until it changes. */
+    public SimDisk synced(String name) {
+        SimFile file = (SimFile) open(name);
+        if (file.synced == null) {
+            file.synced = new SimDisk();
+            ((SimFile) file.synced.open(name)).cached = file.durable;
+        }
+        return file.synced;
     }
 
     public long bytes() {
@@ -103,7 +125,7 @@ public final class SimDisk implements Disk {
     }
 
     SimDisk copy() {
-        var copy = new SimDisk(full);
+        var copy = new SimDisk(full, beforeRemoval);
         files.forEach((name, file) -> {
             SimFile twin = (SimFile) copy.open(name);
             twin.cached = file.cached.copy();
@@ -154,6 +176,9 @@ public final class SimDisk implements Disk {
         Contents cached = new Contents();
         Contents durable = new Contents();
         final List<Pending> pending = new ArrayList<>();
+
+        @Nullable
+        SimDisk synced;
 
         @Override
         public long size() {
@@ -209,6 +234,7 @@ public final class SimDisk implements Disk {
         void settle() {
             pending.forEach(change -> change.applyTo(durable, UNUSED, false));
             pending.clear();
+            synced = null;
         }
 
         void losePower(RandomGenerator random) {
@@ -223,6 +249,7 @@ public final class SimDisk implements Disk {
                 }
             }
             pending.clear();
+            synced = null;
             cached = durable.copy();
         }
 

@@ -277,7 +277,8 @@ public final class SimNode implements Platform {
 
     /** One actor's folder. */
     public SimDisk disk(int slot) {
-        return disks.computeIfAbsent(slot, unused -> new SimDisk(() -> diskFull));
+        return disks.computeIfAbsent(
+                slot, unused -> new SimDisk(() -> diskFull, file -> world.beforeRemoval.accept(this, file)));
     }
 
     /** While the disk is full, a write that would grow a file fails. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * An exception from an actor stops its node and, unless the test expects it, fails the run.
  */
 public final class World {
+    /** Gets each file that a node is about to delete or write over. */
+    public BiConsumer<SimNode, String> beforeRemoval = (node, file) -> {};
+
     /** An exception that stopped a node. */
     public record Stop(String node, long atNanos, Throwable cause) {}
 

@@ -111,6 +111,15 @@ public final class EventLog {
         }
     }
 
+    /** For a shard whose last event is not known. */
+    public void deleteFilesBeyond(long snapshot) {
+        files.stream().filter(file -> file.through > snapshot).toList().forEach(this::delete);
+    }
+
+    public boolean hasFiles() {
+        return !files.isEmpty();
+    }
+
     /** Deletes all. */
     public void clear() {
         unwritten.clearRuns();

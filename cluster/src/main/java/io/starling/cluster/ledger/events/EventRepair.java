@@ -1,15 +1,17 @@
 package io.starling.cluster.ledger.events;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.RecordsAsk;
 import io.starling.cluster.wire.RecordsChunk;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -17,11 +19,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Fetches from peers the events that a copy lacks, because it came from an image or a file is damaged. Those of the steps that
- * are not yet on two other disks come first. A gap is given up once every peer has said that it has the same.
+ * Fetches from other nodes the events that a copy lacks, because it came from an image or a file is damaged. Those of the
+ * steps that are not yet on two other disks come first.
  */
 public final class EventRepair {
-    /** What a copy lacks. */
+    /** What a copy lacks, of all that another node may have. */
     public enum Lack {
         NOTHING,
         OLD_EVENTS,
@@ -32,30 +34,38 @@ public final class EventRepair {
     private static final int MOST_OLD_FETCHES = 4;
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
     private static final long MOST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+    /** A node's offer of events, or its word that it lacks some, holds for so many times the patience. */
+    private static final int PATIENCES_PER_WORD = 32;
 
     private final EventStore store;
     private final EventCopy.All copies;
     private final LongSupplier clock;
     private final BiConsumer<String, RecordsAsk> send;
-    private final List<Repair> repairs =
-            Stream.generate(Repair::new).limit(Shards.COUNT).toList();
+    private final List<Repair> repairs;
+    /** The sources that have let an ask run out, and have not answered any since. */
+    private final Set<String> silent = new HashSet<>();
+
     private long storedTwice;
-    /** Before it asks the next peer. On a slow link, repeats would crowd out the chunks that are awaited. */
+    /** Before it asks the next source. On a slow link, repeats would crowd out the chunks that are awaited. */
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
     private static final class Repair {
+        final Gaps gaps;
+        /** When each node that is handing the shard over last said so. */
+        final Map<String, Long> offeredNanos = new TreeMap<>();
+
         Lack lack = Lack.NOTHING;
-        List<String> peers = List.of();
-        /** What none of those has. */
-        final RangeSet<Long> lost = TreeRangeSet.create();
-
         RecordsAsk ask = RecordsAsk.getDefaultInstance();
-        /** The peers that lack what it asks for, and where their gaps end. */
-        final Map<String, Long> lacking = new HashMap<>();
-
-        int peer;
+        String source = "";
+        int turn;
         boolean awaited;
         long askedNanos;
+        long doubtedNanos;
+
+        Repair(Gaps gaps, long nowNanos) {
+            this.gaps = gaps;
+            doubtedNanos = nowNanos;
+        }
     }
 
     public EventRepair(
@@ -64,23 +74,36 @@ public final class EventRepair {
         this.copies = copies;
         this.clock = clock;
         this.send = send;
+        repairs = IntStream.range(0, Shards.COUNT)
+                .mapToObj(shard -> new Repair(new Gaps(store, shard), clock.getAsLong()))
+                .toList();
     }
 
     public Lack lackOf(int shard) {
         return repairs.get(shard).lack;
     }
 
-    /** Up to this snapshot, events of this node's shards are gone from it for good. */
-    public long goneThrough() {
-        return repairs.stream()
-                .filter(repair -> !repair.lost.isEmpty())
-                .mapToLong(repair -> repair.lost.span().upperEndpoint())
-                .reduce(store.floor(), Math::max);
+    /** Up to this snapshot, the shard's events have expired here or at a source. */
+    public long expiredThrough(int shard) {
+        return repairs.get(shard).gaps.expiredThrough();
+    }
+
+    /** The snapshot of the shard's newest event that is lost, or 0. */
+    public long lostThrough(int shard) {
+        return repairs.get(shard).gaps.lostThrough();
     }
 
     /** Takes a snapshot up to which two copies of each shard have stored all steps. */
     public void tick(long snapshot) {
         storedTwice = snapshot;
+        for (Repair repair : repairs) {
+            repair.offeredNanos.values().removeIf(this::hasLapsed);
+            if (hasLapsed(repair.doubtedNanos)) {
+                repair.doubtedNanos = clock.getAsLong();
+                repair.gaps.askAgain();
+            }
+        }
+        silent.removeIf(node -> repairs.stream().noneMatch(repair -> repair.gaps.sources.contains(node)));
         reviewAll();
     }
 
@@ -91,10 +114,21 @@ public final class EventRepair {
         review(shard);
     }
 
-    public void onChunk(String peer, RecordsChunk chunk) {
+    /** The node is about to delete its events of the shard. From here on, {@link #lackOf} takes them into account. */
+    public void onOffer(String node, int shard) {
+        Repair repair = repairs.get(shard);
+        if (repair.offeredNanos.put(node, clock.getAsLong()) == null) {
+            repair.gaps.askAgain();
+            repair.gaps.hopeAgain();
+        }
+        review(shard);
+    }
+
+    public void onChunk(String source, RecordsChunk chunk) {
         RecordsAsk ask = chunk.getAsk();
         Repair repair = repairs.get(ask.getShard());
         EventLog log = store.log(ask.getShard());
+        silent.remove(source);
         if (!ask.equals(repair.ask) || log.firstGap(ask.getAfter()) > ask.getAfter() || copies.get(log.shard) == null) {
             patienceNanos = Math.min(MOST_PATIENCE_NANOS, patienceNanos + patienceNanos / 4);
             return;
@@ -102,16 +136,25 @@ public final class EventRepair {
         if (chunk.getRecordsCount() > 0) {
             patienceNanos = Math.max(LEAST_PATIENCE_NANOS, patienceNanos - patienceNanos / 32);
             log.fill(ask.getAfter(), chunk.getRecordsList());
+            repair.gaps.hopeAgain();
+            repair.lack = Comparators.max(repair.lack, Lack.OLD_EVENTS);
         } else if (chunk.getKeptAfter() > ask.getAfter()) {
-            repair.lacking.put(peer, chunk.getKeptAfter());
+            repair.gaps.onDenied(
+                    source,
+                    Range.closedOpen(ask.getAfter(), Math.min(ask.getThrough(), chunk.getKeptAfter())),
+                    chunk.getExpiredThrough());
         } else {
-            return; // It is behind or busy, so the next peer gets its turn in time.
+            return; // It is behind or busy, so the next source gets its turn in time.
         }
         repair.awaited = false;
         review(log.shard);
         if (!repair.awaited) {
             reviewAll();
         }
+    }
+
+    private boolean hasLapsed(long saidNanos) {
+        return clock.getAsLong() - saidNanos > PATIENCES_PER_WORD * patienceNanos;
     }
 
     private void reviewAll() {
@@ -121,75 +164,69 @@ public final class EventRepair {
     private void review(int shard) {
         Repair repair = repairs.get(shard);
         EventLog log = store.log(shard);
-        EventCopy copy = Objects.requireNonNullElse(copies.get(shard), new EventCopy(0, 0, List.of()));
-        if (!repair.peers.containsAll(copy.peers()) || copy.lastEvent() == 0) {
-            log.unchecked |= !repair.lost.isEmpty();
-            repair.lost.clear();
-        }
-        repair.peers = copy.peers();
-        if (!log.unchecked && repair.lack == Lack.NOTHING) {
+        Gaps gaps = repair.gaps;
+        if (!log.unchecked && repair.lack == Lack.NOTHING && gaps.isEmpty() && !repair.awaited) {
             return;
         }
         log.unchecked = false;
-        long recent = firstGap(log, repair, storedTwice);
-        long gap = recent < copy.lastEvent() ? recent : firstGap(log, repair, 0);
-        Lack lack = recent < copy.lastEvent()
+        if (repair.awaited && clock.getAsLong() - repair.askedNanos >= patienceNanos) {
+            repair.awaited = false;
+            repair.turn++;
+            silent.add(repair.source);
+        }
+        EventCopy copy = Objects.requireNonNullElse(copies.get(shard), new EventCopy(0, 0, List.of()));
+        List<String> sources = Stream.concat(copy.peers().stream(), repair.offeredNanos.keySet().stream())
+                .distinct()
+                .toList();
+        if (!gaps.sources.containsAll(sources)) {
+            gaps.hopeAgain();
+        }
+        gaps.sources = sources;
+        gaps.update(copy.lastEvent(), silent);
+        Lack lack = gaps.awaitsAfter(storedTwice)
                 ? Lack.RECENT_EVENTS
-                : gap < copy.lastEvent() ? Lack.OLD_EVENTS : Lack.NOTHING;
+                : gaps.awaitsAfter(0) ? Lack.OLD_EVENTS : Lack.NOTHING;
         if (lack.compareTo(repair.lack) < 0) {
             // What it has fetched counts only once it is on disk.
-            repair.ask = RecordsAsk.getDefaultInstance();
-            repair.awaited = false;
             log.endFill();
             if (log.isFilling()) {
                 return;
             }
         }
         repair.lack = lack;
-        if (lack != Lack.NOTHING) {
-            ask(
-                    repair,
-                    RecordsAsk.newBuilder()
-                            .setShard(shard)
-                            .setAfter(gap)
-                            .setThrough(log.endOfGap(gap, copy.lastEvent()))
-                            .build());
+        if (!repair.awaited && store.hasRoomToFetch()) {
+            askNext(repair, log, copy.lastEvent());
         }
     }
 
-    private long firstGap(EventLog log, Repair repair, long from) {
-        long gap = log.firstGap(Math.max(from, store.floor()));
-        for (Range<Long> lost = repair.lost.rangeContaining(gap);
-                lost != null;
-                lost = repair.lost.rangeContaining(gap)) {
-            gap = log.firstGap(lost.upperEndpoint());
+    private void askNext(Repair repair, EventLog log, long lastEvent) {
+        List<String> sources = repair.gaps.sources;
+        boolean urgent = repair.lack == Lack.RECENT_EVENTS;
+        for (int tried = 0; tried < sources.size(); tried++, repair.turn++) {
+            String source = sources.get(Math.floorMod(repair.turn, sources.size()));
+            Optional<Long> gap = urgent || hasRoomToAsk(source)
+                    ? repair.gaps.firstToAsk(source, urgent ? storedTwice : 0)
+                    : Optional.empty();
+            if (gap.isPresent()) {
+                repair.ask = RecordsAsk.newBuilder()
+                        .setShard(log.shard)
+                        .setAfter(gap.get())
+                        .setThrough(log.endOfGap(gap.get(), lastEvent))
+                        .build();
+                repair.source = source;
+                repair.awaited = true;
+                repair.askedNanos = clock.getAsLong();
+                send.accept(source, repair.ask);
+                return;
+            }
         }
-        return gap;
     }
 
-    private void ask(Repair repair, RecordsAsk ask) {
-        if (repair.awaited && clock.getAsLong() - repair.askedNanos < patienceNanos) {
-            return;
-        }
-        repair.peer += repair.awaited ? 1 : 0;
-        repair.awaited = false;
-        if (!ask.equals(repair.ask)) {
-            repair.ask = ask;
-            repair.lacking.clear();
-        }
-        List<String> hopeful = repair.peers.stream()
-                .filter(peer -> !repair.lacking.containsKey(peer))
-                .toList();
-        if (hopeful.isEmpty()) {
-            repair.lost.add(Range.closedOpen(
-                    ask.getAfter(), repair.lacking.values().stream().reduce(ask.getThrough(), Math::min)));
-            repair.lacking.clear();
-        } else if (store.hasRoomToFetch()
-                && (repair.lack == Lack.RECENT_EVENTS
-                        || repairs.stream().filter(each -> each.awaited).count() < MOST_OLD_FETCHES)) {
-            repair.awaited = true;
-            repair.askedNanos = clock.getAsLong();
-            send.accept(hopeful.get(Math.floorMod(repair.peer, hopeful.size())), ask);
-        }
+    /** A silent source has one ask at a time, and takes no room from those that answer. */
+    private boolean hasRoomToAsk(String source) {
+        Stream<String> asked = repairs.stream().filter(each -> each.awaited).map(each -> each.source);
+        return silent.contains(source)
+                ? asked.noneMatch(source::equals)
+                : asked.filter(each -> !silent.contains(each)).count() < MOST_OLD_FETCHES;
     }
 }

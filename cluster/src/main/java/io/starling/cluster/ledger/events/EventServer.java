@@ -1,14 +1,17 @@
 package io.starling.cluster.ledger.events;
 
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventsAsk;
 import io.starling.cluster.wire.EventsFrom;
 import io.starling.cluster.wire.EventsResult;
 import io.starling.cluster.wire.RecordsAsk;
 import io.starling.cluster.wire.RecordsChunk;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Reads events for gateways, and for peers that lack some. It never passes over a gap without saying so. */
@@ -24,8 +27,8 @@ public final class EventServer {
         this.copies = copies;
     }
 
-    /** The supplier is as {@link EventRepair#goneThrough}. */
-    public void read(EventsAsk ask, LongSupplier goneThrough, Consumer<EventsResult> reply) {
+    /** The function is as {@link EventRepair#expiredThrough}. */
+    public void read(EventsAsk ask, IntToLongFunction expiredThrough, Consumer<EventsResult> reply) {
         var result = EventsResult.newBuilder().setToken(ask.getToken());
         int[] open = {1};
         Runnable onPart = () -> {
@@ -42,7 +45,8 @@ public final class EventServer {
                 read(from.getShard(), copy, from.getAfter(), reader, keptAfter -> {
                     result.addShards(reader.result(copy)
                             .setKeptAfter(keptAfter)
-                            .setGoneThrough(keptAfter == 0 ? 0 : goneThrough.getAsLong()));
+                            .setGoneThrough(keptAfter == 0 ? 0 : store.floor())
+                            .setUnexpired(keptAfter > expiredThrough.applyAsLong(from.getShard())));
                     onPart.run();
                 });
             }
@@ -50,12 +54,14 @@ public final class EventServer {
         onPart.run();
     }
 
+    /** A node that does not keep the shard gives what it still has, and will get no more. */
     public void read(RecordsAsk ask, Consumer<RecordsChunk> reply) {
-        EventCopy copy = copies.get(ask.getShard());
-        if (copy == null) {
+        if (!Shards.isValid(ask.getShard())) {
             return;
         }
-        var chunk = RecordsChunk.newBuilder().setAsk(ask);
+        EventCopy copy = Objects.requireNonNullElse(
+                copies.get(ask.getShard()), new EventCopy(ask.getThrough(), ask.getThrough(), List.of()));
+        var chunk = RecordsChunk.newBuilder().setAsk(ask).setExpiredThrough(store.expiredThrough());
         int[] bytes = {0};
         Predicate<EventRecord> reader = record -> {
             chunk.addRecords(record);

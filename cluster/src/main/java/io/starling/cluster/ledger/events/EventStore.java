@@ -23,6 +23,9 @@ public final class EventStore {
     /** After a start nothing goes for its age for so long, since an outage or a wrong clock may have made all events old. */
     private static final long GRACE_MICROS = TimeUnit.HOURS.toMicros(1);
 
+    /** An empty file, whose name ends with the floor. */
+    private static final String FLOOR_FILE = "expired-events-";
+
     /** Of all files. */
     long bytes;
 
@@ -39,6 +42,7 @@ public final class EventStore {
     private long waitingBytes;
     private int reads;
     private long floor;
+    private long agedThrough;
 
     /** Reads the disk. */
     public EventStore(Disk disk, Retention retention) {
@@ -50,6 +54,14 @@ public final class EventStore {
                 .toList();
         for (String name : disk.list()) {
             EventFile.recover(disk, name).ifPresent(file -> log(file.shard).list(file));
+            if (name.matches(FLOOR_FILE + "[0-9]{1,18}")) {
+                floor = Math.max(floor, Long.parseLong(name.substring(FLOOR_FILE.length())));
+            }
+        }
+        // The folders of release 0.6.0 name no floor. A full store has deleted whatever is older than all its files.
+        EventFile oldest = oldestFile();
+        if (oldest != null && bytes > mostBytes - mostBytes / FILES_PER_SHARD) {
+            raiseFloor(oldest.through - 1);
         }
     }
 
@@ -69,11 +81,12 @@ public final class EventStore {
     /** Takes the newest snapshot, and for how long this node has run. */
     public void trim(long snapshot, long upMicros) {
         logs.forEach(log -> log.writeIfBefore(snapshot - UNWRITTEN_MICROS));
-        long oldest = upMicros < Math.min(GRACE_MICROS, keptMicros) ? 0 : snapshot - keptMicros;
+        agedThrough = snapshot - keptMicros;
+        long oldest = upMicros < Math.min(GRACE_MICROS, keptMicros) ? 0 : agedThrough;
         for (EventFile file = oldestFile();
                 file != null && (bytes > mostBytes || file.through < oldest);
                 file = oldestFile()) {
-            floor = Math.max(floor, file.through);
+            raiseFloor(file.through);
             log(file.shard).delete(file);
         }
     }
@@ -81,6 +94,7 @@ public final class EventStore {
     public FenceReport.Builder describe(FenceReport.Builder report) {
         EventFile oldest = oldestFile();
         return report.setEventBytes(bytes)
+                .setKeptAfter(floor)
                 .setMostEventBytes(mostBytes)
                 .setRetentionMicros(keptMicros)
                 .setOldestEvent(oldest == null ? 0 : oldest.through);
@@ -89,6 +103,26 @@ public final class EventStore {
     /** The node has no use for events up to this snapshot. */
     long floor() {
         return floor;
+    }
+
+    /** An event up to this snapshot that is missing has expired. A later one is lost, unless another node has it. */
+    long expiredThrough() {
+        return Math.max(floor, agedThrough);
+    }
+
+    /** Whatever the lane does next finds the floor on disk. */
+    void raiseFloor(long snapshot) {
+        if (snapshot > floor) {
+            String before = FLOOR_FILE + floor;
+            floor = snapshot;
+            onLane(
+                    0,
+                    folder -> {
+                        folder.open(before).close();
+                        folder.rename(before, FLOOR_FILE + snapshot);
+                    },
+                    () -> {});
+        }
     }
 
     /** Takes for how long the file has got events. */

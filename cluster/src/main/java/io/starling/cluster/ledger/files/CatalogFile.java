@@ -34,6 +34,10 @@ public final class CatalogFile {
         this.disk = disk;
     }
 
+    public static void delete(Disk disk) {
+        disk.list().stream().filter(NAME::equals).forEach(disk::delete);
+    }
+
     /** Whatever is damaged, the catalog comes out as an earlier state of itself. */
     public Catalog read() {
         if (!disk.list().contains(NAME)) {

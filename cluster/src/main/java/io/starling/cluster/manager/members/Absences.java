@@ -2,6 +2,7 @@ package io.starling.cluster.manager.members;
 
 import static java.util.stream.Collectors.toCollection;
 
+import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
 import io.starling.cluster.state.Span;
@@ -15,8 +16,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Works out which absent nodes the cluster remembers after a change of members.
@@ -42,22 +44,25 @@ final class Absences {
         change.getJoinedList().forEach(member -> nextMembers.put(Configuration.name(member), member));
     }
 
-    /** @param retired which of the absent nodes an operator has just given up */
+    /** @param retirement gives the request by which an operator has just given an absent node up, if any */
     static List<Absence> after(
             Configuration configuration,
             ReconfigurationOrBuilder change,
             Collection<String> voters,
-            Predicate<NodeRecord> retired) {
+            Function<NodeRecord, Optional<DrainRequest>> retirement) {
         return configuration.absences().isEmpty() && change.getRemovedCount() + change.getJoinedCount() == 0
                 ? List.of()
-                : new Absences(configuration, change, voters).next(retired);
+                : new Absences(configuration, change, voters).next(retirement);
     }
 
-    private List<Absence> next(Predicate<NodeRecord> retired) {
+    private List<Absence> next(Function<NodeRecord, Optional<DrainRequest>> retirement) {
         for (Absence absence : configuration.absences()) {
-            candidates.add(retired.test(absence.getNode()) ? retire(absence.getNode()) : absence);
+            candidates.add(retirement
+                    .apply(absence.getNode())
+                    .map(request -> retire(absence, request))
+                    .orElse(absence));
         }
-        configuration.members().forEach(member -> candidates.add(absence(member, true, true)));
+        configuration.members().forEach(member -> candidates.add(awaited(member)));
         Map<Span, Integer> known = new EnumMap<>(Span.class);
         for (Span span : Span.values()) {
             known.put(span, span.of(span.place.awaitedAmong(candidates).filter(node -> !isDrainedNext(node))));
@@ -68,9 +73,12 @@ final class Absences {
         known.forEach(
                 (span, count) -> (span.place == Place.MACHINE ? machines : zones).addAll(awaitedFor(span, count)));
         return candidates.stream()
-                .map(Absence::getNode)
-                .filter(node -> machines.contains(node) || zones.contains(node) || hasDuty(node))
-                .map(node -> absence(node, machines.contains(node), zones.contains(node)))
+                .map(absence -> absence.toBuilder()
+                        .setMachineAwaited(machines.contains(absence.getNode()))
+                        .setZoneAwaited(zones.contains(absence.getNode()))
+                        .build())
+                .filter(absence ->
+                        absence.getMachineAwaited() || absence.getZoneAwaited() || hasDuty(absence.getNode()))
                 .toList();
     }
 
@@ -115,15 +123,18 @@ final class Absences {
                 && (voters.contains(name) || configuration.keepers().contains(name));
     }
 
-    private static Absence retire(NodeRecord node) {
-        return absence(node.toBuilder().setDrain(NodeRecord.Drain.FULL).build(), false, false);
+    private static Absence retire(Absence absence, DrainRequest request) {
+        return Absence.newBuilder()
+                .setNode(absence.getNode().toBuilder().setDrain(NodeRecord.Drain.FULL))
+                .setDiskLost(absence.getDiskLost() || request.getDiskLost())
+                .build();
     }
 
-    private static Absence absence(NodeRecord node, boolean machineAwaited, boolean zoneAwaited) {
+    private static Absence awaited(NodeRecord node) {
         return Absence.newBuilder()
                 .setNode(node)
-                .setMachineAwaited(machineAwaited)
-                .setZoneAwaited(zoneAwaited)
+                .setMachineAwaited(true)
+                .setZoneAwaited(true)
                 .build();
     }
 }

@@ -15,6 +15,7 @@ import io.starling.cluster.wire.Losses;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ public final class Membership {
     private final Set<String> crowdedOut = new HashSet<>();
     private final Map<String, List<Long>> requestIds = new TreeMap<>();
     /** The absent nodes, machines and zones to give up, by the request's id. */
-    private final Map<Long, String> retirements = new TreeMap<>();
+    private final Map<Long, DrainRequest> retirements = new TreeMap<>();
 
     public Membership(Configuration configuration, Roll roll, String leader, long nowNanos) {
         this.configuration = configuration;
@@ -96,27 +97,28 @@ public final class Membership {
         }
     }
 
-    /** Whether the request is to give up an absent node, or the absent nodes of a machine or zone. */
-    public boolean retires(DrainRequest request) {
-        return !request.getUndo()
-                && !request.getBrief()
-                && named(request).isEmpty()
-                && Stream.concat(
-                                configuration.absences().stream().map(Absence::getNode),
-                                configuration.losses().stream()
-                                        .map(Loss::getNode)
-                                        .filter(this::isAbsent))
-                        .anyMatch(node -> isMeant(node, request.getNode()));
+    /** The absent node that the request is to give up, or the absent nodes of its machine or zone. */
+    public List<NodeRecord> retiredBy(DrainRequest request) {
+        if (request.getUndo() || request.getBrief() || named(request).isPresent()) {
+            return List.of();
+        }
+        return Stream.concat(
+                        configuration.absences().stream().map(Absence::getNode),
+                        configuration.losses().stream().map(Loss::getNode).filter(this::isAbsent))
+                .filter(node -> isMeant(node, request.getNode()))
+                .toList();
     }
 
     /** Has the next change carry out such a request. */
     public void retire(DrainRequest request, long requestId) {
         LOG.info("Retiring {}, which is absent", request.getNode());
-        retirements.put(requestId, request.getNode());
+        retirements.put(requestId, request);
     }
 
-    private boolean isRetired(NodeRecord node) {
-        return retirements.values().stream().anyMatch(name -> isMeant(node, name));
+    private Optional<DrainRequest> retirementOf(NodeRecord node) {
+        return retirements.values().stream()
+                .filter(request -> isMeant(node, request.getNode()))
+                .max(Comparator.comparing(DrainRequest::getDiskLost));
     }
 
     private boolean isAbsent(NodeRecord node) {
@@ -220,7 +222,7 @@ public final class Membership {
                         .setDrain(inheritedDrain(Configuration.name(contact.node()))));
             }
         }
-        List<Absence> absences = Absences.after(configuration, change, news.getVotersList(), this::isRetired);
+        List<Absence> absences = Absences.after(configuration, change, news.getVotersList(), this::retirementOf);
         if (change.hasLosses() || !absences.equals(configuration.absences())) {
             change.setAbsences(AbsenceList.newBuilder().addAllAbsences(absences));
         }
@@ -257,7 +259,7 @@ public final class Membership {
     private List<Loss> withoutRetired(List<Loss> losses) {
         List<Loss> rest = new ArrayList<>();
         for (Loss loss : losses) {
-            if (isRetired(loss.getNode()) && isAbsent(loss.getNode())) {
+            if (retirementOf(loss.getNode()).isPresent() && isAbsent(loss.getNode())) {
                 countOneLess(rest);
             } else {
                 rest.add(loss);

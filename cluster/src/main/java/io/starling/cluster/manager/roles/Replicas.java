@@ -27,9 +27,8 @@ import java.util.stream.Stream;
 /**
  * Keeps three copies of each shard, spread over machines and zones and evenly over the ledger nodes.
  *
- * <p>A copy moves in three steps. The new one is listed, catches up, and is compared with the others. The old one is then
- * marked as leaving, and counts towards no commit. It is dropped
- * once two of the others have stored all that it ever vouched for.
+ * <p>A copy moves in three steps. The new one is listed, and becomes {@linkplain Soundness sound}. The old one is then marked as
+ * leaving, and counts towards no commit. It is dropped once two of the others have stored all that it ever vouched for.
  */
 public final class Replicas {
     public static final int COPIES = 3;
@@ -44,6 +43,7 @@ public final class Replicas {
 
     private final Configuration configuration;
     private final Roll roll;
+    private final Soundness soundness;
     private final LedgerNodes ledgerNodes;
     private final Feeders feeders;
     private final LoneCopies loneCopies;
@@ -61,23 +61,13 @@ public final class Replicas {
 
     private long plannedVersion;
 
-    public Replicas(Configuration configuration, Roll roll, long nowNanos) {
+    public Replicas(Configuration configuration, Roll roll, Soundness soundness, long nowNanos) {
         this.configuration = configuration;
         this.roll = roll;
+        this.soundness = soundness;
         ledgerNodes = new LedgerNodes(configuration, roll, nowNanos);
         feeders = new Feeders(configuration, roll, nowNanos);
         loneCopies = new LoneCopies(configuration, roll);
-    }
-
-    /** The members whose copies of the shard can stand in for another: they are up to date, have their events, and are no mere clones. */
-    public List<NodeRecord> sound(int shard) {
-        return upToDate(shard).stream().filter(node -> isSound(node, shard)).toList();
-    }
-
-    private List<NodeRecord> upToDate(int shard) {
-        return configuration.membersAmong(configuration.shards().get(shard).getReplicasList()).stream()
-                .filter(node -> isUpToDate(node, shard))
-                .toList();
     }
 
     /** Whether the member has every copy that it is meant to get, and the copies that those replace are gone. */
@@ -149,7 +139,10 @@ public final class Replicas {
                 return shard;
             }
             leftByStep.remove(number);
-            return shardOn(without(replicas, shard.getLeavingList()));
+            List<NodeRecord> heirs = configuration.committers(shard).stream()
+                    .filter(node -> soundness.hasAllOf(shard.getLeavingList(), node, number))
+                    .toList();
+            return shardOn(canCommit(shard, heirs) ? without(replicas, shard.getLeavingList()) : replicas);
         }
         leftByStep.remove(number);
         List<NodeRecord> wanted = wanted(number, shard, withRoom(shard, able, room));
@@ -166,26 +159,23 @@ public final class Replicas {
                 && !leaving.isEmpty()
                 && wanted.size() == Math.min(COPIES, able.size())
                 && canCommit(shard, syncing(wanted))
-                && canReplace(wanted, leaving, number)) {
+                && soundness.canReplace(wanted, leaving, number)) {
             unsettled.addAll(replicas);
             return shardOn(replicas).toBuilder().addAllLeaving(leaving).build();
         }
         return shard.getLeavingCount() > 0 ? shardOn(replicas) : shard;
     }
 
-    /** Clones must be confirmed first, unless those that leave have nothing to compare them with. */
-    private boolean canReplace(List<NodeRecord> wanted, List<String> leaving, int number) {
-        boolean comparable = configuration.membersAmong(leaving).stream()
-                .anyMatch(node -> node.getHealth() != NodeRecord.Health.SILENT
-                        && roll.of(node)
-                                .flatMap(contact -> contact.copy(number))
-                                .filter(copy -> !copy.getStuck())
-                                .isPresent());
-        return wanted.stream().allMatch(node -> comparable ? isSound(node, number) : isUpToDate(node, number));
-    }
-
-    /** A drained node's copy goes even if only two nodes are left. Any other stays until it is replaced. */
+    /**
+     * A drained node's copy goes even if only two nodes are left. Any other stays until it is replaced. Lost disks go first,
+     * since the other copies wait for their events until then.
+     */
     private List<String> leaving(List<String> replicas, List<String> surplus) {
+        List<String> lost =
+                surplus.stream().filter(configuration.places()::hasLostDisk).toList();
+        if (!lost.isEmpty()) {
+            return lost;
+        }
         List<String> drained =
                 surplus.stream().filter(configuration.places()::isDrained).toList();
         return Stream.concat(drained.stream(), without(surplus, drained).stream())
@@ -216,7 +206,7 @@ public final class Replicas {
     }
 
     private Spread.Fitness fitness(NodeRecord node, List<String> holders, int number, Shard shard) {
-        Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> isUpToDate(holder, number));
+        Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> soundness.isUpToDate(holder, number));
         return fitness == Spread.Fitness.FIT && loneCopies.isStalled(node, shard) ? Spread.Fitness.RESTING : fitness;
     }
 
@@ -248,7 +238,7 @@ public final class Replicas {
                 : without(next.getReplicasList(), Configuration.wholeCopies(before));
         return next.toBuilder()
                 .clearJoining()
-                .addAllJoining(without(joining, Spread.names(upToDate(number))).stream()
+                .addAllJoining(without(joining, Spread.names(soundness.upToDate(number))).stream()
                         .sorted()
                         .toList())
                 .build();
@@ -293,7 +283,7 @@ public final class Replicas {
     /** A node that is too slow for its copies must not hold up the moves that would relieve it. */
     private boolean isCopying(int number, Shard shard) {
         return answering(shard).stream()
-                .anyMatch(node -> node.getHealth() == NodeRecord.Health.FIT && !isUpToDate(node, number));
+                .anyMatch(node -> node.getHealth() == NodeRecord.Health.FIT && !soundness.isUpToDate(node, number));
     }
 
     /** The members whose copies count, unless they are silent or stalled. */
@@ -315,19 +305,6 @@ public final class Replicas {
 
     private boolean canCommit(Shard shard, List<NodeRecord> nodes) {
         return configuration.places().apart(shard).holdsForTwoOf(nodes);
-    }
-
-    private boolean isUpToDate(NodeRecord node, int shard) {
-        return node.getHealth() != NodeRecord.Health.SILENT
-                && roll.of(node).filter(contact -> contact.isUpToDate(shard)).isPresent();
-    }
-
-    private boolean isSound(NodeRecord node, int shard) {
-        return isUpToDate(node, shard)
-                && roll.of(node)
-                        .flatMap(contact -> contact.copy(shard))
-                        .filter(copy -> copy.getUnconfirmed() || copy.getLacksEvents())
-                        .isEmpty();
     }
 
     private static Shard shardOn(List<String> replicas) {

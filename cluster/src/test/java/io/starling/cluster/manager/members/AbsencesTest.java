@@ -14,6 +14,7 @@ import io.starling.cluster.wire.Reconfiguration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -66,7 +67,7 @@ class AbsencesTest {
 
     private static void apply(Configuration configuration, Reconfiguration.Builder change) {
         var absences = AbsenceList.newBuilder()
-                .addAllAbsences(Absences.after(configuration, change, List.of(), node -> false));
+                .addAllAbsences(Absences.after(configuration, change, List.of(), node -> Optional.empty()));
         configuration.apply(change.setAbsences(absences).build());
     }
 

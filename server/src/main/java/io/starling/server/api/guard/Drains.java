@@ -1,5 +1,6 @@
 package io.starling.server.api.guard;
 
+import com.google.common.collect.Iterables;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
@@ -21,17 +22,17 @@ public final class Drains {
     /** Only the leader knows the members, so a misspelt name or a refusal shows in the status that it sends back. */
     public static void checkKnown(DrainRequest request, ClusterStatus status) {
         String node = request.getNode();
+        for (NodeStatus each : Iterables.concat(status.getNodesList(), status.getLostList())) {
+            boolean named = each.getName().equals(node) || each.getApi().equals(node);
+            if (named && !request.getBrief() && !each.getDrainObstacle().isEmpty()) {
+                throw BadInput.of("%s cannot be drained: %s", each.getName(), each.getDrainObstacle());
+            }
+        }
         if (status.getLostList().stream().noneMatch(NodeStatus::getDrained)
                 && status.getNodesList().stream()
                         .noneMatch(member ->
                                 member.getName().equals(node) || member.getApi().equals(node))) {
             throw BadInput.of("the cluster has no node %s; its status lists the names", BadInput.quote(node));
-        }
-        for (NodeStatus member : status.getNodesList()) {
-            boolean named = member.getName().equals(node) || member.getApi().equals(node);
-            if (named && !request.getBrief() && !member.getDrainObstacle().isEmpty()) {
-                throw BadInput.of("%s cannot be drained: %s", member.getName(), member.getDrainObstacle());
-            }
         }
     }
 }

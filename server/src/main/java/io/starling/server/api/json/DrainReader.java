@@ -4,7 +4,7 @@ import io.starling.api.v1.DrainRequest;
 
 /** Reads the JSON form of a drain. */
 public final class DrainReader {
-    private static final FieldNames DRAIN = new FieldNames("node", "undo");
+    private static final FieldNames DRAIN = new FieldNames("node", "undo", "diskLost");
 
     private DrainReader() {}
 
@@ -14,8 +14,10 @@ public final class DrainReader {
             long seen = in.object(DRAIN, name -> {
                 if (name.equals("node")) {
                     drain.setNode(in.text());
-                } else {
+                } else if (name.equals("undo")) {
                     drain.setUndo(in.flag());
+                } else {
+                    drain.setDiskLost(in.flag());
                 }
             });
             in.require(DRAIN, seen, DRAIN.bit("node"));

@@ -1,0 +1,148 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.node.Disaster.CARS;
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.ledger.DeletionCheck;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.wire.LedgerMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Nodes go away with the only copy of something. Every deletion is checked against all disks. */
+class LastCopiesTest {
+    private static final Map<String, Integer> ALL_EVENTS = Map.of("ENTER depot", CARS, "LEAVE depot", CARS);
+
+    private final Disaster cluster = new Disaster(1, 7);
+    private final World world = cluster.world;
+    private final DeletionCheck deletions = new DeletionCheck(world, () -> cluster.names);
+    private Predicate<LedgerMessage> lost = message -> false;
+    /** They keep one shard, and "a" is not among them. */
+    private List<String> keepers = List.of();
+
+    private int shard;
+
+    @BeforeEach
+    void makeEventsThatNoLogHas() {
+        world.beforeRemoval = deletions::beforeRemoval;
+        world.network().tap((from, to, message) -> lost.test(message.getLedger()) ? null : message);
+        cluster.putFence("a", "depot", 10);
+        cluster.move("a", 10);
+        for (int round = 0; round < 500; round++) {
+            cluster.report("a", 11);
+            world.runFor(millis(20));
+        }
+        ClusterStatus status = cluster.awaitWhole("a", 7);
+        while (status.getShards(shard).getReplicasList().contains("a")) {
+            shard++;
+        }
+        keepers = status.getShards(shard).getReplicasList();
+    }
+
+    @Test
+    void eventsOutliveTheAbsenceOfAllTheirKeepers() {
+        takeKeepersAwayInTurn();
+        ClusterStatus without = status();
+
+        keepers.forEach(cluster::start);
+        world.runFor(millis(3_000));
+        lost = message -> false;
+
+        cluster.awaitWhole("a", 7);
+        assertThat(cluster.events("a")).isEqualTo(ALL_EVENTS);
+        assertThat(without.getProblemsList()).anyMatch(problem -> problem.contains("only copy of some fence events"));
+        assertThat(without.getUnsettled()).contains("is absent");
+        assertThat(deletions.checked()).isPositive();
+    }
+
+    @Test
+    void anAbsentNodeWithTheOnlyEventsIsRetiredOnlyAsALostDiskAndStillBringsThemBack() {
+        takeKeepersAwayInTurn();
+
+        assertThat(cluster.drain("a", DrainRequest.newBuilder().setNode(keepers.get(0)))
+                        .getLostList())
+                .noneMatch(NodeStatus::getDrained)
+                .anyMatch(node -> node.getDrainObstacle().contains("only copy"));
+
+        giveKeepersUp();
+        assertThat(status().getProblemsList()).anyMatch(problem -> problem.contains("on no member's disk"));
+
+        keepers.forEach(cluster::start);
+        cluster.awaitWhole("a", 7);
+        assertThat(cluster.events("a")).isEqualTo(ALL_EVENTS);
+        assertThat(status().getProblemsList()).noneMatch(problem -> problem.contains("events"));
+    }
+
+    @Test
+    void aReaderIsToldOfLostEventsAndGoesOnWithAllOthers() {
+        List<ShardStatus> shards = status().getShardsList();
+        takeKeepersAwayInTurn();
+        giveKeepersUp();
+        int left = (int) shards.stream()
+                .filter(each -> !keepers.containsAll(each.getReplicasList()))
+                .mapToLong(ShardStatus::getIds)
+                .sum();
+
+        Throwable gone = catchThrowable(() -> cluster.events("a"));
+
+        assertThat(gone).hasMessageContaining("on no member's disk");
+        String onwards = gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
+        List<String> cursors = new ArrayList<>();
+        assertThat(cluster.events("a", onwards, cursors::add))
+                .isEqualTo(Map.of("ENTER depot", left, "LEAVE depot", left));
+        assertThat(cluster.events("a", cursors.get(cursors.size() - 1), cursor -> {}))
+                .isEmpty();
+    }
+
+    @Test
+    void aReturningNodeKeepsItsOldCopyWhileTheShardsKeepersAreSilent() {
+        long ids = status().getShards(shard).getIds();
+        String old = keepers.get(0);
+        world.node(old).crash();
+        List<String> heirs = cluster.awaitWhole("a", 6).getShards(shard).getReplicasList();
+        // They are lost just as it gets the view that lists them.
+        world.network().tap((from, to, message) -> {
+            if (to.node().equals(old) && message.hasView()) {
+                heirs.forEach(heir -> world.node(heir).wipe());
+            }
+            return message;
+        });
+        cluster.start(old);
+        world.runFor(millis(15_000));
+        world.node(old).powerLoss();
+        cluster.start(old);
+        world.runFor(millis(1_000));
+
+        assertThat(cluster.look(old).getShards(shard).getIds()).isEqualTo(ids);
+    }
+
+    /** Their successors get the tables, but no events. */
+    private void takeKeepersAwayInTurn() {
+        lost = message -> message.getFenceRepair().getRecordsChunk().getRecordsCount() > 0;
+        for (String keeper : keepers) {
+            world.node(keeper).powerLoss();
+            world.runFor(millis(14_000));
+        }
+    }
+
+    private void giveKeepersUp() {
+        lost = message -> false;
+        keepers.forEach(keeper ->
+                cluster.drain("a", DrainRequest.newBuilder().setNode(keeper).setDiskLost(true)));
+        cluster.awaitWhole("a", 4);
+    }
+
+    private ClusterStatus status() {
+        return cluster.nodes.status("a").orElseThrow();
+    }
+}
