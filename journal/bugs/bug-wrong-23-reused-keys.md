@@ -21,6 +21,6 @@ Two designs were dropped on paper. Never cancelling would show each border cross
 **Cost.** A leave in an area with several parts carries its id between nodes, and the gateway encodes that area's changes anew instead of copying them.
 A gRPC reader who is behind gets an object that left and came back as a leave and an entry. So does any for a border crossing, while the host runs 0.6.0. HTTP, WebSocket and the Java client compare by id, and hide both.
 
-**Tests.** `ReusedKeysTest` and `ShortcutsTest`. `SlowWayTest.aSubscriberWhoPausesKeepsItsPartsAndGetsEachQueryOnce` counted on the cancelling. It still demands one whole result for each query, and allows at most one piece each that holds nothing but leavers.
+**Tests.** `ReusedKeysTest` and `QueryShortcutsTest`. `SlowWayTest.aSubscriberWhoPausesKeepsItsPartsAndGetsEachQueryOnce` counted on the cancelling. It still demands one whole result for each query, and allows at most one piece each that holds nothing but leavers.
 
 **Left as it is.** A write's handle is checked by a hash of the id with a secret seed. Time only makes a failed check rare. Two ids with the same 64-bit hash could still be confused.
