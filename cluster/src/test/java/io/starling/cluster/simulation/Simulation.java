@@ -7,6 +7,7 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.ledger.DeletionCheck;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.Watchdog;
@@ -111,6 +112,7 @@ final class Simulation {
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2), new Releases(level));
         spreadChecks.addAll(cluster.spreadChecks);
+        world.beforeRemoval = new DeletionCheck(world, cluster::names)::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
         history = new History(
