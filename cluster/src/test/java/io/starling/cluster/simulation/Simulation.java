@@ -74,7 +74,7 @@ final class Simulation {
     private boolean loaded = true;
 
     Simulation(long seed) {
-        this(seed, (from, to, message) -> message);
+        this(seed, (from, to, message) -> message, null, Level.ofThisRelease());
     }
 
     /** A cluster of five or seven, whose every bout is an ambush that starts at this kind of moment. */
@@ -85,6 +85,7 @@ final class Simulation {
     /** The tap may plant a bug, by rewriting messages. */
     Simulation(long seed, Network.Tap tap) {
         this(seed, tap, null, Level.ofThisRelease());
+        world.beforeRemoval = (node, file) -> {}; // The checks of what clients see must find it.
     }
 
     /** A cluster that has faults at the level before the newest, during its upgrade, and after that. */
