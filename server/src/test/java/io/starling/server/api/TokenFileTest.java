@@ -66,6 +66,16 @@ class TokenFileTest {
         assertThat(tokens.version()).isZero();
     }
 
+    @Test
+    void aTokenIsRevokedWhileOtherLinesKeepChanging() throws IOException {
+        for (int edit = 0; edit < 5; edit++) {
+            Files.writeString(file, "read " + KEPT + "\nread visitor-0123456789-" + edit);
+            assertThat(acceptedAfter(300)).contains(KEPT);
+        }
+
+        assertThat(acceptedAfter(0)).containsExactly(KEPT);
+    }
+
     private List<String> acceptedAfter(int ms) {
         for (int passed = 0; passed < ms; passed += 100) {
             nanos += TimeUnit.MILLISECONDS.toNanos(100);
