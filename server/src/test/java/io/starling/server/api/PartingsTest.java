@@ -76,6 +76,23 @@ class PartingsTest {
         }
     }
 
+    @Test
+    void aBodyOfWritesEndsWithItsSpace() throws Exception {
+        var passedOn = new LinkedBlockingQueue<Long>();
+        ports.onWrite = (seq, arrival) -> passedOn.add(seq);
+        try (var node = new Served(ports.ports());
+                Socket writer = node.connect()) {
+            String head = "POST /v1/write HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n";
+            send(writer, head.formatted(2 * UPDATE.length() + 2) + UPDATE + "\n");
+            passedOn.take();
+            ports.spaceEnd = Optional.of("the space is deleted");
+            send(writer, UPDATE + "\n");
+
+            assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
+                    .contains("first 1 lines was applied: the space is deleted");
+        }
+    }
+
     /** Returns once the node has hung up on a writer who came after all the others. */
     private void awaitHangUps(Served node) throws IOException {
         ports.outage = Optional.of("no majority");
