@@ -14,3 +14,5 @@ Over HTTP a last line says after which line nothing applied. Over gRPC the strea
 **Cost.** A connection with open writes closes 0.2 s later, or up to 5 s later if its caller does not read.
 
 **Tests.** `OutlivedWritesTest.aWriteThatWaitsForTheNextBeatAsTheOthersFreezeGetsItsOutcome`, and two cases of `PartingsTest`. All three fail without the fix.
+
+**Left.** The independent test of this fix, run by a model, found that a clean stop still hangs up on open writes (hang-31). `ApiServer.close` does not ask `OpenWrites`.

@@ -13,3 +13,5 @@ Prometheus with a `read` token in clusters without spaces. So ledger nodes tell 
 A node learns of the first space with its next poll.
 
 **Tests.** `PublicPortsTest`, which fails with the guess, and `OnlyDefaultTest`.
+
+**Left.** The independent test of this fix, run by a model, cut a node off before the first space was made. It kept showing a reader its own series, though no space's name.

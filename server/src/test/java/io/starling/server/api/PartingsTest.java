@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartingsTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"a\",\"seq\":1,\"lon\":1,\"lat\":2}";
@@ -90,6 +91,22 @@ class PartingsTest {
 
             assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
                     .contains("first 1 lines was applied: the space is deleted");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "hang-31: a clean stop hangs up on open writes", withExceptions = AssertionError.class)
+    void aCleanStopAnswersTheWritesThatItHasTaken() throws Exception {
+        var passedOn = new LinkedBlockingQueue<Long>();
+        ports.onWrite = (seq, arrival) -> passedOn.add(seq);
+        var node = new Served(ports.ports());
+        try (Socket writer = node.connect()) {
+            send(writer, "POST /v1/write HTTP/1.1\r\nContent-Length: 1000\r\n\r\n" + UPDATE + "\n");
+            passedOn.take();
+            node.close();
+
+            assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
+                    .contains("\"outcome\":\"applied\"");
         }
     }
 
