@@ -187,7 +187,6 @@ final class Stepper {
             newestSnapshot = Math.max(newestSnapshot, next.step.getSnapshot());
         }
         if (!job.steps.isEmpty()) {
-            fences.store.beforeSteps(copy);
             jobs.add(job);
         }
         return bytes;
