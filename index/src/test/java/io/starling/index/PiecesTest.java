@@ -92,8 +92,10 @@ class PiecesTest {
 
     private Report randomReport(SplittableRandom random, int key, String id) {
         List<String> tags = List.of(random.nextBoolean() ? "free" : "busy");
-        int lonE7 = random.nextInt(300_000);
-        int latE7 = random.nextInt(300_000);
+        // Deep inside, across the edge, or in cells that the triangle does not touch.
+        int cornerE7 = new int[] {0, 0, 190_000, 290_000}[random.nextInt(4)];
+        int lonE7 = cornerE7 + random.nextInt(20_000);
+        int latE7 = cornerE7 + random.nextInt(20_000);
         return new Report(key, id, lonE7, latE7, 0, 0, snapshot, snapshot, ObjectState.NEVER, tags, List.of())
                 .withFields(Map.of("battery", (double) random.nextInt(100)));
     }

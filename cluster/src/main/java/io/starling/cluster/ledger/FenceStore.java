@@ -7,7 +7,9 @@ import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.events.EventStore;
 import io.starling.cluster.ledger.files.CatalogFile;
+import io.starling.model.Invariant;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
 
 /** A node's catalog and events, and how they keep in step with its copies. It serves a replay and a running ledger alike. */
@@ -47,6 +49,26 @@ final class FenceStore {
                                 .toList());
             }
         }
+    }
+
+    /** Comes before the copy takes steps. */
+    void beforeSteps(ShardCopy copy) {
+        copy.table.fences.spillTo(head -> events.spill(copy.shard, head));
+    }
+
+    /**
+     * Ends a replay whose visits cannot fit the heap, as steps before level 6 may add any number. The other copies are likely to
+     * get as many as the largest has.
+     */
+    void checkFits(long heapBytes) {
+        var bytes = new LongSummaryStatistics();
+        copies.forEach(copy -> bytes.accept(copy.table.fences.bytes()));
+        Invariant.check(
+                bytes.getSum() <= heapBytes / 3 * 2,
+                "The log puts more objects into fences than a heap of %d MB can hold. No write is lost. Start every node with"
+                        + " STARLING_JAVA_OPTS=-Xmx%dm, and delete some fences before you lower that again.",
+                heapBytes >> 20,
+                (heapBytes + 2 * bytes.getMax() * bytes.getCount()) >> 20);
     }
 
     /** Takes the events that the copy has made. */

@@ -90,6 +90,7 @@ public final class Inheritance {
                 .setSnapshot(first.getSnapshot())
                 .setLevel(first.getReconfiguration().getLevel())
                 .setDownMicros(first.getSnapshot() - copy.snapshot);
+        fences.beforeSteps(copy);
         copy.table.fences.leapTo(fences.catalog, succession.getCatalogFloor(), outage.build());
         copy.table.noteLoss(
                 succession.getFormerList(),

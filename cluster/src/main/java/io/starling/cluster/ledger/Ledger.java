@@ -45,7 +45,7 @@ public final class Ledger implements Actor {
         Env.Lane lane = env.newLane("checkpoints");
         var recovery = new LedgerRecovery(env.disk(), env.random().nextLong());
         var fences = new AtomicReference<FenceStore>();
-        lane.submit(() -> fences.set(recovery.run(retention)), () -> {
+        lane.submit(() -> fences.set(recovery.within(heapBytes).run(retention)), () -> {
             if (recovery.copies.count() > 0) {
                 LOG.info(
                         "Read {} copies and {} segments of log in {} ms.",

@@ -38,12 +38,19 @@ final class LedgerRecovery {
 
     private final Disk disk;
     private final long hashSeed;
+    private long heapBytes = Long.MAX_VALUE;
     private final Applier applier = new Applier(null);
 
     LedgerRecovery(Disk disk, long hashSeed) {
         this.disk = disk;
         this.hashSeed = hashSeed;
         format1 = new Format1Files(disk, hashSeed);
+    }
+
+    /** Has the replay stop with advice if its visits outgrow this heap. */
+    LedgerRecovery within(long bytes) {
+        heapBytes = bytes;
+        return this;
     }
 
     /** Returns the fences and their events. */
@@ -153,8 +160,13 @@ final class LedgerRecovery {
                 KnownStep next = copy.step == step && fences.covers(copy) ? window.ready(step + 1, copy.shard) : null;
                 if (next != null) {
                     fences.beforeStep(next, (batch, results) -> {});
+                    fences.beforeSteps(copy);
                     copy.take(next, fences.catalog, applier, (batch, exceptions) -> {});
-                    fences.afterSteps(copy);
+                    if (!copy.newEvents.isEmpty()) {
+                        fences.checkFits(heapBytes);
+                        fences.afterSteps(copy);
+                        fences.events.trim(copy.snapshot, 0);
+                    }
                 }
             }
             fences.prune();

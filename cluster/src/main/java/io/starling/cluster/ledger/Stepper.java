@@ -187,6 +187,7 @@ final class Stepper {
             newestSnapshot = Math.max(newestSnapshot, next.step.getSnapshot());
         }
         if (!job.steps.isEmpty()) {
+            fences.store.beforeSteps(copy);
             jobs.add(job);
         }
         return bytes;

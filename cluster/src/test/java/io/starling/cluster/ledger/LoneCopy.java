@@ -1,9 +1,11 @@
 package io.starling.cluster.ledger;
 
 import io.starling.api.v1.FenceResult;
+import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.table.Applier;
 import io.starling.cluster.ledger.table.Table;
+import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.ShardExceptions;
 import io.starling.cluster.wire.Step;
@@ -30,6 +32,13 @@ public final class LoneCopy {
 
     public long snapshot() {
         return copy.snapshot;
+    }
+
+    /** As a replay does after each step. */
+    public void checkFits(long heapBytes) {
+        var copies = new ShardCopies();
+        copies.set(0, copy);
+        new FenceStore(new SimDisk(), Retention.DEFAULT, copies).checkFits(heapBytes);
     }
 
     public Told take(Step step, List<WriteBatch> batches) {

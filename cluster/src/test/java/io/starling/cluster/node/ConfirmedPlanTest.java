@@ -11,6 +11,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.ledger.files.CatalogFile;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.World;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,11 +28,14 @@ class ConfirmedPlanTest {
         cluster.putFence("a", "depot", 10);
         cluster.move("a", 10);
         world.node("e").crash();
-        cluster.change(
-                "a",
-                FenceOp.newBuilder()
-                        .setDelete(FenceDelete.newBuilder().setName("depot").setVersion(2)));
-        for (int round = 0; round < 250; round++) {
+        cluster.putFence("a", "missed", 10);
+        for (String fence : List.of("depot", "missed")) {
+            cluster.change(
+                    "a",
+                    FenceOp.newBuilder()
+                            .setDelete(FenceDelete.newBuilder().setName(fence).setVersion(2)));
+        }
+        for (int round = 0; round < 500; round++) {
             cluster.report("a", 10);
             world.runFor(millis(20));
         }
@@ -46,7 +50,14 @@ class ConfirmedPlanTest {
                 new CatalogFile(world.node("d").disk(Address.LEDGER)).read().step();
         restartOnce(() -> new CatalogFile(ledgerOfE).read().step() == peersStep);
 
-        assertThat(idsOf(cluster.confirm("d", plan.getPlan()))).isEqualTo(idsOf(plan));
+        RecoverReply done = cluster.confirm("d", plan.getPlan());
+
+        assertThat(idsOf(done)).isEqualTo(idsOf(plan));
+        assertThat(done.getShardsList())
+                .zipSatisfy(
+                        plan.getShardsList(),
+                        (fate, planned) ->
+                                assertThat(fate.getSnapshot()).isGreaterThanOrEqualTo(planned.getSnapshot()));
     }
 
     @Test

@@ -38,9 +38,10 @@ class QueryShortcutsTest {
         }
         CheckingSubscriber plain = Callers.watchMany(rig, seed % 2 == 0);
         CheckingSubscriber riders = new CheckingSubscriber(rig, true);
+        // The first thirty search in vain from a corner, which opens the scout for tags.
         for (int i = 0; i < 2 * RARE_TAGS; i++) {
             int nearAllBoxes = Town.STEP_E7 * (Town.STEPS / 2 + rig.random.nextInt(-4, 4));
-            Query.Builder query = Callers.nearest(nearAllBoxes, 1).toBuilder();
+            Query.Builder query = Callers.nearest(i < 30 ? 0 : nearAllBoxes, 1).toBuilder();
             query.getFilterBuilder().addAll(i < 30 ? "absent" + i : rig.town.oddTag());
             riders.watch("rider" + i, query.build(), false, 0);
             rig.world.runFor(millis(i < 30 ? 30 : 1));

@@ -7,6 +7,7 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.client.ClientOptions;
 import io.starling.client.StarlingClient;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.ledger.DeletionCheck;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.Network;
 import io.starling.cluster.sim.Watchdog;
@@ -73,7 +74,7 @@ final class Simulation {
     private boolean loaded = true;
 
     Simulation(long seed) {
-        this(seed, (from, to, message) -> message);
+        this(seed, (from, to, message) -> message, null, Level.ofThisRelease());
     }
 
     /** A cluster of five or seven, whose every bout is an ambush that starts at this kind of moment. */
@@ -84,6 +85,7 @@ final class Simulation {
     /** The tap may plant a bug, by rewriting messages. */
     Simulation(long seed, Network.Tap tap) {
         this(seed, tap, null, Level.ofThisRelease());
+        world.beforeRemoval = (node, file) -> {}; // The checks of what clients see must find it.
     }
 
     /** A cluster that has faults at the level before the newest, during its upgrade, and after that. */
@@ -111,6 +113,7 @@ final class Simulation {
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2), new Releases(level));
         spreadChecks.addAll(cluster.spreadChecks);
+        world.beforeRemoval = new DeletionCheck(world, cluster::names)::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
         history = new History(

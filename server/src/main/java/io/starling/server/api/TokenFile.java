@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import com.google.common.collect.Sets;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Grants;
@@ -9,22 +10,24 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows a file of {@link TokenLines}. The tokens in force are those that it had when it last stood still. Any thread may call. */
+/** Follows a file of {@link TokenLines}. A change to a token counts once it has lasted a second, whatever other lines do. Any thread may call. */
 final class TokenFile {
     private static final Logger LOG = LoggerFactory.getLogger(TokenFile.class);
 
     /** Between two looks. */
     static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** A file that changed more recently may be half written. */
+    /** A more recent change may come from a file that is half written. */
     private static final long STILL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Path file;
@@ -34,7 +37,10 @@ final class TokenFile {
     private volatile long lookedNanos;
     private volatile Optional<String> unread = Optional.empty();
     private TokenLines seen;
-    private long changedNanos;
+    private long faultsChangedNanos;
+
+    /** For each token whose change does not count yet. */
+    private final Map<String, Long> changedNanos = new HashMap<>();
 
     /** Throws {@link BadInput} for a bad line. */
     TokenFile(Path file, LongSupplier clock) throws IOException {
@@ -43,7 +49,7 @@ final class TokenFile {
         seen = read(file);
         inForce = seen;
         lookedNanos = clock.getAsLong();
-        changedNanos = lookedNanos;
+        faultsChangedNanos = lookedNanos;
         if (!inForce.faults().isEmpty()) {
             throw BadInput.of("%s", inForce.faults().get(0));
         }
@@ -95,11 +101,25 @@ final class TokenFile {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only this method writes it.
     private void follow(TokenLines lines) {
-        if (!lines.equals(seen)) {
-            seen = lines;
-            changedNanos = clock.getAsLong();
-        } else if (clock.getAsLong() - changedNanos >= STILL_NANOS && !lines.equals(inForce)) {
-            inForce = lines;
+        long now = clock.getAsLong();
+        for (String token : Sets.union(seen.grants().keySet(), lines.grants().keySet())) {
+            if (!Objects.equals(seen.grants().get(token), lines.grants().get(token))) {
+                changedNanos.put(token, now);
+            }
+        }
+        faultsChangedNanos = lines.faults().equals(seen.faults()) ? faultsChangedNanos : now;
+        seen = lines;
+
+        Map<String, Caller> grants = new HashMap<>(inForce.grants());
+        for (String token : List.copyOf(changedNanos.keySet())) {
+            if (now - changedNanos.getOrDefault(token, now) >= STILL_NANOS) {
+                changedNanos.remove(token);
+                grants.compute(token, (same, former) -> lines.grants().get(token));
+            }
+        }
+        var next = new TokenLines(grants, now - faultsChangedNanos >= STILL_NANOS ? lines.faults() : inForce.faults());
+        if (!next.equals(inForce)) {
+            inForce = next;
             version++;
             LOG.info("Read {} tokens from {}", inForce.grants().size(), file);
         }

@@ -17,6 +17,7 @@ import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartingsTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"a\",\"seq\":1,\"lon\":1,\"lat\":2}";
@@ -73,6 +74,39 @@ class PartingsTest {
             assertThat(stream.read().getOutcomesList()).containsExactly(Outcome.APPLIED);
             assertThatThrownBy(stream::read).hasMessageContaining("UNAVAILABLE");
             assertThat(ports.writes).hasValue(1);
+        }
+    }
+
+    @Test
+    void aBodyOfWritesEndsWithItsSpace() throws Exception {
+        var passedOn = new LinkedBlockingQueue<Long>();
+        ports.onWrite = (seq, arrival) -> passedOn.add(seq);
+        try (var node = new Served(ports.ports());
+                Socket writer = node.connect()) {
+            String head = "POST /v1/write HTTP/1.1\r\nConnection: close\r\nContent-Length: %d\r\n\r\n";
+            send(writer, head.formatted(2 * UPDATE.length() + 2) + UPDATE + "\n");
+            passedOn.take();
+            ports.spaceEnd = Optional.of("the space is deleted");
+            send(writer, UPDATE + "\n");
+
+            assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
+                    .contains("first 1 lines was applied: the space is deleted");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "hang-31: a clean stop hangs up on open writes", withExceptions = AssertionError.class)
+    void aCleanStopAnswersTheWritesThatItHasTaken() throws Exception {
+        var passedOn = new LinkedBlockingQueue<Long>();
+        ports.onWrite = (seq, arrival) -> passedOn.add(seq);
+        var node = new Served(ports.ports());
+        try (Socket writer = node.connect()) {
+            send(writer, "POST /v1/write HTTP/1.1\r\nContent-Length: 1000\r\n\r\n" + UPDATE + "\n");
+            passedOn.take();
+            node.close();
+
+            assertThat(new String(writer.getInputStream().readAllBytes(), UTF_8))
+                    .contains("\"outcome\":\"applied\"");
         }
     }
 

@@ -71,6 +71,7 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     volatile String nodeApi = "";
     volatile Optional<String> outage = Optional.empty();
     volatile boolean lasting;
+    volatile Optional<String> spaceEnd = Optional.empty();
 
     /** Unlike an outage, it leaves the node ready and its connections open. */
     volatile Optional<String> writeRefusal = Optional.empty();
@@ -92,6 +93,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public Optional<String> lastingRefusal() {
         return lasting ? outage : Optional.empty();
+    }
+
+    @Override
+    public Optional<String> end() {
+        return spaceEnd;
     }
 
     @Override

@@ -56,14 +56,26 @@ class TokenFileTest {
 
     @Test
     void aFileThatIsSlowlyWrittenAgainLocksNobodyOut() throws IOException {
-        Files.delete(file);
-        assertThat(acceptedAfter(900)).hasSize(2);
-        for (String part : List.of("", BOTH.substring(0, 30), BOTH, BOTH)) {
+        for (String part : List.of("", BOTH.substring(0, 30))) {
+            Files.delete(file);
+            assertThat(acceptedAfter(300)).hasSize(2);
             Files.writeString(file, part);
-            assertThat(acceptedAfter(900)).hasSize(2);
+            assertThat(acceptedAfter(600)).hasSize(2);
+            Files.writeString(file, BOTH);
+            assertThat(acceptedAfter(1800)).hasSize(2);
         }
 
         assertThat(tokens.version()).isZero();
+    }
+
+    @Test
+    void aTokenIsRevokedWhileOtherLinesKeepChanging() throws IOException {
+        for (int edit = 0; edit < 5; edit++) {
+            Files.writeString(file, "read " + KEPT + "\nread visitor-0123456789-" + edit);
+            assertThat(acceptedAfter(300)).contains(KEPT);
+        }
+
+        assertThat(acceptedAfter(0)).containsExactly(KEPT);
     }
 
     private List<String> acceptedAfter(int ms) {

@@ -1,17 +1,15 @@
 package io.starling.cluster.ledger.events;
 
 import com.google.protobuf.ByteString;
-import io.starling.api.Fields;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
 import io.starling.cluster.wire.EventsFrom;
 import io.starling.cluster.wire.ShardEvents;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Picks one channel's next events from a shard's records. */
-final class ChannelReader implements Predicate<EventRecord> {
+final class ChannelReader implements PieceFile.Seeker {
     /** A reader of a quiet channel gets an answer after so much of the others. */
     private static final int MOST_PASSED_BYTES = 512 << 10;
 
@@ -37,15 +35,26 @@ final class ChannelReader implements Predicate<EventRecord> {
         for (EventRun run : record.getRunsList()) {
             if (run.getSnapshot() > through && run.getChannel().equals(channel)) {
                 through = run.getSnapshot() - 1;
-                if (room <= 0 || !take(run.getEvents())) {
+                if (room <= 0 || !take(run)) {
                     return false;
                 }
-                through++;
+                if (!run.getContinued()) {
+                    through++;
+                    skip = 0;
+                }
             }
             passedBytes += run.getSnapshot() > from.getAfter() ? run.getEvents().size() : 0;
         }
+        if (record.getMore()) {
+            return room > 0 && through < record.getThrough();
+        }
         through = record.getThrough();
         return room > 0 && passedBytes < MOST_PASSED_BYTES;
+    }
+
+    @Override
+    public boolean mayStartAt(int piece, EventRun run) {
+        return run.getSnapshot() == through + 1 && run.getChannel().equals(channel) && run.getSkipped() <= skip;
     }
 
     /** No event lies between the copy's last and its snapshot. */
@@ -57,21 +66,21 @@ final class ChannelReader implements Predicate<EventRecord> {
     }
 
     /** Returns whether it took the run's last event. */
-    private boolean take(ByteString run) {
-        int start = 0;
-        int end = run.size();
-        if (skip > 0 || run.size() > room) {
-            var event = new Fields(run.toByteArray(), 0, run.size());
-            for (; skip > 0 && event.next(); skip--) {
-                start = event.end();
-            }
-            skip = 0;
-            for (end = start; end - start < room && event.next(); ) {
-                end = event.end();
-            }
-        }
-        events.add(run.substring(start, end));
-        room -= end - start;
-        return end == run.size();
+    private boolean take(EventRun run) {
+        ByteString all = run.getEvents();
+        ByteString rest = skip == 0
+                ? all
+                : all.substring(
+                        Pieces.prefix(all, skip - run.getSkipped(), all.size()).end());
+        int end = rest.size() <= room
+                ? rest.size()
+                : Pieces.prefix(rest, Integer.MAX_VALUE, room).end();
+        // A part is copied, or it would keep its whole record in memory.
+        events.add(
+                end == all.size()
+                        ? all
+                        : ByteString.copyFrom(rest.substring(0, end).toByteArray()));
+        room -= end;
+        return end == rest.size();
     }
 }

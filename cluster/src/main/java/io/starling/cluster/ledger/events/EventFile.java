@@ -10,6 +10,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.EventRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Locale;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * a start reads only the files that were open. The methods that take the disk run on one lane.
  */
 final class EventFile {
-    private static final Pattern NAME = Pattern.compile("events-([0-9]{2})-([0-9]{18})(?:-([0-9]{18}))?");
+    private static final Pattern NAME =
+            Pattern.compile("events-([0-9]{2})-([0-9]{18})(?:-([0-9]{18})(" + Pattern.quote(PieceFile.SUFFIX) + ")?)?");
 
     final int shard;
     final long after;
@@ -40,6 +42,9 @@ final class EventFile {
     private final LongArrayList offsets = new LongArrayList(new long[] {0});
 
     private final LongArrayList starts;
+    private @Nullable PieceFile pieces;
+    /** The last large record that was read, since its readers take a little at a time. */
+    private WeakReference<EventRecord> large = new WeakReference<>(EventRecord.getDefaultInstance());
 
     EventFile(int shard, long after) {
         this.shard = shard;
@@ -57,6 +62,7 @@ final class EventFile {
         }
         var file = new EventFile(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)));
         file.name = name;
+        file.pieces = parts.group(4) == null ? null : new PieceFile();
         try (Disk.File open = disk.open(name)) {
             file.bytes = open.size();
         }
@@ -68,6 +74,14 @@ final class EventFile {
             file.close(disk, file.through);
         }
         return Optional.of(file).filter(found -> found.through > found.after);
+    }
+
+    static String closedName(int shard, long after, long through) {
+        return String.format(Locale.ROOT, "events-%02d-%018d-%018d", shard, after, through);
+    }
+
+    boolean isInPieces() {
+        return pieces != null;
     }
 
     boolean covers(long snapshot) {
@@ -89,10 +103,10 @@ final class EventFile {
 
     /** Ends it at this snapshot. If that leaves nothing, it is deleted. */
     void close(Disk disk, long last) {
-        String closed = String.format(Locale.ROOT, "events-%02d-%018d-%018d", shard, after, last);
+        String closed = closedName(shard, after, last);
         if (last == after) {
             disk.delete(name);
-        } else {
+        } else if (pieces == null) {
             sync(disk);
             disk.rename(name, closed);
             name = closed;
@@ -105,6 +119,14 @@ final class EventFile {
      * @return the snapshot at which the file breaks off, if the reading came to that
      */
     OptionalLong read(Disk disk, long from, long to, Predicate<EventRecord> reader) {
+        if (pieces != null) {
+            return pieces.read(disk, name, reader) ? OptionalLong.empty() : OptionalLong.of(after);
+        }
+        EventRecord known = large.get();
+        if (known != null && known.getAfter() <= from && from < known.getThrough() && known.getThrough() <= to) {
+            boolean unusedWantsMore = reader.test(known);
+            return OptionalLong.empty();
+        }
         int found = Arrays.binarySearch(starts.elements(), 0, starts.size(), from);
         int first = found < 0 ? ~found - 1 : found;
         long reached = starts.getLong(first);
@@ -117,6 +139,7 @@ final class EventFile {
                 LedgerFiles.checkFormat(name, record.getFormat());
                 reached = record.getThrough();
                 note(reached, records.offset());
+                large = record.getSerializedSize() > Pieces.BYTES ? new WeakReference<>(record) : large;
                 if (reached > from && !reader.test(record)) {
                     break;
                 }
@@ -133,7 +156,7 @@ final class EventFile {
     }
 
     /** It is empty if it is missing or damaged. */
-    private static EventRecord parse(@Nullable ByteBuffer bytes) {
+    static EventRecord parse(@Nullable ByteBuffer bytes) {
         try {
             CodedInputStream in =
                     (bytes == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(bytes)).newCodedInput();

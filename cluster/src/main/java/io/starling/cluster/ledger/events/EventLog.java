@@ -42,6 +42,8 @@ public final class EventLog {
     private long ownSince;
     private boolean unsynced;
     private int closingFetched;
+    /** The piece that continues a peer's large record, without runs. */
+    private EventRecord nextPiece = EventRecord.getDefaultInstance();
 
     EventLog(EventStore store, int shard) {
         this.store = store;
@@ -50,6 +52,10 @@ public final class EventLog {
 
     /** Takes the events of the copy's next step that had any. A replay makes some that are here already. */
     public void add(EventRecord step) {
+        if (step.getRunsCount() == 0) {
+            addSpilled(step);
+            return;
+        }
         if (unwritten.getRunsCount() == 0 || unwritten.getThrough() != step.getAfter()) {
             write();
             if (fileAt(step.getAfter()) != null) {
@@ -61,6 +67,13 @@ public final class EventLog {
         unwrittenBytes += step.getSerializedSize();
         if (unwrittenBytes >= RECORD_BYTES) {
             write();
+        }
+    }
+
+    private void addSpilled(EventRecord step) {
+        write();
+        if (files.stream().noneMatch(file -> file.isInPieces() && file.after == step.getAfter())) {
+            store.recover(PieceFile.nameOf(shard, step));
         }
     }
 
@@ -95,6 +108,7 @@ public final class EventLog {
                                     .mergeFrom(record)
                                     .setAfter(Math.max(file.after, record.getAfter()))
                                     .setThrough(last)
+                                    .clearMore()
                                     .clearRuns();
                             record.getRunsList().stream()
                                     .filter(run -> run.getSnapshot() <= last)
@@ -145,19 +159,56 @@ public final class EventLog {
         unsynced = true;
         recent.add(record);
         recentBytes += record.getSerializedSize();
-        while (recent.size() > 1 && recentBytes - recent.getFirst().getSerializedSize() >= RECENT_BYTES) {
+        while (!recent.isEmpty()
+                && (recentBytes > Pieces.BYTES
+                        || recentBytes - recent.getFirst().getSerializedSize() >= RECENT_BYTES)) {
             recentBytes -= recent.removeFirst().getSerializedSize();
         }
     }
 
     /** Takes a peer's records, of which the first covers this snapshot. */
     void fill(long after, List<EventRecord> records) {
+        if (Pieces.isPiece(records.get(0))) {
+            fillPiece(records.get(0));
+            return;
+        }
+        nextPiece = EventRecord.getDefaultInstance();
         if (fetched != null && (fetched.through != after || store.isFull(fetched, after - fetched.after))) {
             endFill();
         }
         EventFile file = fetched == null ? open(after) : fetched;
         fetched = file;
         records.forEach(record -> append(file, record));
+    }
+
+    int nextPiece() {
+        return nextPiece.getPiece();
+    }
+
+    private void fillPiece(EventRecord piece) {
+        EventRecord head = piece.toBuilder().clearRuns().clearMore().build();
+        boolean fits = piece.getPiece() == 0 ? closingFetched == 0 : head.equals(nextPiece);
+        nextPiece = fits && piece.getMore()
+                ? head.toBuilder().setPiece(piece.getPiece() + 1).build()
+                : EventRecord.getDefaultInstance();
+        String name = PieceFile.UNFINISHED + shard + "-fetched";
+        if (fits) {
+            store.onLane(piece.getSerializedSize(), disk -> PieceFile.append(disk, name, piece), () -> {});
+        }
+        if (fits && !piece.getMore()) {
+            List<EventFile> made = new ArrayList<>();
+            closingFetched++;
+            store.onLane(
+                    0, disk -> PieceFile.finishFetched(disk, name, shard, head).ifPresent(made::add), () -> {
+                        closingFetched--;
+                        unchecked = true;
+                        if (files.stream()
+                                .noneMatch(
+                                        file -> file.after == head.getAfter() && file.through == head.getThrough())) {
+                            made.forEach(this::list);
+                        }
+                    });
+        }
     }
 
     void endFill() {

@@ -211,6 +211,7 @@ public final class EventRepair {
                 repair.ask = RecordsAsk.newBuilder()
                         .setShard(log.shard)
                         .setAfter(gap.get())
+                        .setPiece(log.nextPiece())
                         .setThrough(log.endOfGap(gap.get(), lastEvent))
                         .build();
                 repair.source = source;

@@ -17,7 +17,6 @@ import java.util.function.Predicate;
 /** Reads events for gateways, and for peers that lack some. It never passes over a gap without saying so. */
 public final class EventServer {
     private static final int MOST_ANSWER_BYTES = 4 << 20;
-    private static final int CHUNK_BYTES = 64 << 10;
 
     private final EventStore store;
     private final EventCopy.All copies;
@@ -62,12 +61,7 @@ public final class EventServer {
         EventCopy copy = Objects.requireNonNullElse(
                 copies.get(ask.getShard()), new EventCopy(ask.getThrough(), ask.getThrough(), List.of()));
         var chunk = RecordsChunk.newBuilder().setAsk(ask).setExpiredThrough(store.expiredThrough());
-        int[] bytes = {0};
-        Predicate<EventRecord> reader = record -> {
-            chunk.addRecords(record);
-            bytes[0] += record.getSerializedSize();
-            return bytes[0] < CHUNK_BYTES && record.getThrough() < ask.getThrough();
-        };
+        var reader = new ChunkReader(chunk);
         read(
                 ask.getShard(),
                 copy,

@@ -3,7 +3,9 @@ package io.starling.cluster.ledger.events;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
+import io.starling.cluster.ledger.fences.Spill;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +55,7 @@ public final class EventStore {
                 .mapToObj(shard -> new EventLog(this, shard))
                 .toList();
         for (String name : disk.list()) {
-            EventFile.recover(disk, name).ifPresent(file -> log(file.shard).list(file));
+            recover(name);
             if (name.matches(FLOOR_FILE + "[0-9]{1,18}")) {
                 floor = Math.max(floor, Long.parseLong(name.substring(FLOOR_FILE.length())));
             }
@@ -63,6 +65,18 @@ public final class EventStore {
         if (oldest != null && bytes > mostBytes - mostBytes / FILES_PER_SHARD) {
             raiseFloor(oldest.through - 1);
         }
+    }
+
+    void recover(String name) {
+        if (name.startsWith(PieceFile.UNFINISHED)) {
+            disk.delete(name);
+        }
+        EventFile.recover(disk, name).ifPresent(file -> log(file.shard).list(file));
+    }
+
+    /** For the step with this record. Any thread may call it. */
+    public Spill spill(int shard, EventRecord head) {
+        return new DiskSpill(disk, shard, head);
     }
 
     public void useLane(Env.Lane next) {

@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +95,11 @@ public final class TableFences {
     /** Whether the catalog has all that this table has seen and has yet to meet. */
     public boolean isCoveredBy(Catalog other) {
         return other.step() >= catalogStep && other.editions.floor() <= scan.met;
+    }
+
+    /** The function gets the record, without runs, of a step that has too many events for the memory. */
+    public void spillTo(Function<EventRecord, Spill> spills) {
+        judge.events.spills = spills;
     }
 
     /** It must cover this table. */

@@ -320,7 +320,7 @@ class BoundedStepsTest {
         return all;
     }
 
-    private static List<FenceOp> circles(int count, Consumer<Fence.Builder> options) {
+    static List<FenceOp> circles(int count, Consumer<Fence.Builder> options) {
         return IntStream.range(0, count)
                 .mapToObj(number -> {
                     var fence =
@@ -340,7 +340,7 @@ class BoundedStepsTest {
                 .toList();
     }
 
-    private static List<Write> numbered(int count, String format) {
+    static List<Write> numbered(int count, String format) {
         return IntStream.range(0, count)
                 .mapToObj(format::formatted)
                 .map(TestTable::parse)

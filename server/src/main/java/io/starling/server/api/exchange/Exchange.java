@@ -19,6 +19,7 @@ import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -199,7 +200,7 @@ public final class Exchange implements Budget.Holder {
         response.inviteBody();
     }
 
-    /** The same for a body that changes data. A node that sends its callers away stops it, and waits for the response. */
+    /** The same for a body that changes data. It stops with its space, or when the node sends its callers away. */
     public void readWrites(Body reader) {
         openWrites = OpenWrites.of(channel);
         whenOver(openWrites.add(() -> run(NOTHING)));
@@ -286,8 +287,10 @@ public final class Exchange implements Budget.Holder {
             run(NOTHING);
             return;
         }
-        if (body != null && openWrites != null && openWrites.stopped().isPresent()) {
-            body.stop(openWrites.stopped().get());
+        Optional<String> end =
+                openWrites == null ? Optional.empty() : openWrites.stopped().or(ports().writes()::end);
+        if (body != null && end.isPresent()) {
+            body.stop(end.get());
             openWrites = null;
             stopped = true;
         }

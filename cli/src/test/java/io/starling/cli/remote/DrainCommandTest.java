@@ -1,0 +1,61 @@
+package io.starling.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Server;
+import io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.ShardStatus;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class DrainCommandTest {
+    @Test
+    void aNodeThatVanishesIsAwaitedWhileItKeepsAShard() throws Exception {
+        var keepers = new ConcurrentLinkedQueue<>(List.of("a", "a", "b"));
+        var gateway = new StarlingGrpc.StarlingImplBase() {
+            private volatile boolean draining;
+
+            @Override
+            public void drain(DrainRequest request, StreamObserver<ClusterStatus> reply) {
+                draining = true;
+                reply.onNext(ClusterStatus.newBuilder()
+                        .addNodes(NodeStatus.newBuilder().setName("a").setDraining(true))
+                        .build());
+                reply.onCompleted();
+            }
+
+            @Override
+            public void status(StatusRequest request, StreamObserver<ClusterStatus> reply) {
+                reply.onNext(ClusterStatus.newBuilder()
+                        .addShards(ShardStatus.newBuilder().addReplicas(draining ? keepers.remove() : "a"))
+                        .build());
+                reply.onCompleted();
+            }
+        };
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        Server server = NettyServerBuilder.forAddress(address)
+                .addService(gateway)
+                .build()
+                .start();
+        try {
+            var command = new DrainCommand();
+            new CommandLine(command).parseArgs("a", "--timeout", "60", "--server", "127.0.0.1:" + server.getPort());
+
+            assertThat(command.call()).isZero();
+
+            assertThat(keepers).as("the statuses that it did not wait for").isEmpty();
+        } finally {
+            server.shutdownNow();
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.starling.cluster.ledger.events;
+
+import io.starling.cluster.env.Disk;
+import io.starling.cluster.ledger.fences.Spill;
+import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.EventRecord;
+import io.starling.cluster.wire.EventRun;
+import io.starling.model.Invariant;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** Turns one step's events into a {@link PieceFile}, on the thread that takes the step. */
+final class DiskSpill implements Spill {
+    private final Disk disk;
+    private final String aside;
+    private final String kept;
+    private final String finalName;
+    private final Pieces pieces;
+    private final EventRecord.Builder unwritten = EventRecord.newBuilder();
+    private int unwrittenBytes;
+    private long size;
+
+    DiskSpill(Disk disk, int shard, EventRecord head) {
+        this.disk = disk;
+        aside = PieceFile.UNFINISHED + shard + "-aside";
+        kept = PieceFile.UNFINISHED + shard + "-kept";
+        finalName = PieceFile.nameOf(shard, head);
+        pieces = new Pieces(
+                head.toBuilder().setFormat(DiskFormat.CURRENT).build(), piece -> PieceFile.append(disk, kept, piece));
+    }
+
+    @Override
+    public void putAside(EventRun run) {
+        for (EventRecord part : Pieces.of(EventRecord.newBuilder().addRuns(run).build())) {
+            unwritten.addRuns(part.getRuns(0).toBuilder().clearSkipped().clearContinued());
+            unwrittenBytes += part.getSerializedSize();
+            if (unwrittenBytes >= Pieces.BYTES) {
+                write();
+            }
+        }
+    }
+
+    private void write() {
+        try (Disk.File open = disk.open(aside)) {
+            size = Records.append(open, size, ByteBuffer.wrap(unwritten.build().toByteArray()));
+        }
+        unwritten.clear();
+        unwrittenBytes = 0;
+    }
+
+    @Override
+    public void forEach(Consumer<EventRun> reader) {
+        write();
+        try (Disk.File open = disk.open(aside)) {
+            for (var records = new Records.Reader(open, 0); records.offset() < size; ) {
+                ByteBuffer bytes = records.next();
+                Invariant.check(
+                        bytes != null, "The file %s is damaged at byte %d. Check the disk.", aside, records.offset());
+                EventFile.parse(bytes).getRunsList().forEach(reader);
+            }
+        }
+    }
+
+    @Override
+    public void keep(EventRun run) {
+        pieces.add(run);
+    }
+
+    @Override
+    public void end() {
+        pieces.end();
+        disk.delete(aside);
+        PieceFile.finish(disk, kept, finalName);
+    }
+}
