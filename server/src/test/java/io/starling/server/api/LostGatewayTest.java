@@ -1,0 +1,60 @@
+package io.starling.server.api;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.starling.cluster.port.AdminPort.Duty;
+import java.net.Socket;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node that stands by loses its gateway. Only a write that reaches some node's own port can make results stale. */
+@Timeout(Served.PATIENCE_SECONDS)
+class LostGatewayTest {
+    private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n";
+
+    private final ScriptedPorts near = new ScriptedPorts();
+    private final ScriptedPorts far = new ScriptedPorts();
+
+    @Test
+    @ExpectedToFail(
+            value = "late-4: a node that stands by drops a write without a trace when its gateway falls silent",
+            withExceptions = AssertionError.class)
+    void theNodeItselfRefusesAWriteThatAFrozenGatewayNeverTook() throws Exception {
+        try (var node = new Served(near.ports());
+                var gateway = new Served(far.ports());
+                var cable = new Cable(gateway.port)) {
+            near.outage = Optional.of("stands by");
+            near.duty = new Duty(false, List.of("127.0.0.1:" + cable.port()));
+            checkState(node.raw("GET /readyz HTTP/1.1\r\n\r\n").contains("200 OK"));
+            var frozen = new CountDownLatch(1);
+            var thawed = new CountDownLatch(1);
+            far.onArrival = arrival -> {
+                cable.lose();
+                frozen.countDown();
+                Uninterruptibles.awaitUninterruptibly(thawed);
+            };
+
+            try (Socket caller = node.connect()) {
+                caller.getOutputStream()
+                        .write(Served.rawPost("/v1/write", UPDATE).getBytes(ISO_8859_1));
+                frozen.await();
+                near.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
+                boolean hungUp = caller.getInputStream().read() < 0;
+
+                assertThat(near.refusals)
+                        .as("refusals, once it has %s", hungUp ? "hung up" : "replied")
+                        .isNotEmpty();
+            } finally {
+                thawed.countDown();
+            }
+        }
+    }
+}
