@@ -414,6 +414,8 @@ paths:
       description: >-
         The node is empty when the status shows it as drained. One that the others cannot do without gets 400, or later a
         drainObstacle in the status.
+      parameters:
+        - {$ref: "#/components/parameters/Seen"}
       requestBody:
         required: true
         content:
@@ -422,10 +424,13 @@ paths:
               type: object
               required: [node]
               additionalProperties: false
-              properties: {node: {type: string}, undo: {type: boolean}}
+              properties:
+                node: {type: string}
+                undo: {type: boolean}
+                diskLost: {type: boolean, description: Retires an absent node even if it has a last copy.}
       responses:
         "200": {$ref: "#/components/responses/Status"}
-        "409": {description: "It has no Starling-Request-Id, and its sender has closed the connection."}
+        "409": {description: "It has neither seen nor Starling-Request-Id, and its sender has closed the connection."}
         default: {$ref: "#/components/responses/Error"}
   /readyz:
     get:

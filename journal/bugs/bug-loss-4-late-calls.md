@@ -16,6 +16,8 @@ before the queues in which they grew late. Bookmarks, retirements and drains had
 | Put or delete of a space | `SpaceHistory`, in the catalog | The last 8,192 calls, with a floor for the rest. A delete of an absent space counts too. |
 | Bookmark | `Registrar` | What the sender of the part's stored bookmark had seen |
 | Retirement | `Registrar` | When the source was registered |
+| Drain or its undo | `Term` | The version that took the last word on the node. A refusal is committed too. |
+| Save of a forwarder | `Catalog` | When retired forwarders last had to make room |
 | Post to a stream | `Posts.Series` | The highest `?post=` so far |
 
 A put or delete without `seen` gets its gateway's version on arrival, so the cluster's own queues cannot make it late.
@@ -30,8 +32,7 @@ HTTP without `seen` waits 50 ms. The catalog's head grows by up to 0.8 MB.
 
 **Left open.** A request with neither `seen` nor an id equals a new one if it is late on its way to the node. Writes and
 changes of fences have no `seen`, so a late copy reaches the next space of the name. That fix was not tried.
-A drain has only its request id, so one that was refused or never answered can still apply late. A late save can bring back a
-forwarder whose retirement was forgotten for room.
 
 **Tests.** `LateCallsTest` delivers calls again at random later times, across a power cut. Also
 `RemadeSpaceTest.noReportAppliesAfterTheDeletion` and `BalancerTest.aNumberedPostAppliesOnceAndNeverAfterALaterOne`.
+`RemadeSpaceTest.aLateCopyOfAFenceDoesNotReachTheNextSpace` is expected to fail.

@@ -7,6 +7,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.ForwarderList;
 import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.ListForwardersRequest;
 import io.starling.api.v1.MembersRequest;
@@ -113,15 +114,23 @@ public final class Fences {
 
     /** Has the cluster keep a reader's place, and show in its status how far behind that is. */
     public CompletableFuture<FenceResult> save(Forwarder forwarder) {
-        return calls.change(StarlingGrpc.getSaveForwarderMethod(), forwarder)
+        return readForwarders()
+                .thenApply(list -> Forwarder.newBuilder().setSeen(list.getTakesSeen() ? list.getSnapshot() : 0))
+                .thenCompose(seen -> calls.change(
+                        StarlingGrpc.getSaveForwarderMethod(),
+                        seen.mergeFrom(forwarder).build()))
                 .thenApply(last -> doubted(last.reply(), last.wasRepeated()));
     }
 
     public CompletableFuture<List<Forwarder>> forwarders() {
+        return readForwarders().thenApply(ForwarderList::getForwardersList);
+    }
+
+    private CompletableFuture<ForwarderList> readForwarders() {
         return calls.call(
                 StarlingGrpc.getListForwardersMethod(),
                 ListForwardersRequest.getDefaultInstance(),
-                parts -> parts.get(0).getForwardersList());
+                parts -> parts.get(0));
     }
 
     private static FenceResult doubted(FenceResult last, boolean anotherMayApply) {

@@ -238,8 +238,11 @@ public final class StarlingClient implements AutoCloseable {
     }
 
     private CompletableFuture<ClusterStatus> drain(DrainRequest.Builder drain) {
-        DrainRequest request = drain.setRequestId(UUID.randomUUID().toString()).build();
-        return calls.call(StarlingGrpc.getDrainMethod(), request, StarlingClient::only);
+        DrainRequest.Builder request = drain.setRequestId(UUID.randomUUID().toString());
+        return status().thenCompose(seen -> calls.call(
+                StarlingGrpc.getDrainMethod(),
+                request.setSeen(seen.getVersion()).build(),
+                StarlingClient::only));
     }
 
     private static <T> T only(List<T> parts) {

@@ -6,8 +6,10 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.ForwarderList;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.spaces.Account;
 import io.starling.cluster.wire.CatalogAsk;
 import io.starling.cluster.wire.CatalogResult;
 import io.starling.cluster.wire.CommonRow;
@@ -100,6 +102,16 @@ public final class FenceGateway implements FencePort {
     @Override
     public void save(Forwarder forwarder, Consumer<FenceResult> reply) {
         FenceRules.check(forwarder);
+        long seen = takesSeen() ? forwarder.getSeen() : 0;
+        if (seen != 0
+                && seen
+                        < reads.timeline
+                                .spaces
+                                .numbered(space)
+                                .map(Account::made)
+                                .orElse(0L)) {
+            throw new BadInput("the space has been made since this call began; read its forwarders again");
+        }
         Position position = Position.endOf(0);
         if (!forwarder.getCursor().isEmpty()) {
             Cursors.Parsed cursor = Cursors.parse(forwarder.getCursor(), own(forwarder.getChannel()));
@@ -118,7 +130,12 @@ public final class FenceGateway implements FencePort {
                 .setSnapshot(position.snapshot())
                 .setShard(position.shard())
                 .setOrdinal(position.ordinal());
-        log.offer(List.of(CommonRow.newBuilder().setForwarder(stored).build()), (result, row) -> reply.accept(result));
+        log.offer(
+                List.of(CommonRow.newBuilder()
+                        .setForwarder(stored)
+                        .setForwarderSeen(seen)
+                        .build()),
+                (result, row) -> reply.accept(result));
     }
 
     @Override
@@ -127,11 +144,16 @@ public final class FenceGateway implements FencePort {
                 CatalogAsk.newBuilder().setForwarders(true),
                 reply,
                 result -> ForwarderList.newBuilder()
+                        .setTakesSeen(takesSeen())
                         .setSnapshot(result.getSnapshot())
                         .addAllForwarders(result.getForwardersList().stream()
                                 .map(this::shown)
                                 .toList())
                         .build());
+    }
+
+    private boolean takesSeen() {
+        return reads.env.level().current() >= Level.SIX;
     }
 
     private Forwarder shown(ForwarderCursor stored) {

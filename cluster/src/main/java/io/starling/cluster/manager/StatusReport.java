@@ -8,6 +8,7 @@ import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.RegionStatus;
 import io.starling.api.v1.ShardStatus;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
@@ -54,6 +55,7 @@ final class StatusReport {
                 .setClusterId(Long.toHexString(configuration.cluster()))
                 .setLeader(leader)
                 .setLevel(configuration.level())
+                .setVersion(configuration.level() >= Level.SIX ? configuration.version() : 0)
                 .setUpgradeObstacle(planner.upgrades.obstacle().orElse(""))
                 .setUnsettled(planner.stops.repair().orElse(""))
                 .addAllSources(news.getSourcesList())

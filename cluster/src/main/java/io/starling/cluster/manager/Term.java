@@ -26,13 +26,13 @@ import io.starling.cluster.wire.MemberMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Poll;
 import io.starling.cluster.wire.Reconfiguration;
+import io.starling.model.RequestIds;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +45,9 @@ final class Term {
     private static final long UNKNOWN_AGE = -1;
     /** The status takes a tenth of the thread's time at most. */
     private static final int REST_PER_STATUS = 10;
+
+    private static final String OUTDATED =
+            "it has joined, or another request for it has come, since this one began. Look at the status, and ask again";
 
     private final Env env;
     private final NodeSettings settings;
@@ -78,16 +81,14 @@ final class Term {
     private boolean stopped;
 
     /** All copies of one request have the same {@code requestId}, through whichever nodes they come. */
-    private record Caller(String node, long id, long requestId, DrainRequest request) {
+    private record Caller(String node, long id, long requestId, DrainRequest request, String refusal) {
         static Caller of(String node, AdminCall call) {
-            byte[] given = call.getDrain().getRequestIdBytes().toByteArray();
-            return new Caller(
-                    node,
-                    call.getId(),
-                    given.length == 0
-                            ? call.getId()
-                            : UUID.nameUUIDFromBytes(given).getLeastSignificantBits(),
-                    call.getDrain());
+            long given = RequestIds.hash(call.getDrain().getRequestId());
+            return new Caller(node, call.getId(), given == 0 ? call.getId() : given, call.getDrain(), "");
+        }
+
+        Caller refused(String why) {
+            return new Caller(node, id, requestId, request, why);
         }
     }
 
@@ -196,6 +197,14 @@ final class Term {
     }
 
     private void onDrain(Caller caller, NodeRecord member, DrainRequest request) {
+        if (request.getSeen() != 0 && planner.membership.awaitsWord(member)) {
+            return;
+        } else if (planner.membership.isOutdated(request, member)) {
+            boolean isMet = !member.getCrowdedOut()
+                    && member.getDrain() == (request.getUndo() ? NodeRecord.Drain.NONE : NodeRecord.Drain.FULL);
+            answerWithStatus(isMet ? caller : caller.refused(OUTDATED));
+            return;
+        }
         boolean begins = !request.getUndo()
                 && !request.getBrief()
                 && planner.membership.drainOf(member) != NodeRecord.Drain.FULL;
@@ -207,13 +216,25 @@ final class Term {
             planner.membership.drain(member, request, caller.requestId);
             drainsAsked.add(caller);
             hurried = true;
-            return;
+        } else if (request.getSeen() == 0) {
+            answerWithStatus(caller.refused(refusal.get()));
+        } else {
+            planner.membership.refuseDrain(member);
+            drainsAsked.add(caller.refused(refusal.get()));
+            hurried = true;
         }
+    }
+
+    private ByteString describeRefusal(Caller caller) {
         ClusterStatus.Builder refused = describe(env.nanos()).toBuilder();
+        String name = planner.membership
+                .named(caller.request)
+                .map(Configuration::name)
+                .orElse("");
         refused.getNodesBuilderList().stream()
-                .filter(node -> node.getName().equals(Configuration.name(member)))
-                .forEach(node -> node.setDrainObstacle(refusal.get()));
-        answer(caller, AdminAnswer.newBuilder().setStatus(refused.build().toByteString()));
+                .filter(node -> node.getName().equals(name))
+                .forEach(node -> node.setDrainObstacle(caller.refusal));
+        return refused.build().toByteString();
     }
 
     private void onRetire(Caller caller, DrainRequest request) {
@@ -235,6 +256,10 @@ final class Term {
     }
 
     private void answerWithStatus(Caller caller) {
+        if (!caller.refusal.isEmpty()) {
+            answer(caller, AdminAnswer.newBuilder().setStatus(describeRefusal(caller)));
+            return;
+        }
         long now = env.nanos();
         if (status == null || now - statusDueNanos >= 0) {
             status = describe(now).toByteString();

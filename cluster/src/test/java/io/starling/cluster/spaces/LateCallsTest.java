@@ -3,12 +3,19 @@ package io.starling.cluster.spaces;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DeleteSpaceRequest;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceList;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.Watermark;
 import io.starling.cluster.port.Ports;
+import io.starling.model.FenceRules;
 import io.starling.model.SourceRules;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every call that changes something is delivered again at random later times, and then changes nothing. */
 class LateCallsTest extends ThreeNodes {
     private static final String SOURCE = "fixes";
+    private static final String SPARE = "d";
     private static final int CALLS = 40;
 
     private final Random random = new Random(1);
@@ -33,19 +41,23 @@ class LateCallsTest extends ThreeNodes {
 
     enum Subject {
         SPACES,
-        SOURCES
+        SOURCES,
+        DRAINS
     }
 
     @ParameterizedTest(name = "{0}, by request id: {1}")
-    @CsvSource({"SPACES,false", "SPACES,true", "SOURCES,false", "SOURCES,true"})
+    @CsvSource({"SPACES,false", "SPACES,true", "SOURCES,false", "SOURCES,true", "DRAINS,false", "DRAINS,true"})
     void noLateCopyChangesAnything(Subject subject, boolean byId) {
         this.byId = byId;
+        nodes.start(SPARE, NODES);
+        world.runFor(millis(5_000));
         List<Consumer<Ports>> sent = new ArrayList<>();
         Set<Object> states = new HashSet<>();
         while (sent.size() < CALLS) {
             Consumer<Ports> call = switch (subject) {
                 case SPACES -> changeSpace();
                 case SOURCES -> changeSource();
+                case DRAINS -> changeDrain();
             };
             call.accept(any());
             sent.add(call);
@@ -76,6 +88,24 @@ class LateCallsTest extends ThreeNodes {
     }
 
     @Test
+    void aDrainThatWasRefusedStaysSoOnceItsObstacleIsGone() {
+        var refused = DrainRequest.newBuilder().setNode("c").setRequestId("1");
+        drain(any(), DrainRequest.newBuilder().setNode("b"));
+        assertThat(drain(any(), refused.setSeen(status().getVersion()))
+                        .getNodes(2)
+                        .getDrainObstacle())
+                .contains("Add a node");
+        drain(any(), DrainRequest.newBuilder().setNode("b").setUndo(true));
+        world.runFor(millis(5_000));
+
+        assertThat(drain(any(), refused).getNodes(2).getDraining()).isFalse();
+        assertThat(drain(any(), refused.setRequestId("2").setSeen(status().getVersion()))
+                        .getNodes(2)
+                        .getDraining())
+                .isTrue();
+    }
+
+    @Test
     void callersWhoSawTheSameListSucceedIfTheyAgreeOrNameOtherSpaces() {
         long seen = spaces().getVersion();
 
@@ -100,6 +130,31 @@ class LateCallsTest extends ThreeNodes {
         assertThat(vouch(any(), bookmark).getError()).contains("too old");
         assertThat(vouch(any(), register.setSnapshot(recall().getSnapshot())).getError())
                 .isEmpty();
+    }
+
+    @Test
+    void aForwarderThatWasForgottenForRoomIsNotBroughtBack() {
+        long seen = nodes.ask(any().fences()::forwarders).orElseThrow().getSnapshot();
+        var first = Forwarder.newBuilder()
+                .setName("tolls")
+                .setChannel("billing")
+                .setVersion(1)
+                .setSeen(seen)
+                .build();
+        assertThat(save(first.toBuilder())).isEqualTo(Outcome.APPLIED);
+        save(first.toBuilder().setVersion(2).setRetired(true));
+        for (int other = 0; other < FenceRules.FORWARDERS; other++) {
+            save(first.toBuilder().setName("other" + other).setRetired(true));
+        }
+        restartAll();
+
+        assertThat(save(first.toBuilder())).isEqualTo(Outcome.REFUSED);
+    }
+
+    private Outcome save(Forwarder.Builder forwarder) {
+        return nodes.<FenceResult>ask(reply -> any().fences().save(forwarder.build(), reply::done))
+                .orElseThrow()
+                .getOutcome();
     }
 
     private Consumer<Ports> changeSpace() {
@@ -134,9 +189,29 @@ class LateCallsTest extends ThreeNodes {
         return ports -> vouch(ports, word.getEnd() ? word.setSnapshot(recall().getSnapshot()) : word);
     }
 
+    private Consumer<Ports> changeDrain() {
+        var drain = DrainRequest.newBuilder()
+                .setNode(SPARE)
+                .setUndo(random.nextBoolean())
+                .setSeen(seen(status().getVersion()))
+                .setRequestId(id());
+        return ports -> drain(ports, drain);
+    }
+
+    private ClusterStatus drain(Ports ports, DrainRequest.Builder request) {
+        return nodes.<ClusterStatus>ask(reply -> ports.admin().drain(request.build(), reply))
+                .orElseThrow();
+    }
+
+    private ClusterStatus status() {
+        return nodes.ask(any().admin()::status).orElseThrow();
+    }
+
     private Object state(Subject subject) {
         return switch (subject) {
             case SPACES -> spaces().getSpacesList();
+            case DRAINS ->
+                status().getNodesList().stream().map(NodeStatus::getDraining).toList();
             case SOURCES -> recall().toBuilder().clearSnapshot().build();
         };
     }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.EventsRequest;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.WatchFrame;
@@ -24,6 +26,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A space that is made again under its name is never taken for the former one. */
 class RemadeSpaceTest extends ThreeNodes {
@@ -129,6 +132,33 @@ class RemadeSpaceTest extends ThreeNodes {
         assertThat(vouch(in("a", FLEET), word).getError()).contains("before the space fleet was made");
         assertThat(vouch(in("a", FLEET), word.clearSnapshot().setRecall(true)).getRegistered())
                 .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a write or a change of fences does not say which space of its name it means",
+            withExceptions = AssertionError.class)
+    void aLateCopyOfAFenceDoesNotReachTheNextSpace() {
+        var put = FenceOp.newBuilder();
+        put.getPutBuilder()
+                .setName("toll")
+                .setVersion(1)
+                .setChannel("tolls")
+                .getCircleBuilder()
+                .setLon(13)
+                .setLat(52)
+                .setMeters(9);
+        Runnable attempt = () -> nodes.<List<FenceResult>>ask(
+                reply -> in("b", FLEET).fences().change(List.of(put.build()), reply::done));
+        attempt.run();
+        remake();
+
+        attempt.run();
+
+        FencePort.Page page = nodes.<FencePort.Page>ask(
+                        reply -> in("a", FLEET).fences().list("", "", reply))
+                .orElseThrow();
+        assertThat(page.fences().getFencesList()).isEmpty();
     }
 
     private void remake() {

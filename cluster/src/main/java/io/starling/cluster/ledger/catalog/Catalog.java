@@ -57,6 +57,10 @@ public final class Catalog {
     private final Overlaps overlaps = new Overlaps();
     private long step;
     private long snapshot;
+
+    /** A save from before this snapshot may be older than a retirement that is no longer known. */
+    private long forwardersForgotten;
+
     private int level;
     /** Of the fences and deletions that count. */
     private long weight;
@@ -113,6 +117,7 @@ public final class Catalog {
                 .setEditions(editions.count())
                 .setFloor(editions.floor())
                 .addAllForwarders(forwarders.values())
+                .setForwardersForgotten(forwardersForgotten)
                 .setSpaces(spaces.stored())
                 .build();
     }
@@ -133,6 +138,7 @@ public final class Catalog {
         step = head.getStep();
         snapshot = head.getSnapshot();
         spaces.reach(head.getSpaces());
+        forwardersForgotten = head.getForwardersForgotten();
         forwarders.clear();
         head.getForwardersList().forEach(cursor -> forwarders.put(cursor.getName(), cursor));
         lapse();
@@ -154,7 +160,7 @@ public final class Catalog {
     private FenceResult effect(CommonRow row, int limit) {
         return switch (row.getOfCase()) {
             case PUT, DELETE -> edit(row, limit).build();
-            case FORWARDER -> move(row.getForwarder()).build();
+            case FORWARDER -> move(row.getForwarder(), row.getForwarderSeen()).build();
             case PUT_SPACE -> put(row.getPutSpace()).build();
             case DELETE_SPACE -> deleteSpace(row.getDeleteSpace()).build();
             case OF_NOT_SET -> invalid("The cluster cannot read this write.").build();
@@ -221,16 +227,21 @@ public final class Catalog {
         return outcome(Outcome.APPLIED, snapshot);
     }
 
-    private FenceResult.Builder move(ForwarderCursor cursor) {
+    private FenceResult.Builder move(ForwarderCursor cursor, long seen) {
         if (spaces.isDeletedBy(SpacePrefix.spaceOf(cursor.getName()), step)) {
             return invalid(DELETED_SPACE);
         }
+        if (seen != 0 && seen < forwardersForgotten) {
+            return outcome(Outcome.REFUSED, 0)
+                    .setError("The cluster has forgotten its retired forwarders since this call began. Call again.");
+        }
         ForwarderCursor known = forwarders.get(cursor.getName());
-        if (known == null
-                && forwarders.size() >= FenceRules.FORWARDERS
-                && !forwarders.values().removeIf(ForwarderCursor::getRetired)) {
-            return invalid("A cluster has at most " + FenceRules.FORWARDERS
-                    + " forwarders. Retire one that is no longer used.");
+        if (known == null && forwarders.size() >= FenceRules.FORWARDERS) {
+            if (!forwarders.values().removeIf(ForwarderCursor::getRetired)) {
+                return invalid("A cluster has at most " + FenceRules.FORWARDERS
+                        + " forwarders. Retire one that is no longer used.");
+            }
+            forwardersForgotten = level >= Level.SIX ? snapshot : 0;
         }
         Comparator<ForwarderCursor> order = Comparator.comparingLong(ForwarderCursor::getVersion)
                 .thenComparing(ForwarderCursor::getRetired)

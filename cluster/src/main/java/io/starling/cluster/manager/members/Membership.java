@@ -35,6 +35,8 @@ public final class Membership {
     /** For this long, a majority must also be one of the cluster as it was before a loss. */
     private static final long LOSS_MICROS = MINUTES.toMicros(10);
 
+    private static final long UNPLANNED = Long.MAX_VALUE;
+
     private final Configuration configuration;
     private final Roll roll;
     private final Health health;
@@ -42,6 +44,9 @@ public final class Membership {
     private final Map<String, NodeRecord.Drain> drains = new TreeMap<>();
     /** Those of the last change, which may not be committed yet. */
     private Map<String, NodeRecord.Drain> proposedDrains = Map.of();
+
+    /** By member, the version that will take an operator's word on its drain. */
+    private final Map<String, Long> words = new TreeMap<>();
 
     private final Set<String> leavers = new HashSet<>();
     private final Set<String> crowdedOut = new HashSet<>();
@@ -73,6 +78,9 @@ public final class Membership {
     public void drain(NodeRecord member, DrainRequest request, long requestId) {
         String name = Configuration.name(member);
         requestIds.computeIfAbsent(name, unused -> new ArrayList<>()).add(requestId);
+        if (!request.getBrief()) {
+            words.put(name, UNPLANNED);
+        }
         if (request.getBrief() && isCrowdedOut(member)) {
             crowdedOut.add(name);
         } else {
@@ -86,6 +94,22 @@ public final class Membership {
         } else {
             drains.put(name, request.getBrief() ? NodeRecord.Drain.BRIEF : NodeRecord.Drain.FULL);
         }
+    }
+
+    /** Has the next change outdate a request that is refused, whose late copy might otherwise find the obstacle gone. */
+    public void refuseDrain(NodeRecord member) {
+        drains.put(Configuration.name(member), drainOf(member));
+        words.put(Configuration.name(member), UNPLANNED);
+    }
+
+    /** Whether a word on the node's drain has yet to be committed. */
+    public boolean awaitsWord(NodeRecord member) {
+        return words.getOrDefault(Configuration.name(member), 0L) > configuration.version();
+    }
+
+    /** Whether the request's sender has not seen the last word on the node's drain. */
+    public boolean isOutdated(DrainRequest request, NodeRecord node) {
+        return request.getSeen() != 0 && request.getSeen() < node.getDrainVersion();
     }
 
     /** Has a member that is stopping hand over its copies and its vote too. */
@@ -102,11 +126,12 @@ public final class Membership {
         if (request.getUndo() || request.getBrief() || named(request).isPresent()) {
             return List.of();
         }
-        return Stream.concat(
+        List<NodeRecord> meant = Stream.concat(
                         configuration.absences().stream().map(Absence::getNode),
                         configuration.losses().stream().map(Loss::getNode).filter(this::isAbsent))
                 .filter(node -> isMeant(node, request.getNode()))
                 .toList();
+        return meant.stream().anyMatch(node -> isOutdated(request, node)) ? List.of() : meant;
     }
 
     /** Has the next change carry out such a request. */
@@ -218,6 +243,7 @@ public final class Membership {
                 LOG.info("Admitting {}", Configuration.name(contact.node()));
                 change.addJoined(contact.node().toBuilder()
                         .setAdmission(configuration.version() + 1)
+                        .setDrainVersion(drainVersion(Configuration.name(contact.node())))
                         .setCatchingUp(isBehind(contact) && mostRunOn())
                         .setDrain(inheritedDrain(Configuration.name(contact.node()))));
             }
@@ -229,6 +255,8 @@ public final class Membership {
         change.addAllDrainRequests(retirements.keySet());
         retirements.clear();
         proposedDrains = Map.copyOf(drains);
+        words.values().removeIf(version -> version <= configuration.version());
+        words.replaceAll((name, version) -> configuration.version() + 1);
         drains.clear();
         leavers.clear();
         requestIds.clear();
@@ -271,6 +299,14 @@ public final class Membership {
     private static void countOneLess(List<Loss> losses) {
         losses.replaceAll(
                 loss -> loss.toBuilder().setMembers(loss.getMembers() - 1).build());
+    }
+
+    private long drainVersion(String name) {
+        NodeRecord before = configuration.member(name);
+        if (before != null && !awaitsWord(before)) {
+            return before.getDrainVersion();
+        }
+        return configuration.level() >= Level.SIX ? configuration.version() + 1 : 0;
     }
 
     /** An operator's drain outlasts a restart, unless it was finished and the node had said that it stops. */
@@ -322,6 +358,7 @@ public final class Membership {
             change.addAllDrainRequests(requestIds.getOrDefault(name, List.of()));
             change.addJoined(member.toBuilder()
                     .setDrain(drain)
+                    .setDrainVersion(drainVersion(name))
                     .setHealth(now)
                     .setLeaving(leaving)
                     .setCatchingUp(catchingUp)

@@ -14,9 +14,7 @@ public final class Drains {
 
     public static void check(DrainRequest request) {
         QueryRules.checkText("node", request.getNode(), Limits.NAME_BYTES);
-        if (!request.getRequestId().isEmpty()) {
-            QueryRules.checkText("the request's id", request.getRequestId(), Limits.NAME_BYTES);
-        }
+        QueryRules.checkCall(request.getSeen(), request.getRequestId());
     }
 
     /** Only the leader knows the members, so a misspelt name or a refusal shows in the status that it sends back. */

@@ -7,6 +7,7 @@ import io.starling.cluster.port.Ports;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Repeats;
@@ -42,6 +43,7 @@ final class OperatorCalls {
     void drain(Exchange exchange) {
         exchange.read(new WholeBody(exchange, json -> {
             DrainRequest request = DrainReader.parse(json).toBuilder()
+                    .setSeen(UrlParameters.whole(exchange.request, UrlParameters.SEEN))
                     .setRequestId(Repeats.idOf(exchange.request))
                     .build();
             Drains.check(request);
@@ -51,7 +53,7 @@ final class OperatorCalls {
                         output -> output.results().status(exchange.scope().shown(status)));
             }));
             if (request.getRequestId().isEmpty()) {
-                LateCopies.ifStillAwaited(exchange, send::run);
+                LateCopies.unlessSeen(request.getSeen(), exchange, send);
             } else {
                 send.run();
             }

@@ -185,7 +185,7 @@ final class Routes {
             case "/v1/spaces" -> new Route(GET, Role.OPERATOR, SpaceCalls::list);
             case "/v1/init" -> new Route(POST, Role.OPERATOR, operator::init);
             case "/v1/status" -> new Route(GET, Role.STATUS, operator::status);
-            case "/v1/drain" -> new Route(POST, Role.OPERATOR, operator::drain);
+            case "/v1/drain" -> new Route(POST, Role.OPERATOR, operator::drain, UrlParameters.SEEN);
             case METRICS -> new Route(GET, Role.READ, probes::metrics);
             case "/readyz" -> new Route(GET, null, probes::ready);
             case "/settledz" -> new Route(GET, null, settling::answer);
