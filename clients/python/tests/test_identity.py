@@ -1,5 +1,7 @@
 """The client against mock nodes of two clusters."""
 import asyncio
+import itertools
+import time
 import unittest
 from unittest import mock
 
@@ -56,6 +58,8 @@ class IdentityTest(unittest.IsolatedAsyncioTestCase):
         starling = await self.client("c1", a=None, b="other")
         await self.outcome(starling)
         self.clusters["a"] = "c1"
+        self.enterContext(mock.patch("starling_client.nodes.time", monotonic=mock.Mock(
+            side_effect=itertools.count(time.monotonic(), 0.005))))  # A slow machine takes no attempt from it.
         await self.outcome(starling)
         self.assertEqual(self.applied, ["c1"])
 

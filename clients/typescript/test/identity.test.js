@@ -60,6 +60,8 @@ test('with an id it waits for its own cluster', async (context) => {
   const starling = client(context, { a: undefined, b: 'other' }, 'c1');
   await write(starling);
   clusters.a = 'c1';
+  let now = performance.now();
+  context.mock.method(performance, 'now', () => (now += 5)); // A slow machine takes no attempt from it.
   await write(starling);
   assert.deepEqual(applied, ['c1']);
 });
