@@ -55,6 +55,20 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
         self.replies = [None]
         self.assertEqual(await self.outcomes([MARK]), ["unknown"])
 
+    async def test_a_write_is_sent_as_it_was_at_the_call(self):
+        self.stop_clock()
+        self.replies = [["refused"], ["applied"], ["applied"], ["applied"]]
+        car, condition = {**TAGGED, "tags": []}, {"all": ["free"]}
+        calls = [self.starling.write([car])]
+        car["seq"] = 2
+        car["tags"].append("free")
+        calls += [self.starling.write(each for each in [car]), self.starling.claim("car", "a", "me", 1, condition)]
+        car["tags"].clear()
+        condition["all"].clear()
+        await asyncio.gather(*calls)
+        self.assertEqual(self.sent[:3], [[TAGGED], [TAGGED], [{**PLAIN, "tags": ["free"]}]])
+        self.assertEqual(self.sent[3][0]["if"], {"all": ["free"]})
+
     async def test_until_is_the_latest_of_all_attempts_and_only_if_each_has_one(self):
         self.stop_clock()
         early, late = ({"outcome": "unknown", "until": until} for until in (5, 9))

@@ -2,7 +2,7 @@
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Events, change, parseLines, type Fence, type FenceOp, type FenceResult } from './fences.js';
-import { parse, parseBytes, stringify } from './json.js';
+import { parse, parseBytes, type Encoded } from './json.js';
 import { StarlingError, Unanswered, Unsent, isUnsettled, toMember } from './messages.js';
 import type { Filter, Mark, Member, Query, Result, SentMember, SentResult, Write, WriteResult } from './messages.js';
 import { Nodes, hasLasted, type Attempt } from './nodes.js';
@@ -165,7 +165,7 @@ export class Starling {
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
   }
 
-  async #settle(path: string, writes: Write[]): Promise<WriteResult[]> {
+  async #settle(path: string, writes: Encoded[]): Promise<WriteResult[]> {
     const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
     let places = [...writes.keys()];
     let most = places.length;
@@ -193,11 +193,11 @@ export class Starling {
     return results;
   }
 
-  async #attempt(path: string, writes: Write[], attempt: Attempt): Promise<WriteResult[]> {
+  async #attempt(path: string, writes: Encoded[], attempt: Attempt): Promise<WriteResult[]> {
     let lines: string[] = [];
     let error = 'the reply was cut short';
     try {
-      const body = writes.map(stringify).join('\n');
+      const body = writes.map(({ line }) => line).join('\n');
       lines = (await this.#nodes.request(path, body, attempt, 'POST', writes.length))!
         .toString()
         .split('\n')

@@ -51,10 +51,11 @@ type Line = FenceEvent | { cursor: string; progress: number };
 
 export async function change(nodes: Nodes, ops: readonly FenceOp[]): Promise<FenceResult[]> {
   const results = ops.map(({ fence }): FenceResult => ({ fence, outcome: 'refused' }));
-  for (let next = 0; next < ops.length;) {
+  const encoded = ops.map((op) => JSON.stringify(op));
+  for (let next = 0; next < encoded.length;) {
     const lines = new Map<number, string>();
-    for (let chars = 0; next < ops.length && lines.size < OPS_IN_A_REQUEST && chars < CHARS_IN_A_REQUEST; next++) {
-      lines.set(next, JSON.stringify(ops[next]));
+    for (let chars = 0; next < encoded.length && lines.size < OPS_IN_A_REQUEST && chars < CHARS_IN_A_REQUEST; next++) {
+      lines.set(next, encoded[next]!);
       chars += lines.get(next)!.length;
     }
     for await (const attempt of nodes.attempts()) {

@@ -33,7 +33,16 @@ export function parseBytes<Value>(bytes: Buffer): Value {
   return { ...ends, objects: objects.concat(ends.objects.slice(1)) } as Value;
 }
 
-export function stringify(write: Write): string {
+/** A write as it was at its call, whatever the caller does with its own object afterwards. */
+export interface Encoded extends Pick<Write, 'op' | 'id'> {
+  readonly line: string;
+}
+
+export function encode(write: Write): Encoded {
+  return { op: write.op, id: write.id, line: stringify(write) };
+}
+
+function stringify(write: Write): string {
   if (!Object.values(write).some((value) => typeof value === 'bigint')) return JSON.stringify(write);
   const marked = JSON.stringify(write, (_, value) => (typeof value === 'bigint' ? [String(value)] : value));
   return marked.replace(/"(seq|epoch)":\["(-?\d+)"\]/g, '"$1":$2');

@@ -10,7 +10,7 @@ export const WRITES_IN_A_REQUEST = 5000;
  * The cluster can refuse one write of a request and apply the next. Versions put reports and removals right all the
  * same, but a mark has none, so it shares no request with another write to its object.
  */
-export function* requests(writes: readonly Write[]): Generator<number[]> {
+export function* requests(writes: readonly Pick<Write, 'op' | 'id'>[]): Generator<number[]> {
   const rounds: number[][] = [];
   const last = new Map<string, [round: number, hasVersion: boolean]>();
   for (const [place, write] of writes.entries()) {

@@ -1,5 +1,5 @@
 // Keeps each object's writes in the order of the calls, also of calls that overlap.
-import { faultOf } from './json.js';
+import { encode, faultOf, type Encoded } from './json.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
 import { requests } from './order.js';
 
@@ -13,7 +13,7 @@ interface Call {
 
 interface Entry {
   readonly call: Call;
-  readonly write: Write;
+  readonly write: Encoded;
   readonly id: string;
   isTaken: boolean;
   /** The next write to its object. */
@@ -21,7 +21,7 @@ interface Entry {
   settle(result: WriteResult): void;
 }
 
-type Settle = (path: string, writes: Write[]) => Promise<WriteResult[]>;
+type Settle = (path: string, writes: Encoded[]) => Promise<WriteResult[]>;
 
 /** A write waits only for those to its own object. What has waited goes together, so a backlog does not grow. */
 export class Turns {
@@ -44,7 +44,7 @@ export class Turns {
       if (places.length === 0) return resolve();
       const call = { path, openWrites: places.length, hasThrown: false, resolve, reject };
       const entries = places.map((place): Entry => {
-        const write = writes[place]!;
+        const write = encode(writes[place]!);
         return { call, write, id: write.id, isTaken: false, settle: (result) => (results[place] = result) };
       });
       const free = entries.filter(({ id }) => !this.#last.has(id));

@@ -110,7 +110,7 @@ export class WatchState implements Watch {
       throw new StarlingError(`The query has ${bytes} bytes, and the limit is ${MOST_LINE_BYTES}.`);
     }
     clearTimeout(this.#restTimer);
-    [this.#query, this.line, this.resting] = [query, line, false];
+    [this.#query, this.line, this.resting] = [JSON.parse(JSON.stringify(query)), line, false];
     this.isArea = changes;
     this.version++;
     this.hasRun = false;

@@ -58,6 +58,21 @@ test('refused is said only if no attempt can have applied', async () => {
   assert.deepEqual(await outcomes(MARK), ['unknown']);
 });
 
+test('a write is sent as it was at the call', async (context) => {
+  [replies, requests] = [[['refused'], ['applied'], ['applied'], ['applied']], []];
+  const [client, car, condition] = [unhurried(context), structuredClone(TAGGED), { all: ['free'] }];
+  const calls = [client.write([car])];
+  car.seq = 2;
+  car.tags.push('free');
+  calls.push(client.write([car]), client.claim('car', 'a', 'me', 1, condition));
+  car.tags.pop();
+  condition.all.pop();
+  await Promise.all(calls);
+  const sent = requests.flatMap(({ writes }) => writes);
+  assert.deepEqual(sent.slice(0, 3), [TAGGED, TAGGED, { ...PLAIN, tags: ['free'] }]);
+  assert.deepEqual(sent[3].if, { all: ['free'] });
+});
+
 test('until is the latest of all attempts, and only if each has one', async (context) => {
   const client = unhurried(context);
   const [early, late] = [5, 9].map((until) => [{ outcome: 'unknown', until }]);

@@ -7,6 +7,7 @@ import uuid
 from typing import Any, Iterable, Self, cast
 from urllib.parse import quote
 
+from .arguments import copies_arguments
 from .fences import Events, FenceOp, FenceResult, change
 from .messages import (
     UNSETTLED, Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_line,
@@ -49,6 +50,7 @@ class Starling:
         await self._stream.close()
         await self._nodes.route.close()
 
+    @copies_arguments
     async def write(self, writes: Iterable[Write], *, live: bool = True) -> list[WriteResult]:
         """Gives each write's outcome, after any retries. `refused` means that no attempt can have applied.
 
@@ -57,6 +59,7 @@ class Starling:
         path = "/v1/write" if live else "/v1/write?live=false"
         return await self._turns.write(path, [with_release_key(write) for write in writes])
 
+    @copies_arguments
     async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
                     condition: Filter | None = None) -> WriteResult:
         """Of the holders who want this mark on an object that is there and matches, one gets `applied`."""
@@ -72,9 +75,11 @@ class Starling:
         """Leaves another holder's mark alone."""
         return await self._mark({"op": "mark", "id": id, "drop": [mark], "holder": holder})
 
+    @copies_arguments
     async def query(self, query: Query) -> Result:
         return to_result(await self._read("/v1/query", json.dumps(query).encode()))
 
+    @copies_arguments
     async def query_all(self, queries: Iterable[Query]) -> list[Result | StarlingError]:
         """Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place."""
         lines = [json.dumps(query) for query in queries]
@@ -91,6 +96,7 @@ class Starling:
         """Starts a standing query. With `moves`, an area also tells of its members' new positions, tags and marks."""
         return self._stream.watch(query, moves)
 
+    @copies_arguments
     async def change_fences(self, ops: Iterable[FenceOp]) -> list[FenceResult]:
         """Puts and deletes stored fences, and gives each outcome after any retries."""
         return await change(self._nodes, ops)
@@ -112,6 +118,7 @@ class Starling:
         """All spaces by name, with their use. This and the next two need an admin token without a space."""
         return cast(list[Space], (await self._read("/v1/spaces", None))["spaces"])
 
+    @copies_arguments
     async def put_space(self, name: str, limits: SpaceLimits | None = None) -> Space:
         """Makes a space, or replaces all its limits."""
         body = json.dumps(limits or {}).encode()

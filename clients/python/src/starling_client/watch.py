@@ -7,6 +7,7 @@ import math
 import time
 from typing import Any, AsyncIterator, Callable, Self
 
+from .arguments import copy_of
 from .messages import Member, Query, Result, StarlingError, to_member
 
 MOST_LINE_BYTES = 16 << 20
@@ -48,7 +49,7 @@ class WatchState:
                            "changes": changes, **query})
         if len(line) >= MOST_LINE_BYTES:
             raise StarlingError(f"The query has {len(line)} bytes, and the limit is {MOST_LINE_BYTES}.")
-        self.query, self.line, self.resting = query, line, False
+        self.query, self.line, self.resting = copy_of(query), line, False
         self.is_area = changes
         self.version += 1
         self.has_run = False
