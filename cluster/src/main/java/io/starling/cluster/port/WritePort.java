@@ -27,6 +27,11 @@ public interface WritePort {
         write(request, Arrival.live(nanos()), reply);
     }
 
+    /** The node's, for all spaces. */
+    default Tickets tickets() {
+        return Tickets.NONE;
+    }
+
     /** Why callers should be hung up on, so that they go elsewhere. Ask several times a second, from any thread. */
     default Optional<String> lastingRefusal() {
         return Optional.empty();

@@ -8,6 +8,7 @@ import io.starling.api.v1.Watermark;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
@@ -29,6 +30,11 @@ final class SpaceWrites implements WritePort {
     @Override
     public void write(Writes writes, Arrival arrival, Consumer<ByteString> reply) {
         router.write(writes.inSpace(account.number), arrival, reply);
+    }
+
+    @Override
+    public Tickets tickets() {
+        return router.tickets();
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.reads.LedgerReads;
@@ -137,6 +138,11 @@ public final class WriteRouter implements Actor, WritePort {
             sources.sayBehind(request.space(), request.isBehind());
         }
         entrance.offer(request, arrival, reply);
+    }
+
+    @Override
+    public Tickets tickets() {
+        return new OwedTickets(env, spaces.accounts, debts, missing);
     }
 
     @Override

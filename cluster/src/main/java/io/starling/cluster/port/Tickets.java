@@ -1,0 +1,39 @@
+package io.starling.cluster.port;
+
+/**
+ * Accounts for the live writes that have not got to {@link WritePort#write}, which accounts for those that have. It works on
+ * every node with a public port, even one that is starting or stands by. Any thread may call it, and never waits.
+ */
+public interface Tickets {
+    /** For ports without a cluster behind them. */
+    Tickets NONE = (space, triedNanos) -> new Ticket() {
+        @Override
+        public void close() {}
+
+        @Override
+        public void fail() {}
+
+        @Override
+        public void fail(Writes writes) {}
+    };
+
+    /**
+     * While the ticket lasts, no result of the space is proved fresh beyond that time.
+     *
+     * @param space a valid name, which the node need not know
+     * @param triedNanos by {@link WritePort#nanos}, the earliest at which one of the writes may have been tried
+     */
+    Ticket open(String space, long triedNanos);
+
+    /** One that is neither closed nor failed lasts for ever. */
+    interface Ticket {
+        /** Its writes have applied, are invalid, or are already accounted for elsewhere. It also withdraws a failure. */
+        void close();
+
+        /** Its writes have failed unread. It lapses in 10 s. Nothing happens if it has been closed or has failed. */
+        void fail();
+
+        /** The same, but these are all its writes, so it also ends once the ledger has them. They need not be valid. */
+        void fail(Writes writes);
+    }
+}
