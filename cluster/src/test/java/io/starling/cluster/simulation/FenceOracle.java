@@ -8,6 +8,7 @@ import io.starling.api.v1.FenceEvent.Reason;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.wire.Step;
 import io.starling.model.FenceRules;
 import java.awt.geom.Line2D;
@@ -41,6 +42,7 @@ public final class FenceOracle {
     private long down;
     private long gap;
     private long upSince;
+    private boolean belowSix;
 
     private static final class Tracked {
         Write report = Write.newBuilder().setOp(Write.Op.REMOVE).build();
@@ -84,6 +86,7 @@ public final class FenceOracle {
     /** Its changes of fences follow, and then its writes. */
     public void step(Step step) {
         snapshot = step.getSnapshot();
+        belowSix = step.getLevel() < Level.SIX;
         gap = step.getClockGapMicros();
         down += step.getDownMicros();
         served = snapshot - down;
@@ -154,8 +157,7 @@ public final class FenceOracle {
         judge(object, before, expired, millis);
         if (write.getOp() == Write.Op.UPDATE
                 && before.getOp() == Write.Op.UPDATE
-                && taken < expired
-                && object.expires > snapshot) {
+                && (!belowSix || (taken < expired && object.expires > snapshot))) {
             for (Fence fence : fences.values()) {
                 if (fence.getCross()
                         && object.matches(fence)

@@ -135,16 +135,16 @@ final class EdgeTree {
         return false;
     }
 
-    /** The box is the line's. */
-    boolean hasEdgeAcross(int node, long from, long to, Box box) {
+    /** Looks only at the edges near the box. */
+    boolean hasEdgeAcross(int node, Course course, Box box) {
         if (!mayMeet(node, box)) {
             return false;
         }
         if (secondChild(node) != NONE) {
-            return hasEdgeAcross(node + WORDS, from, to, box) || hasEdgeAcross(secondChild(node), from, to, box);
+            return hasEdgeAcross(node + WORDS, course, box) || hasEdgeAcross(secondChild(node), course, box);
         }
         for (int corner = firstCorner(node); corner < lastCorner(node); corner++) {
-            if (Edges.meet(corners[corner], corners[corner + 1], from, to)) {
+            if (course.meets(corners[corner], corners[corner + 1])) {
                 return true;
             }
         }

@@ -112,9 +112,15 @@ public final class Polygons {
         return effort.nanos() / SAMPLED_TESTS;
     }
 
-    /** Whether an edge has a point on the straight line between two {@link Place}s. */
-    public boolean hasEdgeAcross(long from, long to) {
-        return !edges.isEmpty() && edges.hasEdgeAcross(0, from, to, Box.around(new long[] {from, to}));
+    /** Whether an edge has a point on the course. */
+    public boolean hasEdgeAcross(Course course) {
+        for (Course trace : course.traces()) {
+            if (!edges.isEmpty()
+                    && edges.hasEdgeAcross(0, course, Box.around(new long[] {trace.start(), trace.end()}))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public Overlap overlap(Box box) {

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.catalog;
 
 import io.starling.api.v1.Fence;
 import io.starling.model.geo.Box;
+import io.starling.model.geo.Course;
 import io.starling.model.geo.Degrees;
 import io.starling.model.geo.Edges;
 import io.starling.model.geo.Effort;
@@ -17,8 +18,13 @@ import org.jspecify.annotations.Nullable;
 public sealed interface Shape {
     boolean contains(int lonE7, int latE7, Effort effort);
 
-    /** Whether the straight line in longitude and latitude between two {@link Place}s has a point on the boundary. */
-    boolean isCrossedBy(long from, long to);
+    /** Whether a course between two places outside has a point on the boundary. */
+    boolean isCrossedBy(Course course);
+
+    /** The same below level 6, for one of a course's pieces. */
+    default boolean isRoughlyCrossedBy(Course piece) {
+        return isCrossedBy(piece);
+    }
 
     /** Boxes that hold every place inside, under any of its longitudes. */
     List<Box> boxes();
@@ -66,7 +72,14 @@ public sealed interface Shape {
         }
 
         @Override
-        public boolean isCrossedBy(long from, long to) {
+        public boolean isCrossedBy(Course course) {
+            return course.comesWithin(lonE7, latE7, meters);
+        }
+
+        @Override
+        public boolean isRoughlyCrossedBy(Course piece) {
+            long from = piece.start();
+            long to = piece.end();
             double east = (double) Place.lon(to) - Place.lon(from);
             double north = (double) Place.lat(to) - Place.lat(from);
             double toCentre = Math.IEEEremainder((double) lonE7 - Place.lon(from), 2 * Trig.HALF_TURN_E7);
@@ -90,8 +103,8 @@ public sealed interface Shape {
         }
 
         @Override
-        public boolean isCrossedBy(long from, long to) {
-            return polygons.hasEdgeAcross(from, to);
+        public boolean isCrossedBy(Course course) {
+            return polygons.hasEdgeAcross(course);
         }
 
         @Override

@@ -3,7 +3,8 @@ package io.starling.cluster.ledger.fences;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
-import io.starling.model.geo.Box;
+import io.starling.cluster.ledger.catalog.Shape;
+import io.starling.model.geo.Course;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import java.util.Objects;
@@ -18,41 +19,33 @@ final class Crossings {
     int tests;
 
     /**
-     * Takes two {@link Place}s, and how many editions have been made. The line takes the short way, so over the 180th meridian it
-     * is two. The result is valid until the next call.
+     * Takes how many editions have been made. The result is valid until the next call.
+     *
+     * @param exact false below level 6
      */
-    Hits between(long start, long end, Editions editions, long seen) {
+    Hits along(Course course, Editions editions, long seen, boolean exact) {
         crossed.clear();
         tests = 0;
-        if (isInOnePiece(start, end)) {
-            add(start, end, start, end, editions, seen);
-        } else {
-            int edge = Integer.signum(Place.lon(start)) * Box.GLOBE.east();
-            long whole = 2L * edge + Place.lon(end) - Place.lon(start);
-            long north = whole == 0
-                    ? 0
-                    : ((long) edge - Place.lon(start)) * ((long) Place.lat(end) - Place.lat(start)) / whole;
-            add(start, Place.of(edge, (int) (Place.lat(start) + north)), start, end, editions, seen);
-            add(Place.of(-edge, (int) (Place.lat(start) + north)), end, start, end, editions, seen);
+        for (Course piece : exact ? course.traces() : course.pieces()) {
+            add(course, piece, editions, seen, exact);
         }
         crossed.sort(editions);
         return crossed;
     }
 
-    static boolean isInOnePiece(long start, long end) {
-        return Math.abs((long) Place.lon(end) - Place.lon(start)) <= Box.GLOBE.east();
-    }
-
-    private void add(long from, long to, long start, long end, Editions editions, long seen) {
+    private void add(Course course, Course piece, Editions editions, long seen, boolean exact) {
+        long start = course.start();
+        long end = course.end();
         near.clear();
-        editions.findAlong(from, to, near);
+        editions.findAlong(piece.start(), piece.end(), near);
         for (int i = 0; i < near.size(); i++) {
             Edition edition = near.get(i, editions);
             if (edition.holdsAt(seen)) {
                 tests++;
+                Shape shape = Objects.requireNonNull(edition.shape);
                 if (!edition.contains(Place.lon(end), Place.lat(end), effort)
                         && !edition.contains(Place.lon(start), Place.lat(start), effort)
-                        && Objects.requireNonNull(edition.shape).isCrossedBy(from, to)) {
+                        && (exact ? shape.isCrossedBy(course) : shape.isRoughlyCrossedBy(piece))) {
                     crossed.add(edition);
                 }
             }

@@ -13,6 +13,7 @@ import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.catalog.Lookahead;
 import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;
+import io.starling.model.geo.Course;
 import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import java.util.Objects;
@@ -42,6 +43,9 @@ final class Judge {
     Editions editions = new Catalog().editions;
     /** How many editions the table's steps have made. */
     long seen;
+
+    /** False below level 6, whose steps must make the events of release 0.6.0. */
+    boolean exact;
 
     long snapshot;
     /** The time by which leaves are due, which stands while the cluster does not serve. Dwells go by the snapshot. */
@@ -155,7 +159,7 @@ final class Judge {
             count += editions.countHeld(to, seen, most - count);
         }
         if (placed && to != STAYS) {
-            count += Crossings.isInOnePiece(placeOf(state), to)
+            count += new Course(placeOf(state), to).isInOnePiece()
                     ? editions.countAlong(placeOf(state), to, seen, most - count)
                     : most + 1;
         }
@@ -167,7 +171,7 @@ final class Judge {
         if (!placed) {
             return 0;
         }
-        Hits crossed = crossings.between(placeOf(state), to, editions, seen);
+        Hits crossed = crossings.along(new Course(placeOf(state), to), editions, seen, exact);
         crossed.keepIf(editions, this::sharesSpace);
         return crossed.size();
     }
@@ -360,7 +364,11 @@ final class Judge {
             }
             visit = next;
         }
-        if (reported && editions.hasCrossable() && wasPlaced && state.reported < before.expires && isPresent()) {
+        if (reported
+                && editions.hasCrossable()
+                && wasPlaced
+                && placed
+                && (exact || (state.reported < before.expires && isPresent()))) {
             cross(millis);
         }
         arm();
@@ -392,7 +400,7 @@ final class Judge {
     }
 
     private void cross(long millis) {
-        Hits crossed = crossings.between(placeOf(before), placeOf(state), editions, seen);
+        Hits crossed = crossings.along(new Course(placeOf(before), placeOf(state)), editions, seen, exact);
         meter.add(crossings.tests);
         for (int i = 0; i < crossed.size(); i++) {
             Edition edition = crossed.get(i, editions);

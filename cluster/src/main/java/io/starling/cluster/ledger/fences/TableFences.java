@@ -159,6 +159,7 @@ public final class TableFences {
         judge.snapshot = snapshot;
         judge.events.snapshot = snapshot;
         judge.lookahead.clear();
+        judge.exact = next.getLevel() >= Level.SIX;
         judge.served = served;
         judge.downMicros = downMicros;
         chores.onStep(snapshot - last);

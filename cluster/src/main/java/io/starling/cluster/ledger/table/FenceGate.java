@@ -43,9 +43,7 @@ final class FenceGate {
         } else if (!inTime) {
             fences.heldUp.add(hashOfId(row, bytes));
             exceptions.refuseAsBusy();
-        } else if (moves
-                && ReportEffects.continuesTrack(table, slot, row)
-                && fences.crossesTooMany(slot, row.lonE7, row.latE7)) {
+        } else if (moves && fences.crossesTooMany(slot, row.lonE7, row.latE7)) {
             exceptions.invalid(RowResult.Fault.TOO_MANY_CROSSINGS);
         } else if (!fences.settle(slot)) {
             fences.heldUp.add(hashOfId(row, bytes));

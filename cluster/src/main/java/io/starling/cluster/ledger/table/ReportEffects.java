@@ -244,11 +244,6 @@ final class ReportEffects {
         ObjectRecord.place(page, at, row, applied, expires, behind | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
     }
 
-    /** Whether a line from the object's place to this newer report can cross fences. */
-    static boolean continuesTrack(Table table, int found, Row row) {
-        return found != IdIndex.ABSENT && table.pages.record(found).isPresent(taken(row, table.snapshot));
-    }
-
     private static long taken(Row row, long snapshot) {
         return Math.min(row.fixTime * 1000, snapshot);
     }

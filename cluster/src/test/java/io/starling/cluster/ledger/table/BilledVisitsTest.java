@@ -21,14 +21,32 @@ class BilledVisitsTest {
             .setCircle(Circle.newBuilder().setLon(1).setLat(1).setMeters(100));
 
     @Test
-    @ExpectedToFail(
-            value = "loss-11: no cross is recorded after a gap that outlasts the time to live",
-            withExceptions = AssertionError.class)
     void aCarCrossesAGateInALongTunnel() {
         put(gate.setCross(true));
         report(1000, "seq:1 lon:0.99 lat:1 ttl_seconds:30");
 
         assertThat(report(40 * SECOND, "seq:2 lon:1.01 lat:1 ttl_seconds:30"))
+                .extracting(FenceEvent::getKind)
+                .containsExactly(FenceEvent.Kind.CROSS);
+    }
+
+    @Test
+    void aFixThatExpiredOnItsWayStillPaysTheToll() {
+        put(gate.setCross(true));
+        report(1000, "seq:1 lon:0.99 lat:1 ttl_seconds:30");
+
+        assertThat(report(40 * SECOND, "seq:2 lon:1.01 lat:1 ttl_seconds:30 fix_time:" + table.rows.snapshot / 1000))
+                .extracting(FenceEvent::getKind)
+                .containsExactly(FenceEvent.Kind.CROSS);
+    }
+
+    @Test
+    void aLineCutsTheEdgeOfALargeCircle() {
+        put(gate.setCross(true)
+                .setCircle(Circle.newBuilder().setLon(10).setLat(60).setMeters(200_000)));
+        report(1000, "seq:1 lon:6.4071214 lat:59.9190152");
+
+        assertThat(report(1000, "seq:2 lon:6.399135 lat:60.0990184"))
                 .extracting(FenceEvent::getKind)
                 .containsExactly(FenceEvent.Kind.CROSS);
     }
