@@ -1,5 +1,8 @@
 package io.starling.cluster.simulation;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceEvent;
@@ -32,6 +35,11 @@ import org.jspecify.annotations.Nullable;
 public final class FenceOracle {
     public final List<FenceEvent> events = new ArrayList<>();
 
+    /** The channel of each event. */
+    public final List<String> channels = new ArrayList<>();
+
+    private final RangeSet<Long> outages = TreeRangeSet.create();
+
     /** Fences are judged in the order in which they were first named. */
     private final List<String> names = new ArrayList<>();
 
@@ -47,6 +55,10 @@ public final class FenceOracle {
     private static final class Tracked {
         Write report = Write.newBuilder().setOp(Write.Op.REMOVE).build();
         long expires;
+        /** In time served: when its absence begins, if it stays silent. */
+        long lapses;
+
+        long taken;
         long downAtReport;
         List<String> tags = List.of();
         PlainFields fields = PlainFields.NONE;
@@ -71,6 +83,7 @@ public final class FenceOracle {
     private static final class Visit {
         long snapshot;
         long entered;
+        String channel = "";
         boolean dwelt;
         FenceEvent.@Nullable Builder leave;
         long outsideSince;
@@ -85,10 +98,16 @@ public final class FenceOracle {
 
     /** Its changes of fences follow, and then its writes. */
     public void step(Step step) {
+        if (belowSix) {
+            // An upgraded table knows how long the earlier outages were, but not when.
+            outages.clear();
+            outages.add(Range.closedOpen(snapshot - down, snapshot));
+        }
         snapshot = step.getSnapshot();
         belowSix = step.getLevel() < Level.SIX;
         gap = step.getClockGapMicros();
         down += step.getDownMicros();
+        outages.add(Range.closedOpen(snapshot - step.getDownMicros(), snapshot));
         served = snapshot - down;
         upSince = step.getDownMicros() > 0 ? snapshot : upSince;
         for (Tracked object : objects.values()) {
@@ -116,10 +135,17 @@ public final class FenceOracle {
             Visit visit = object.visits.get(name);
             boolean matches = op.hasPut() && object.isPlaced() && object.matches(fence);
             boolean holds = matches && isInside(fence, object.report);
-            if (visit == null && holds && object.expires > snapshot) {
+            boolean there = holds && object.expires > snapshot;
+            if (visit != null && !belowSix && !visit.channel.equals(fence.getChannel())) {
+                leave(object, event(object, name, Kind.LEAVE, Reason.FENCE));
+                if (there) {
+                    enter(object, event(object, name, Kind.ENTER, Reason.FENCE));
+                    object.visits.get(name).snapshot -= snapshot % 1000;
+                }
+            } else if (visit == null && there) {
                 enter(object, event(object, name, Kind.ENTER, Reason.FENCE));
             } else if (visit != null && holds) {
-                visit.leave = null;
+                visit.leave = there || belowSix ? null : visit.leave;
             } else if (visit != null && (visit.leave == null || !matches)) {
                 leave(object, event(object, name, Kind.LEAVE, Reason.FENCE));
             }
@@ -150,7 +176,11 @@ public final class FenceOracle {
         } else {
             object.report = write;
             object.expires = taken + life;
+            object.taken = taken;
             object.downAtReport = taken >= upSince ? down : object.downAtReport;
+            object.lapses = belowSix
+                    ? object.expires - object.downAtReport
+                    : Math.max(served + lifeLeft(object), Math.min(served, object.lapses));
             object.tags = write.hasTags() ? write.getTags().getValuesList() : object.tags;
         }
         object.fields = object.fields.after(write, before);
@@ -164,9 +194,10 @@ public final class FenceOracle {
                         && !isInside(fence, before)
                         && !isInside(fence, write)
                         && touches(fence, before, write)) {
-                    events.add(event(object, fence.getName(), Kind.CROSS, Reason.MOVED)
-                            .setTime(millis)
-                            .build());
+                    add(
+                            fence.getChannel(),
+                            event(object, fence.getName(), Kind.CROSS, Reason.MOVED)
+                                    .setTime(millis));
                 }
             }
         }
@@ -191,7 +222,7 @@ public final class FenceOracle {
             } else if (!object.matches(fence) && (inside || waits)) {
                 leave(object, event.setReason(Reason.FILTER));
             } else if (inside) {
-                visit.leave = null;
+                visit.leave = object.lapses > served || belowSix ? null : visit.leave;
             } else if (!waits) {
                 leave(object, event);
             } else if (visit.leave == null) {
@@ -204,7 +235,7 @@ public final class FenceOracle {
     private void fire(Tracked object) {
         new TreeMap<>(object.visits).forEach((name, visit) -> {
             Fence fence = fences.get(name);
-            visit.outsideSince = visit.leave == null ? object.expires - object.downAtReport : visit.outsideSince;
+            visit.outsideSince = visit.leave == null ? object.lapses : visit.outsideSince;
             long end = visit.outsideSince + Math.round(fence.getLeaveAfterSeconds() * 1e6);
             long lasted = Math.min(snapshot, object.expires) - visit.snapshot;
             if (fence.hasDwellSeconds()
@@ -212,9 +243,7 @@ public final class FenceOracle {
                     && !visit.dwelt
                     && lasted >= Math.round(fence.getDwellSeconds() * 1e6)) {
                 visit.dwelt = true;
-                events.add(event(object, name, Kind.DWELL, Reason.MOVED)
-                        .setEntered(visit.entered)
-                        .build());
+                add(visit, event(object, name, Kind.DWELL, Reason.MOVED));
             }
             if (end <= served) {
                 leave(object, visit.leave != null ? visit.leave : event(object, name, Kind.LEAVE, Reason.EXPIRED));
@@ -226,15 +255,37 @@ public final class FenceOracle {
         var visit = new Visit();
         visit.snapshot = snapshot;
         visit.entered = event.getTime();
-        object.downAtReport = object.visits.isEmpty() ? down : object.downAtReport;
+        visit.channel = fences.get(event.getFence()).getChannel();
+        if (object.visits.isEmpty()) {
+            object.downAtReport = down;
+            object.lapses = belowSix ? object.expires - down : served + lifeLeft(object);
+        }
         object.visits.put(event.getFence(), visit);
-        events.add(event.build());
+        add(visit.channel, event);
     }
 
     private void leave(Tracked object, FenceEvent.Builder event) {
-        events.add(event.setSnapshot(snapshot)
-                .setEntered(object.visits.remove(event.getFence()).entered)
-                .build());
+        Visit visit = object.visits.remove(event.getFence());
+        add(visit, (visit.leave == null || belowSix ? event : visit.leave).setSnapshot(snapshot));
+    }
+
+    private void add(Visit visit, FenceEvent.Builder event) {
+        long time = belowSix ? event.getTime() : Math.max(event.getTime(), visit.entered);
+        add(visit.channel, event.setEntered(visit.entered).setTime(time));
+    }
+
+    private void add(String channel, FenceEvent.Builder event) {
+        channels.add(channel);
+        events.add(event.build());
+    }
+
+    /** Its time to live, less the time for which the cluster has served since its fix. */
+    private long lifeLeft(Tracked object) {
+        return object.expires
+                - snapshot
+                + outages.subRangeSet(Range.atLeast(object.taken)).asRanges().stream()
+                        .mapToLong(outage -> outage.upperEndpoint() - outage.lowerEndpoint())
+                        .sum();
     }
 
     private FenceEvent.Builder event(Tracked object, String fence, Kind kind, Reason reason) {

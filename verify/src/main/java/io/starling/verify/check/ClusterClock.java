@@ -8,6 +8,7 @@ import io.starling.verify.history.Event;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -29,15 +30,33 @@ final class ClusterClock {
     private final TreeMap<Long, Long> gaps = new TreeMap<>();
     private final TreeSet<Long> written = new TreeSet<>();
 
+    private OptionalLong lastBelowSix = OptionalLong.empty();
+
     void onStatus(Event event) {
         ClusterStatus status = event.reply(ClusterStatus.parser());
         gaps.put(status.getSnapshot(), status.getClockGapMicros());
+        if (status.getLevel() < 6) {
+            lastBelowSix = OptionalLong.of(Math.max(lastBelowSix.orElse(0), status.getSnapshot()));
+        }
         for (Downtime downtime : status.getDowntimesList()) {
             downtimes.merge(
                     downtime.getFrom(),
                     new Told(downtime, event),
                     (one, other) -> one.downtime.getTo() >= other.downtime.getTo() ? one : other);
         }
+    }
+
+    /** From this snapshot on, the cluster is known to have had level 6. */
+    long upgradedBy() {
+        return lastBelowSix.isEmpty()
+                ? 0
+                : Objects.requireNonNullElse(gaps.higherKey(lastBelowSix.getAsLong()), Long.MAX_VALUE);
+    }
+
+    /** The last moment up to this one at which the cluster served. */
+    long lastServed(long snapshot) {
+        Map.Entry<Long, Told> last = downtimes.floorEntry(snapshot);
+        return last != null && last.getValue().downtime.getTo() > snapshot ? last.getKey() : snapshot;
     }
 
     void onWritten(long snapshot) {

@@ -143,6 +143,7 @@ final class FenceEvents {
             List<Step<State>> steps = life.trail.steps(life, clock, through);
             editionsByFence.forEach((fence, editions) -> new Visits<>(
                             steps, editions, byPair.get(List.of(life.id, fence)))
+                    .upgradedBy(clock.upgradedBy())
                     .check()
                     .ifPresent(detail -> findings.add(
                             Violation.WRONG_EVENTS, THE_RUN, () -> life.id + " in " + fence + ": " + detail)));

@@ -40,14 +40,16 @@ final class Trail {
                     (int) state.point().lonE7(),
                     (int) state.point().latE7(),
                     sent.hasFixTime() ? OptionalLong.of(sent.getFixTime()) : OptionalLong.empty());
-            // A fix that is older than a downtime keeps the credit that its object had.
+            // Below level 6, a fix that is older than a downtime keeps the credit that its object had.
             creditedFrom = state.dated() && !sent.hasFixTime() ? state.reported() : creditedFrom;
             long expires = state.expires();
             Expiry expiry;
             if (sent.hasFixTime() && sent.hasTtlSeconds() && (!state.dated() || clock.hadGapAround(state.reported()))) {
                 expiry = Expiry.notBefore(0);
             } else if (state.dated()) {
-                expiry = new Expiry(expires, expires, clock.putOff(expires, creditedFrom, state.reported()));
+                long from = clock.lastServed(state.taken());
+                from = state.reported() < clock.upgradedBy() ? Math.min(from, creditedFrom) : from;
+                expiry = new Expiry(expires, expires, clock.putOff(expires, from, state.reported()));
             } else {
                 expiry = Expiry.notBefore(expires);
             }

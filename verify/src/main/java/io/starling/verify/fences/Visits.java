@@ -46,12 +46,19 @@ public final class Visits<S> {
     private final List<FenceEvent> events;
     private final Deque<Point> open = new ArrayDeque<>(4);
     private final Set<Point> tried = new HashSet<>();
+    private long upgraded;
 
     /** Each list is in order. The events are all that there were up to the last certain step, at least. */
     public Visits(List<Step<S>> steps, List<Edition<S>> editions, List<FenceEvent> events) {
         this.steps = steps;
         this.editions = editions;
         this.events = events;
+    }
+
+    /** Before this snapshot the cluster may have been below level 6, where a leave's time can precede its enter's. */
+    public Visits<S> upgradedBy(long snapshot) {
+        upgraded = snapshot;
+        return this;
     }
 
     /** Returns what is wrong, in words. */
@@ -196,17 +203,16 @@ public final class Visits<S> {
     }
 
     /** A removal has the place of the report before it. Only a new report gives an event its fix time. */
-    private static boolean describes(FenceEvent event, @Nullable Report before, Report report) {
+    private boolean describes(FenceEvent event, @Nullable Report before, Report report) {
         Report placed = report.removal() && before != null ? before : report;
         long snapshotMillis = event.getSnapshot() / 1000;
+        long time = report.equals(before) ? snapshotMillis : report.fixTime().orElse(snapshotMillis);
         return event.getSeq() == report.seq()
                 && event.getEpoch() == report.epoch()
                 && event.getLonE7() == placed.lonE7()
                 && event.getLatE7() == placed.latE7()
-                && event.getTime()
-                        == (report.equals(before)
-                                ? snapshotMillis
-                                : report.fixTime().orElse(snapshotMillis));
+                && (event.getTime() == Math.max(time, event.getEntered())
+                        || (event.getTime() == time && event.getSnapshot() < upgraded));
     }
 
     private String explain(Point point) {

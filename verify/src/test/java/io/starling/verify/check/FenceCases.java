@@ -64,6 +64,12 @@ final class FenceCases {
                                 fenced(s).write(update(1, IN).setFixTime(700), APPLIED, SECOND),
                                 enter(1, 1).setTime(bad ? 1000 : 700))),
                 wrong(
+                        "a visit ends before it began",
+                        (s, bad) -> read(
+                                inside(s).write(update(2, OUT).setFixTime(700), APPLIED, 2 * SECOND),
+                                enter(1, 1),
+                                leave(2, 2).setTime(bad ? 700 : 1000))),
+                wrong(
                         "a removal passes for a move",
                         (s, bad) -> read(
                                 inside(s).write(Writes.remove("c", 2), APPLIED, 2 * SECOND),

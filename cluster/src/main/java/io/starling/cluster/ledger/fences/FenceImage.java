@@ -188,6 +188,7 @@ public final class FenceImage {
                         .setEntered(visits.enteredMillis(visit))
                         .setSnapshot(visits.snapshot(visit))
                         .setOrdinal(visits.ordinal(visit))
+                        .setRebegun(visits.has(visit, Visits.REBEGUN))
                         .setDwelt(visits.has(visit, Visits.DWELT)));
             }
         }

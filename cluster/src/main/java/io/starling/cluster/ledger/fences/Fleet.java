@@ -23,6 +23,9 @@ public interface Fleet {
 
     Traits traits(int slot);
 
+    /** How much of the cluster's downtime came before this snapshot time. */
+    long downMicrosBefore(long snapshot);
+
     /** Whether the table weighs more than this {@code GrowthLimit} allows for anything. */
     boolean isOverweight(int limit);
 }

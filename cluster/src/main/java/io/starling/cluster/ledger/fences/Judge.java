@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares one object's visits with the fences that hold it, and writes an event for each difference, by rising fence. The
- * object is first read, and then meets new editions, has its timers fired or is changed, in that order.
+ * Compares one object's visits with the fences that hold it, and writes an event for each difference: leaves, then
+ * crossings, then enters, each by rising fence. The object is first read, and then meets new editions, has its timers fired or is changed, in that order.
  */
 final class Judge {
     /** In place of the {@link Place} that an object moves to. */
@@ -52,12 +52,13 @@ final class Judge {
     long served;
 
     long downMicros;
-    /** The end of the last downtime. */
+    /** The end of the last downtime, for steps below level 6. */
     long upSince;
 
     private final Fleet fleet;
     private final Hits found = new Hits();
     private final Hits candidates = new Hits();
+    private final Hits gained = new Hits();
     private final Crossings crossings = new Crossings();
     private final Effort effort = new Effort();
 
@@ -72,6 +73,8 @@ final class Judge {
     private final ObjectState before = new ObjectState();
     private boolean wasPlaced;
     private boolean hadReported;
+    /** By {@link #served}: when it had expired, or else now. */
+    private long wasThereUntil;
     /** Whether its timers may now be too late. */
     private boolean unarmed;
 
@@ -216,7 +219,7 @@ final class Judge {
             met = candidates.keepOldest(editions, MOST_MET);
         }
         for (int i = 0; i < candidates.size(); i++) {
-            meet(candidates.get(i, editions));
+            meetNext(candidates.get(i, editions));
         }
         arm();
         return met;
@@ -249,6 +252,24 @@ final class Judge {
         }
     }
 
+    /** Each channel gets whole visits. So a change of channel ends one, and begins another that keeps its place. */
+    private void meetNext(Edition edition) {
+        Edition last = edition.previous();
+        int visit = exact && edition.shape != null ? visits.find(slot, edition.fence) : Visits.NONE;
+        if (visit == Visits.NONE || last == null || last.channel.equals(edition.channel)) {
+            meet(edition);
+            return;
+        }
+        long arrived = visits.snapshot(visit);
+        int ordinal = visits.ordinal(visit);
+        leave(visit, last, Reason.FENCE, new Sighting(state, snapshot / 1000));
+        meet(edition);
+        int next = visits.find(slot, edition.fence);
+        if (next != Visits.NONE) {
+            visits.setArrival(next, arrived, ordinal, visits.enteredMillis(next), Visits.REBEGUN | flagsOf(edition));
+        }
+    }
+
     private void meet(Edition edition) {
         int visit = visits.find(slot, edition.fence);
         boolean matches = edition.shape != null && matches(edition);
@@ -262,7 +283,9 @@ final class Judge {
         }
         visits.setFlags(visit, visits.flags(visit) | flagsOf(edition));
         if (holds) {
-            visits.setDeparture(visit, null);
+            if (!exact || state.expires > edition.snapshot) {
+                visits.setDeparture(visit, null);
+            }
         } else if (!matches || !visits.has(visit, Visits.LEAVING)) {
             Edition last = edition.shape != null ? edition : Objects.requireNonNull(edition.previous());
             leave(visit, last, Reason.FENCE, new Sighting(state, snapshot / 1000));
@@ -281,7 +304,7 @@ final class Judge {
                 || visits.has(visit, Visits.LEAVING)) {
             return ObjectState.NEVER;
         }
-        long due = visits.snapshot(visit) + edition.dwellMicros;
+        long due = visits.began(visit) + edition.dwellMicros;
         return state.expires < Math.min(due, snapshot) ? ObjectState.NEVER : due;
     }
 
@@ -302,10 +325,7 @@ final class Judge {
             long end = leaveDue(visit, edition);
             if (dwellDue(visit, edition) <= snapshot) {
                 visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
-                var seenNow = new Sighting(state, snapshot / 1000);
-                write(
-                        edition,
-                        event(edition, Kind.DWELL, Reason.MOVED, seenNow).setEntered(visits.enteredMillis(visit)));
+                write(visit, edition, event(edition, Kind.DWELL, Reason.MOVED, new Sighting(state, snapshot / 1000)));
             }
             if (end <= served) {
                 Visits.Departure departure = visits.departure(visit);
@@ -328,15 +348,26 @@ final class Judge {
         wasPlaced = placed;
         slot = slotNow;
         placed = fleet.read(slot, state);
-        return placed != wasPlaced || state.seq != before.seq || state.epoch != before.epoch;
+        boolean reported = placed != wasPlaced || state.seq != before.seq || state.epoch != before.epoch;
+        wasThereUntil = isVisitor() ? Math.min(served, expiry(before)) : served;
+        if (exact && reported && isVisitor()) {
+            long expiry = expiry(before);
+            // A fix that has expired on arrival does not backdate the absence.
+            visits.setDownMicros(
+                    slot,
+                    Math.min(
+                            fleet.downMicrosBefore(state.reported),
+                            LongMath.saturatedSubtract(state.expires, wasThereUntil)));
+            unarmed |= expiry(state) < expiry || before.expires < snapshot;
+        }
+        return reported;
     }
 
     /** Judges what was read again. The events get this time. */
     void judge(boolean reported, long millis) {
         meter.add(visits.countOf(slot));
         int visit = visits.first(slot);
-        long awaySince = visit != Visits.NONE ? Math.min(served, expiry(before)) : served;
-        if (visit != Visits.NONE && reported) {
+        if (!exact && visit != Visits.NONE && reported) {
             // A fix that has waited out a downtime keeps the credit for it.
             boolean credited = visits.downMicros(slot) != downMicros;
             if (credited && state.reported >= upSince) {
@@ -348,19 +379,26 @@ final class Judge {
         if (placed) {
             findHolding(state.lonE7, state.latE7, false);
         }
+        gained.clear();
         for (int i = 0; i < candidates.size() || visit != Visits.NONE; ) {
             long holding = i < candidates.size() ? candidates.get(i, editions).fence : Long.MAX_VALUE;
             if (visit == Visits.NONE || holding < visits.fence(visit)) {
-                arrive(candidates.get(i++, editions), millis);
+                if (exact) {
+                    gained.add(candidates.get(i++, editions));
+                } else {
+                    arrive(candidates.get(i++, editions), millis);
+                }
                 continue;
             }
             int next = visits.next(visit);
             if (holding == visits.fence(visit)) {
-                unarmed |= visits.has(visit, Visits.LEAVING);
-                visits.setDeparture(visit, null);
+                if (visits.has(visit, Visits.LEAVING) && (!exact || expiry(state) > served)) {
+                    visits.setDeparture(visit, null);
+                    unarmed = true;
+                }
                 i++;
             } else {
-                depart(visit, awaySince, millis);
+                depart(visit, millis);
             }
             visit = next;
         }
@@ -370,6 +408,9 @@ final class Judge {
                 && placed
                 && (exact || (state.reported < before.expires && isPresent()))) {
             cross(millis);
+        }
+        for (int i = 0; i < gained.size(); i++) {
+            arrive(gained.get(i, editions), millis);
         }
         arm();
     }
@@ -384,7 +425,7 @@ final class Judge {
         }
     }
 
-    private void depart(int visit, long awaySince, long millis) {
+    private void depart(int visit, long millis) {
         Edition edition = editionOf(visit);
         var sighting = new Sighting(state, millis);
         if (!placed) {
@@ -394,7 +435,7 @@ final class Judge {
         } else if (edition.leaveAfterMicros == 0) {
             leave(visit, edition, Reason.MOVED, sighting);
         } else if (!visits.has(visit, Visits.LEAVING)) {
-            visits.setDeparture(visit, new Visits.Departure(awaySince, sighting));
+            visits.setDeparture(visit, new Visits.Departure(wasThereUntil, sighting));
             unarmed = true;
         }
     }
@@ -423,7 +464,6 @@ final class Judge {
             if (visits.first(slot) == Visits.NONE) {
                 // One that has expired since the backup gets the rest of its time, as after any outage.
                 visits.setDownMicros(slot, downMicros - (isPresent() ? 0 : snapshot - Math.min(snapshot, exported)));
-                before.expires = ObjectState.NEVER;
             }
             visit = visits.add(slot, edition.fence);
         } else if (visit == Visits.NONE
@@ -431,7 +471,9 @@ final class Judge {
                 || visits.snapshot(visit) <= stored.getSnapshot()) {
             return;
         }
-        int flags = (visits.flags(visit) & ~Visits.FOUND_INSIDE) | (stored.getDwelt() ? Visits.DWELT : 0);
+        int flags = (visits.flags(visit) & ~Visits.FOUND_INSIDE)
+                | (stored.getDwelt() ? Visits.DWELT : 0)
+                | (exact && stored.getRebegun() ? Visits.REBEGUN : 0);
         visits.setArrival(
                 visit,
                 Math.min(stored.getSnapshot(), snapshot),
@@ -483,7 +525,7 @@ final class Judge {
 
     private void enter(Edition edition, Reason reason, long millis, int flags) {
         if (visits.first(slot) == Visits.NONE) {
-            visits.setDownMicros(slot, downMicros);
+            visits.setDownMicros(slot, exact ? fleet.downMicrosBefore(state.reported) : downMicros);
         }
         visits.setArrival(
                 visits.add(slot, edition.fence), events.snapshot, events.count(), millis, flags | flagsOf(edition));
@@ -495,14 +537,27 @@ final class Judge {
         return edition.dwellMicros == ObjectState.NEVER ? 0 : Visits.DWELLS;
     }
 
+    /** Whatever ends the wait of one that has moved out, its leave describes the first report outside. */
     private void leave(int visit, Edition edition, Reason reason, Sighting sighting) {
-        write(edition, event(edition, Kind.LEAVE, reason, sighting).setEntered(visits.enteredMillis(visit)));
+        Visits.Departure departure = exact ? visits.departure(visit) : null;
+        write(
+                visit,
+                edition,
+                departure == null
+                        ? event(edition, Kind.LEAVE, reason, sighting)
+                        : event(edition, Kind.LEAVE, Reason.MOVED, departure.sighting()));
         visits.remove(visit);
         unarmed |= visits.first(slot) == Visits.NONE;
     }
 
     private FenceEvent.Builder event(Edition edition, Kind kind, Reason reason, Sighting sighting) {
         return events.event(edition, fleet.id(slot), kind, reason, sighting);
+    }
+
+    /** Times come from the clocks of devices and of the cluster, but no visit may end before it began. */
+    private void write(int visit, Edition edition, FenceEvent.Builder event) {
+        long entered = visits.enteredMillis(visit);
+        write(edition, event.setEntered(entered).setTime(exact ? Math.max(entered, event.getTime()) : event.getTime()));
     }
 
     private void write(Edition edition, FenceEvent.Builder event) {

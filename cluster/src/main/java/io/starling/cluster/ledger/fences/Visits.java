@@ -19,8 +19,10 @@ final class Visits {
     static final int LEAVING = 4;
     /** Its fence has a dwell. So a table that is loaded can set its timers without the catalog. */
     static final int DWELLS = 8;
+    /** It began anew on another channel, and has only its place in the order of arrival from before. */
+    static final int REBEGUN = 16;
 
-    static final int FLAG_BITS = 4;
+    static final int FLAG_BITS = 5;
     private static final int SLOT_BITS = 25;
     private static final int MOST_TOUCHED = 16;
 
@@ -146,6 +148,11 @@ final class Visits {
 
     long enteredMillis(int visit) {
         return word(visit, ENTERED);
+    }
+
+    /** From when its dwell counts. */
+    long began(int visit) {
+        return has(visit, REBEGUN) ? enteredMillis(visit) * 1000 : snapshot(visit);
     }
 
     int flags(int visit) {

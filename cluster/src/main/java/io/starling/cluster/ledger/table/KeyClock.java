@@ -1,13 +1,14 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.KeyTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Tells which keys of marks still hold. They age only while the cluster runs, since the length of an outage is known
- * from nothing but wall clocks, and those may be wrong.
+ * Tells which keys of marks still hold. They age by the {@link MarkClock}. Below level 6 that knows no past, and of all downtime
+ * only the long gaps between steps are left out.
  */
 final class KeyClock {
     /** Ten real minutes, even while snapshot time runs 5% fast to meet the clocks. */
@@ -22,12 +23,15 @@ final class KeyClock {
     /** Until a mark or restore of format 4 has applied, a step may be one that an earlier release has taken. */
     private boolean skipsOutages;
 
+    private MarkClock served = MarkClock.START;
+
     void skipOutages() {
         skipsOutages = true;
     }
 
     /** Takes the snapshots of the table's last step and of its next. */
-    void onStep(long last, long next) {
+    void onStep(long last, long next, MarkClock after) {
+        served = after;
         if (skipsOutages && next - last > MOST_STEP_MICROS) {
             outages.add(KeyTime.Outage.newBuilder()
                     .setFrom(last + MOST_STEP_MICROS)
@@ -45,7 +49,7 @@ final class KeyClock {
         for (int i = outages.size() - 1; i >= 0 && outages.get(i).getTo() > oldest; i--) {
             oldest -= outages.get(i).getTo() - outages.get(i).getFrom();
         }
-        return oldest;
+        return Math.min(oldest, served.shifted(snapshot, -KEPT_MICROS));
     }
 
     KeyTime save() {
@@ -55,7 +59,9 @@ final class KeyClock {
                 .build();
     }
 
-    KeyClock load(KeyTime saved) {
+    KeyClock load(ImageHead head) {
+        KeyTime saved = head.getKeyTime();
+        served = MarkClock.of(head);
         skipsOutages = saved.getSkipsOutages();
         outages.addAll(saved.getOutagesList());
         return this;

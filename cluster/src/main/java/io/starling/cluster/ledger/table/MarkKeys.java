@@ -6,9 +6,11 @@ import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ClaimRecord;
 import io.starling.cluster.wire.ImageClaims;
+import io.starling.cluster.wire.Step;
 import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;
 import java.nio.ByteBuffer;
@@ -94,6 +96,14 @@ final class MarkKeys implements IdIndex.Names {
                 (claim.outcome().getNumber() | claim.reason().getNumber() << REASON_SHIFT));
         page.put((byte) name.length).put(name);
         index.add(slot);
+    }
+
+    /** Takes the snapshot of the table's last step, its next step, and its clock after that. */
+    void onStep(long last, Step next, MarkClock served) {
+        if (next.getLevel() >= Level.SIX) {
+            free(last); // A replay has not done so yet, and the new clock must save no key that had expired.
+        }
+        clock.onStep(last, next.getSnapshot(), served);
     }
 
     /** Frees expired claims, up to the first that still holds. */

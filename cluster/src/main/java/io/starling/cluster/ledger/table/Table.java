@@ -148,9 +148,9 @@ public final class Table implements ShardWatcher.Contents {
             reach(last, null); // A replay has not done so yet, and the downtime must save no mark that had expired.
             snapshot = markExpiry.isEmpty() ? snapshot : next.getSnapshot();
         }
-        markClock = markClock.after(next);
+        markClock = markClock.after(last, next);
         fences.onStep(last, next, markClock.timeAt(next.getSnapshot()), markClock.downMicros());
-        keys.clock.onStep(last, next.getSnapshot());
+        keys.onStep(last, next, markClock);
         clockGapMicros = next.getClockGapMicros();
     }
 

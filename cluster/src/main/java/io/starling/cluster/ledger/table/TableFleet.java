@@ -61,6 +61,11 @@ final class TableFleet implements Fleet {
     }
 
     @Override
+    public long downMicrosBefore(long snapshot) {
+        return table.markClock.downMicrosBefore(snapshot);
+    }
+
+    @Override
     public boolean isOverweight(int limit) {
         return Growth.isOverweight(table, limit);
     }

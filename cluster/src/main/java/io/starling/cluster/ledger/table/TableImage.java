@@ -119,8 +119,7 @@ public final class TableImage implements AutoCloseable {
 
     /** One run of the keys of marks, without those that have expired by this snapshot. */
     public List<Exported> keys(int run, long snapshot) {
-        return MarkKeys.export(
-                keys.get(run), new KeyClock().load(head.getKeyTime()).oldestHeld(snapshot));
+        return MarkKeys.export(keys.get(run), new KeyClock().load(head).oldestHeld(snapshot));
     }
 
     public int partCount() {
@@ -191,7 +190,7 @@ public final class TableImage implements AutoCloseable {
         }
         table.horizon.load(forgotten, head.getUntracedUntil());
         table.losses.all.addAll(head.getLostList());
-        table.keys.clock.load(head.getKeyTime());
+        table.keys.clock.load(head);
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();
         table.spaces.onChanged();

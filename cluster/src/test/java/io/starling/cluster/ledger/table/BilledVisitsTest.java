@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger.table;
 
+import static io.starling.api.v1.FenceEvent.Kind.CROSS;
+import static io.starling.api.v1.FenceEvent.Kind.ENTER;
+import static io.starling.api.v1.FenceEvent.Kind.LEAVE;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,9 +10,14 @@ import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceOp;
+import io.starling.cluster.ledger.fences.Arrival;
+import io.starling.cluster.ledger.fences.TableFences;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The events that tolls and waiting times are billed by. */
 class BilledVisitsTest {
@@ -27,7 +35,7 @@ class BilledVisitsTest {
 
         assertThat(report(40 * SECOND, "seq:2 lon:1.01 lat:1 ttl_seconds:30"))
                 .extracting(FenceEvent::getKind)
-                .containsExactly(FenceEvent.Kind.CROSS);
+                .containsExactly(CROSS);
     }
 
     @Test
@@ -37,7 +45,7 @@ class BilledVisitsTest {
 
         assertThat(report(40 * SECOND, "seq:2 lon:1.01 lat:1 ttl_seconds:30 fix_time:" + table.rows.snapshot / 1000))
                 .extracting(FenceEvent::getKind)
-                .containsExactly(FenceEvent.Kind.CROSS);
+                .containsExactly(CROSS);
     }
 
     @Test
@@ -48,13 +56,10 @@ class BilledVisitsTest {
 
         assertThat(report(1000, "seq:2 lon:6.399135 lat:60.0990184"))
                 .extracting(FenceEvent::getKind)
-                .containsExactly(FenceEvent.Kind.CROSS);
+                .containsExactly(CROSS);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-25: a removal during the wait of a delayed leave gives that leave a later time",
-            withExceptions = AssertionError.class)
     void aDelayedLeaveHasTheTimeAtWhichTheCarDroveOut() {
         put(gate.setLeaveAfterSeconds(60));
         report(1000, "seq:1 lon:1 lat:1");
@@ -65,9 +70,93 @@ class BilledVisitsTest {
         table.take(table.after(60 * SECOND).build(), List.of(), List.of());
 
         assertThat(table.events)
-                .filteredOn(event -> event.getKind() == FenceEvent.Kind.LEAVE)
+                .filteredOn(event -> event.getKind() == LEAVE)
                 .extracting(FenceEvent::getTime)
                 .containsExactly(droveOutMillis);
+    }
+
+    @Test
+    void eachChannelGetsWholeVisitsAndTheQueueKeepsItsOrder() {
+        put(gate.setDwellSeconds(60));
+        report(1000, "seq:1 lon:2 lat:2");
+        table.take(table.after(1000).build(), List.of(), List.of(TestTable.parse("id:'van' seq:1 lon:1 lat:1")));
+        report(1000, "seq:2 lon:1 lat:1");
+        pass(50 * SECOND);
+
+        put(gate.setVersion(2).setChannel("trial"));
+
+        TableFences fences = table.rows.table.fences;
+        assertThat(fences.arrivals(Objects.requireNonNull(fences.named("gate"))))
+                .map(Arrival::slot)
+                .containsExactly(1, 0);
+        assertThat(kindsOn("tolls")).containsExactly(ENTER, ENTER, LEAVE, LEAVE);
+        table.reload();
+        pass(59 * SECOND);
+        assertThat(kindsOn("trial")).containsExactly(ENTER, ENTER);
+        assertThat(pass(SECOND))
+                .map(dwell -> dwell.getTime() - dwell.getEntered())
+                .containsExactly(60_000L, 60_000L);
+    }
+
+    @Test
+    void oneExpiredFixEndsNoVisitEarly() {
+        put(gate.setLeaveAfterSeconds(10));
+        report(1000, "seq:1 lon:1 lat:1");
+
+        report(1000, "seq:2 lon:1 lat:1 ttl_seconds:30 fix_time:" + (table.rows.snapshot / 1000 - 60_000));
+        pass(9 * SECOND);
+
+        assertThat(kindsOn("tolls")).containsExactly(ENTER);
+        assertThat(pass(SECOND)).hasSize(1);
+    }
+
+    @ParameterizedTest(name = "inside before: {0}, fix {1} s into an outage of 20 s")
+    @CsvSource({"true, 17, 30", "false, 1, 30", "false, -4, 26", "true, -4, 26"})
+    void aFixThatWaitedOutAnOutageLivesForItsTimeOfService(boolean wasInside, long fixSecond, long secondsLeft) {
+        put(gate);
+        report(1000, "seq:1 ttl_seconds:30 lat:1 lon:" + (wasInside ? 1 : 2));
+        pass(5 * SECOND);
+        long fixTime = table.rows.snapshot / 1000 + 1000 * fixSecond;
+        table.take(table.after(20 * SECOND).setDownMicros(20 * SECOND).build(), List.of(), List.of());
+        table.reload();
+
+        report(1000, "seq:2 lon:1 lat:1 ttl_seconds:30 fix_time:" + fixTime);
+
+        assertThat(pass(secondsLeft * SECOND - 1001)).isEmpty();
+        assertThat(pass(1)).map(FenceEvent::getReason).containsExactly(FenceEvent.Reason.EXPIRED);
+    }
+
+    @Test
+    void noVisitEndsBeforeItBegan() {
+        report(1000, "seq:1 lon:1 lat:1");
+        put(gate);
+
+        assertThat(report(1000, "seq:2 lon:2 lat:2 fix_time:" + (table.rows.snapshot / 1000 - 3000)))
+                .map(leave -> leave.getTime() - leave.getEntered())
+                .containsExactly(0L);
+    }
+
+    @Test
+    void aCarLeavesOneZoneAndPassesTheGateBeforeItEntersTheNext() {
+        put(gate.clone().setName("next").setCircle(gate.getCircle().toBuilder().setLon(1.01)));
+        put(gate.clone().setName("first").setCircle(gate.getCircle().toBuilder().setLon(0.99)));
+        put(gate.setCross(true));
+        report(1000, "seq:1 lon:0.99 lat:1");
+
+        assertThat(report(1000, "seq:2 lon:1.01 lat:1"))
+                .map(FenceEvent::getKind)
+                .containsExactly(LEAVE, CROSS, ENTER);
+    }
+
+    private List<FenceEvent.Kind> kindsOn(String channel) {
+        return IntStream.range(0, table.events.size())
+                .filter(i -> table.channels.get(i).equals(channel))
+                .mapToObj(i -> table.events.get(i).getKind())
+                .toList();
+    }
+
+    private List<FenceEvent> pass(long micros) {
+        return table.take(table.after(micros).build(), List.of(), List.of());
     }
 
     private void put(Fence.Builder fence) {

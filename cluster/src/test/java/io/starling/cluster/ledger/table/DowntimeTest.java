@@ -92,6 +92,20 @@ class DowntimeTest {
         assertThat(other.object("car").getMarkExpiresMap()).isEqualTo(Map.of("claimed", then + 30 * SECOND));
     }
 
+    @Test
+    void aKeyOutlastsMoreOutagesThanAreRemembered() {
+        long claimed = table.results(REPORT, CLAIM).get(1).snapshot();
+
+        for (int i = 0; i < 2 * MarkClock.MOST_DOWNTIMES; i++) {
+            table.snapshot += SECOND / 4;
+            step(table, 1, 1, 0);
+        }
+        table.reload();
+
+        assertThat(table.table.markClock.resumptions()).hasSize(MarkClock.MOST_DOWNTIMES);
+        assertThat(table.results(CLAIM).get(0).snapshot()).isEqualTo(claimed);
+    }
+
     /** As in a replay, which does not let a table reach the steps that bring it no rows. */
     private static void step(TestTable of, long seconds, long downSeconds, long gapSeconds) {
         var step = Step.newBuilder()

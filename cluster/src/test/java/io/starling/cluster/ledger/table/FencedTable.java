@@ -15,6 +15,7 @@ import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
 import io.starling.cluster.wire.Step;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -23,6 +24,9 @@ import java.util.OptionalInt;
 final class FencedTable {
     final TestTable rows = new TestTable();
     final List<FenceEvent> events = new ArrayList<>();
+    /** The channel of each event. */
+    final List<String> channels = new ArrayList<>();
+
     Catalog catalog = new Catalog();
     List<FenceResult> results = List.of();
     List<Outcome> outcomes = List.of();
@@ -56,7 +60,9 @@ final class FencedTable {
         try {
             for (EventRun run : Objects.requireNonNullElse(table.fences.afterRows(), EventRecord.getDefaultInstance())
                     .getRunsList()) {
-                events.addAll(EventList.parseFrom(run.getEvents()).getEventsList());
+                List<FenceEvent> ofRun = EventList.parseFrom(run.getEvents()).getEventsList();
+                events.addAll(ofRun);
+                channels.addAll(Collections.nCopies(ofRun.size(), run.getChannel()));
             }
         } catch (InvalidProtocolBufferException e) {
             throw new AssertionError(e);

@@ -12,7 +12,9 @@ import io.starling.cluster.wire.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +27,8 @@ class RandomFencesTest {
     private final FenceOracle oracle = new FenceOracle();
 
     private FieldInputs fields = FieldInputs.NONE;
+    private Supplier<String> channels = () -> "all";
+    private int stepsPerOutage = 30;
 
     static LongStream seeds() {
         return LongStream.range(0, 5);
@@ -73,12 +77,33 @@ class RandomFencesTest {
         aSmallTableMakesTheOraclesEventsInTheirSteps(seed);
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void eventsHaveTheirTimesAndChannelsThroughManyOutages(long seed) {
+        var random = new SplittableRandom(seed);
+        channels = () -> random.nextBoolean() ? "billing" : "trial";
+        stepsPerOutage = 3;
+
+        run(seed, 6, 3000, 3, true);
+
+        assertSamePairs(withChannels(steady.events, steady.channels), withChannels(oracle.events, oracle.channels));
+        assertThat(steady.events).allMatch(event -> event.getTime() >= event.getEntered());
+    }
+
+    private static List<FenceEvent> withChannels(List<FenceEvent> events, List<String> channels) {
+        return IntStream.range(0, events.size())
+                .mapToObj(i -> events.get(i).toBuilder()
+                        .setFence(events.get(i).getFence() + " on " + channels.get(i))
+                        .build())
+                .toList();
+    }
+
     private void run(long seed, int objects, int steps, int mostWrites, boolean timed) {
         var random = new SplittableRandom(seed);
         var inputs = new FenceInputs(random, timed);
         inputs.fields = fields;
         for (int left = steps; left > 0 || steady.rows.table.fences.chores() > 0; left--) {
-            List<FenceOp> ops = Stream.generate(() -> inputs.change("f" + random.nextInt(6), "all"))
+            List<FenceOp> ops = Stream.generate(() -> inputs.change("f" + random.nextInt(6), channels.get()))
                     .limit(left > 0 && random.nextInt(8) == 0 ? random.nextInt(1, 4) : 0)
                     .toList();
             List<Write> writes = Stream.generate(
@@ -87,7 +112,7 @@ class RandomFencesTest {
                     .toList();
             long micros = random.nextLong(1, timed && random.nextBoolean() ? 200_000 : 5_000);
             Step.Builder next = steady.after(micros);
-            if (random.nextInt(30) == 0) {
+            if (random.nextInt(stepsPerOutage) == 0) {
                 next.setDownMicros(micros);
             } else if (ops.isEmpty() && writes.isEmpty() && random.nextInt(4) == 0) {
                 next.setSnapshot(next.getSnapshot() - micros + 1); // Time is in doubt.

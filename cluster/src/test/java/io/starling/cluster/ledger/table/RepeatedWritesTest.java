@@ -37,9 +37,6 @@ class RepeatedWritesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-27: keys age in an outage, so the winner of a claim is told that it has lost",
-            withExceptions = AssertionError.class)
     void theRetryOfAClaimGetsItsFirstOutcomeAfterALongOutage() {
         table.write(REPORT + 1, CLAIM);
         // Cuts go on while the voters run, though no gateway does.
