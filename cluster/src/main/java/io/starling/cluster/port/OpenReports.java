@@ -18,7 +18,7 @@ public final class OpenReports {
         boolean wasRefused(int write);
     }
 
-    public record Report(long epoch, long seq, Fate request, int write) {
+    public record Report(long epoch, long seq, long fixMillis, Fate request, int write) {
         boolean isAfter(Report other) {
             return epoch != other.epoch ? epoch > other.epoch : seq > other.seq;
         }

@@ -13,9 +13,8 @@ public record Stamp(long sentMs, long deadlineMs) {
     /** A write that takes longer to reach a node is missing from results that are called fresh. */
     public static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Whether its sender has given it up at this age. A deadline that hardly any attempt could meet counts as a later one. */
+    /** Whether its sender has given it up at this age. An age of 0 is not known. */
     public boolean isGivenUp(long ageNanos) {
-        return deadlineMs > sentMs
-                && ageNanos > Math.max(LATE_NANOS, TimeUnit.MILLISECONDS.toNanos(deadlineMs - sentMs));
+        return deadlineMs > 0 && ageNanos > Math.max(0, TimeUnit.MILLISECONDS.toNanos(deadlineMs - sentMs));
     }
 }

@@ -3,6 +3,7 @@ package io.starling.cluster.writes;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.port.OpenReports;
 import io.starling.cluster.port.Turn;
@@ -22,7 +23,7 @@ final class Succession {
 
     private final long[] prints = new long[1024];
 
-    void link(List<SortedRows> pieces, Turn turn, OpenReports.Fate fate) {
+    void link(List<SortedRows> pieces, Turn turn, OpenReports.Fate fate, int level) {
         if (turn.isWhole() && !repeatsAnId(pieces)) {
             return;
         }
@@ -36,11 +37,16 @@ final class Succession {
                 if (hasVersion(sheet, row)) {
                     long epoch = sheet.get(Columns.EPOCH, row, 0);
                     long seq = sheet.get(Columns.SEQ, row, 0);
+                    long fixMillis = level >= Level.SIX ? sheet.get(Columns.FIX_MILLIS, row) : Sheet.ABSENT;
                     OpenReports.Report earlier = open.add(
-                            piece.print(row), new OpenReports.Report(epoch, seq, fate, piece.firstWrite() + row));
+                            piece.print(row),
+                            new OpenReports.Report(epoch, seq, fixMillis, fate, piece.firstWrite() + row));
                     if (earlier != null) {
                         sheet.set(BatchLegend.AFTER_EPOCH, row, earlier.epoch());
                         sheet.set(BatchLegend.AFTER_SEQ, row, earlier.seq());
+                        if (earlier.fixMillis() != Sheet.ABSENT) {
+                            sheet.set(BatchLegend.AFTER_FIX_MILLIS, row, earlier.fixMillis());
+                        }
                     }
                 }
             }

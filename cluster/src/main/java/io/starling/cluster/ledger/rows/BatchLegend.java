@@ -27,8 +27,11 @@ public final class BatchLegend {
     public static final int AFTER_EPOCH = Columns.FIRST_OWN;
     public static final int AFTER_SEQ = AFTER_EPOCH + 1;
 
-    public static final long COLUMNS =
-            WriteRows.COLUMNS | Columns.mask(AFTER_EPOCH, AFTER_SEQ, Columns.HANDLE, Columns.MOST_IDS);
+    /** From level 6: the fix time of the report with that version, which tells whether it was invalid. */
+    public static final int AFTER_FIX_MILLIS = AFTER_SEQ + 1;
+
+    public static final long COLUMNS = WriteRows.COLUMNS
+            | Columns.mask(AFTER_EPOCH, AFTER_SEQ, AFTER_FIX_MILLIS, Columns.HANDLE, Columns.MOST_IDS);
 
     // Far above what a gateway sends, so that its bounds can change without a new format.
     private static final int MOST_ENTRY_ROWS = 1 << 20;

@@ -38,6 +38,12 @@ public enum RowRule {
     /** A restore moves the times of its backup into this cluster's snapshot time. */
     TRANSLATED_BACKUPS(5),
 
+    /** A write whose version another has taken never changes anything, and is a duplicate only if all of it is equal. */
+    FIRST_STAYS(6),
+
+    /** The horizon is asked whatever the id holds now, and keeps the spaces apart. */
+    HORIZON_OF_REUSED_IDS(6),
+
     /** A report is refused once its space is deleted, even if its object has yet to be cleared away. */
     DELETED_AT_ONCE(6);
 

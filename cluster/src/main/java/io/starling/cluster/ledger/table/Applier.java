@@ -12,6 +12,7 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.model.ClockGap;
 import org.jspecify.annotations.Nullable;
 
@@ -128,9 +129,7 @@ public final class Applier {
         for (int i = from; i < to; i++) {
             row.read(sheet, i);
             row.sentFixTime = row.fixTime;
-            if (table.clockGapMicros != 0 && row.fixTime != Row.NO_FIX_TIME) {
-                row.fixTime += ClockGap.shiftMillis(row.fixTime, table.snapshot, table.clockGapMicros);
-            }
+            row.fixTime = inSnapshotTime(row.fixTime, table);
             int slot = group.slot(i);
             if (slot == IdIndex.ABSENT
                     || sheet.has(BatchLegend.AFTER_SEQ, i)
@@ -166,19 +165,31 @@ public final class Applier {
                 : table.index.find(sheet.texts(), row.idOffset, row.idLength);
     }
 
-    /** A report from behind the horizon is invalid whatever came before it, and should not be sent again. */
+    /** A report from behind the horizon is invalid whatever came before it, and holds up none that comes after it. */
     private boolean wouldOvertake(Table table, int i) {
         Sheet sheet = group.sheet;
         int slot = table.index.find(sheet.texts(), row.idOffset, row.idLength);
-        if (slot == IdIndex.ABSENT) {
-            return !ReportEffects.isBehindHorizon(table, row, sheet.texts());
+        var earlier = new Version(sheet.get(BatchLegend.AFTER_EPOCH, i, 0), sheet.get(BatchLegend.AFTER_SEQ, i));
+        if (row.follows(RowRule.HORIZON_OF_REUSED_IDS) && sheet.has(BatchLegend.AFTER_FIX_MILLIS, i)) {
+            long fixTime = inSnapshotTime(sheet.get(BatchLegend.AFTER_FIX_MILLIS, i), table);
+            if (ReportEffects.isBehindHorizon(table, row, sheet.texts(), fixTime, earlier)) {
+                return false;
+            }
         }
-        long epoch = sheet.get(BatchLegend.AFTER_EPOCH, i, 0);
-        return table.pages.record(slot).compareTo(epoch, sheet.get(BatchLegend.AFTER_SEQ, i)) > 0;
+        return slot == IdIndex.ABSENT
+                ? !ReportEffects.isBehindHorizon(table, row, sheet.texts())
+                : table.pages.record(slot).compareTo(earlier.epoch(), earlier.seq()) > 0;
+    }
+
+    private static long inSnapshotTime(long fixTime, Table table) {
+        return table.clockGapMicros == 0 || fixTime == Row.NO_FIX_TIME
+                ? fixTime
+                : fixTime + ClockGap.shiftMillis(fixTime, table.snapshot, table.clockGapMicros);
     }
 
     private void endEntry(Table table, Entries entries, int entry) {
-        table.endEntry();
+        row.format = entries.format(entry);
+        table.endEntry(row);
         entries.onApplied(entry, effects.exceptions.take(table));
     }
 }

@@ -84,6 +84,7 @@ final class Effects {
             case Write.Op.FORGET_VALUE ->
                 forget(
                         table,
+                        row,
                         SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength),
                         row.payload(bytes, Forget.parser()));
             default -> throw new Malformed("the op is unknown");
@@ -112,9 +113,9 @@ final class Effects {
         table.fences.afterChange(slot, Row.NO_FIX_TIME);
     }
 
-    private void forget(Table table, int space, Forget forget) {
+    private void forget(Table table, Row row, int space, Forget forget) {
         long goneBefore = table.snapshot - TimeUnit.SECONDS.toMicros(forget.getGoneSeconds());
-        if (!table.forget(space, Integer.toUnsignedLong(forget.getPart()), goneBefore)) {
+        if (!table.forget(row, space, Integer.toUnsignedLong(forget.getPart()), goneBefore)) {
             exceptions.give(Outcome.CONFLICT, table.snapshot);
         }
     }

@@ -5,9 +5,11 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageForgotten;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * A run of ids that a table has forgotten: a Bloom filter of them, and how late and how new the last of them was. All
+ * A run of ids that a table has forgotten: a Bloom filter of them, and how late and how new the last of each space was. All
  * of its arithmetic is part of the disk format.
  */
 final class ForgottenIds {
@@ -15,6 +17,9 @@ final class ForgottenIds {
     static final int CAPACITY = 4096;
 
     static final int FILTER_BYTES = 4 * CAPACITY;
+
+    /** For ids that were forgotten below level 6. */
+    static final int ANY_SPACE = -1;
 
     private static final int BITS = FILTER_BYTES * Byte.SIZE;
     private static final int PROBES = 22;
@@ -24,9 +29,31 @@ final class ForgottenIds {
     private final byte[] filter;
 
     private int count;
-    private long reportedBy = Long.MIN_VALUE;
-    private long goneBy = Long.MIN_VALUE;
-    private Version newest = Version.NONE;
+    private final Map<Integer, Bounds> bySpace = new TreeMap<>();
+
+    private record Bounds(long reportedBy, long goneBy, Version newest) {
+        static final Bounds NONE = new Bounds(Long.MIN_VALUE, Long.MIN_VALUE, Version.NONE);
+
+        static Bounds of(ImageForgotten saved) {
+            return new Bounds(saved.getReportedBy(), saved.getGoneBy(), Version.of(saved.getNewest()));
+        }
+
+        Bounds max(Bounds other) {
+            return new Bounds(
+                    Math.max(reportedBy, other.reportedBy), Math.max(goneBy, other.goneBy), newest.max(other.newest));
+        }
+
+        boolean reach(Horizon.Of what, long micros, Version version) {
+            return micros <= (what == Horizon.Of.REPORT ? reportedBy : goneBy) && !version.isAfter(newest);
+        }
+
+        ImageForgotten.Builder save() {
+            return ImageForgotten.newBuilder()
+                    .setReportedBy(reportedBy)
+                    .setGoneBy(goneBy)
+                    .setNewest(newest.stored());
+        }
+    }
 
     private ForgottenIds(byte[] filter) {
         this.filter = filter;
@@ -44,27 +71,27 @@ final class ForgottenIds {
         return count >= CAPACITY;
     }
 
-    void add(long idHash, long reported, long gone, Version version) {
+    void add(long idHash, int space, long reported, long gone, Version version) {
         for (int probe = 0; probe < PROBES; probe++) {
             int bit = bit(idHash, probe);
             filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
         }
         count++;
-        reportedBy = Math.max(reportedBy, reported);
-        goneBy = Math.max(goneBy, gone);
-        newest = newest.max(version);
+        bySpace.merge(space, new Bounds(reported, gone, version), Bounds::max);
     }
 
     /** For a nameless run. */
     void absorb(ForgottenIds other) {
-        reportedBy = Math.max(reportedBy, other.reportedBy);
-        goneBy = Math.max(goneBy, other.goneBy);
-        newest = newest.max(other.newest);
+        other.bySpace.forEach((space, bounds) -> bySpace.merge(space, bounds, Bounds::max));
+    }
+
+    long goneBy() {
+        return bySpace.values().stream().reduce(Bounds.NONE, Bounds::max).goneBy;
     }
 
     /** Whether the id may be among these, and may have outlasted this time and this version. */
-    boolean mayOutlast(long idHash, Horizon.Of what, long micros, Version version) {
-        if (micros > (what == Horizon.Of.REPORT ? reportedBy : goneBy) || version.isAfter(newest)) {
+    boolean mayOutlast(long idHash, int space, Horizon.Of what, long micros, Version version) {
+        if (!bounds(space).reach(what, micros, version) && !bounds(ANY_SPACE).reach(what, micros, version)) {
             return false;
         }
         for (int probe = 0; probe < PROBES && filter.length > 0; probe++) {
@@ -76,13 +103,19 @@ final class ForgottenIds {
         return true;
     }
 
+    private Bounds bounds(int space) {
+        return bySpace.getOrDefault(space, Bounds.NONE);
+    }
+
     ImageForgotten save() {
-        return ImageForgotten.newBuilder()
-                .setFilter(isFull() ? UnsafeByteOperations.unsafeWrap(filter) : ByteString.copyFrom(filter))
+        ImageForgotten.Builder saved = bounds(ANY_SPACE).save();
+        bySpace.forEach((space, bounds) -> {
+            if (space != ANY_SPACE) {
+                saved.addSpaces(bounds.save().setSpace(space));
+            }
+        });
+        return saved.setFilter(isFull() ? UnsafeByteOperations.unsafeWrap(filter) : ByteString.copyFrom(filter))
                 .setCount(count)
-                .setReportedBy(reportedBy)
-                .setGoneBy(goneBy)
-                .setNewest(newest.stored())
                 .build();
     }
 
@@ -91,9 +124,8 @@ final class ForgottenIds {
                 saved.getFilter().size() == (named ? FILTER_BYTES : 0), "a filter of forgotten ids has a wrong size");
         var run = new ForgottenIds(saved.getFilter().toByteArray());
         run.count = saved.getCount();
-        run.reportedBy = saved.getReportedBy();
-        run.goneBy = saved.getGoneBy();
-        run.newest = Version.of(saved.getNewest());
+        run.bySpace.put(ANY_SPACE, Bounds.of(saved));
+        saved.getSpacesList().forEach(each -> run.bySpace.put(each.getSpace(), Bounds.of(each)));
         return run;
     }
 

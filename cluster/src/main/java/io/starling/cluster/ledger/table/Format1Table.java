@@ -72,7 +72,7 @@ public final class Format1Table {
                 LoggerFactory.getLogger(Format1Table.class)
                         .error("The rest of an entry of shard {} is skipped: {}", table.shard, broken.getMessage());
             }
-            table.endEntry();
+            table.endEntry(row);
         }
     }
 

@@ -2,7 +2,9 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ImageForgotten;
+import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,7 +13,7 @@ import java.util.List;
  *
  * <p>One time for the whole table would do that, but would also turn away every new id with an older fix time, as in a
  * backlog or a replay. So about as many forgotten ids as the table has slots are told apart, at four bytes each. Only
- * those before them are merged into one time.
+ * those before them are merged, into one time for each space.
  */
 final class Horizon {
     /** What may be outdated. */
@@ -47,8 +49,8 @@ final class Horizon {
         }
     }
 
-    /** Notes an id that is about to be freed, and since when it has been gone. */
-    void add(ObjectRecord record, long gone, int tableSlots) {
+    /** Notes an id that is about to be freed, and since when it has been gone. The row gives the format. */
+    void add(Row row, ObjectRecord record, long gone, int tableSlots) {
         if (runs.isEmpty()) {
             return;
         }
@@ -60,14 +62,18 @@ final class Horizon {
         }
         long hash = IdBytes.longHash(record.page, record.at + ObjectRecord.ID, record.idLength(), SEED);
         goneBy = Math.max(goneBy, gone);
-        runs.get(runs.size() - 1).add(hash, record.applied(), gone, record.version());
+        int space = row.follows(RowRule.HORIZON_OF_REUSED_IDS)
+                ? SpacePrefix.spaceOf(record.page, record.at + ObjectRecord.ID, record.idLength())
+                : ForgottenIds.ANY_SPACE;
+        runs.get(runs.size() - 1).add(hash, space, record.applied(), gone, record.version());
     }
 
     /** Whether the table may have forgotten something about the row's id that is no older than this time and version. */
     boolean hides(Row row, byte[] bytes, Of what, long micros, Version version) {
         long hash = IdBytes.longHash(bytes, row.idOffset, row.idLength, SEED);
+        int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
         for (int run = 0; run < runs.size(); run++) {
-            if (runs.get(run).mayOutlast(hash, what, micros, version)) {
+            if (runs.get(run).mayOutlast(hash, space, what, micros, version)) {
                 return true;
             }
         }
@@ -95,6 +101,6 @@ final class Horizon {
     void load(List<ImageForgotten> saved, long savedUntracedUntil) {
         saved.forEach(run -> runs.add(ForgottenIds.load(run, !runs.isEmpty())));
         untracedUntil = savedUntracedUntil;
-        goneBy = saved.stream().mapToLong(ImageForgotten::getGoneBy).reduce(0, Math::max);
+        goneBy = runs.stream().mapToLong(ForgottenIds::goneBy).reduce(0, Math::max);
     }
 }

@@ -192,6 +192,22 @@ final class ObjectRecord {
         return state() == PLACED && lonE7() == otherLonE7 && latE7() == otherLatE7;
     }
 
+    /**
+     * Whether it has this report's place, motion and times. Fix times that were ahead of the cluster all count as the snapshot.
+     *
+     * @param slackMicros by how much two readings of one fix time may differ
+     */
+    boolean holdsReport(Row row, long slackMicros) {
+        long expires = getLong(EXPIRES);
+        return isPlacedAt(row.lonE7, row.latE7)
+                && row.speedMicros == (speedMicros() < 0 ? ObjectState.NO_SPEED : speedMicros())
+                && row.headingE7 == getInt(HEADING)
+                && row.ttlMicros == (expires == ObjectState.NEVER ? 0 : expires - taken(page, at))
+                && Math.abs(Math.min(row.fixTime * 1000, applied()) - taken(page, at)) <= slackMicros
+                && row.hasPayload == !isBehind(TAGS_BEHIND)
+                && row.hasFields == cameWithFields(page, at);
+    }
+
     boolean hadExpiredWhenApplied() {
         return state() == PLACED && !isPresent(applied());
     }

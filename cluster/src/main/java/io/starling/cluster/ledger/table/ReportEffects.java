@@ -6,6 +6,7 @@ import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.cluster.wire.LabelRecord;
+import io.starling.model.ClockGap;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Sphere;
@@ -43,6 +44,7 @@ final class ReportEffects {
         long expires = expiry(row, snapshot);
         if (!ObjectRecord.isMovedBy(page, at, row, bytes, snapshot)
                 || expires <= snapshot
+                || mayBeOfAnEarlierLife(table, page, at, row)
                 || changesTags(table, ObjectRecord.labels(page, at), row, bytes)
                 || (row.hasFields && !table.fields.reported.hasNamesOf(slot, row.fields))
                 || table.fences.isCrowded()
@@ -74,8 +76,7 @@ final class ReportEffects {
             updateLate(table, found, row, bytes);
             return;
         }
-        boolean returns = found == IdIndex.ABSENT || table.pages.record(found).state() != ObjectRecord.PLACED;
-        if (returns && isBehindHorizon(table, row, bytes)) {
+        if (isForgotten(table, found, row, bytes)) {
             exceptions.invalid(RowResult.Fault.FORGOTTEN);
             return;
         }
@@ -100,40 +101,56 @@ final class ReportEffects {
 
     /** A report that is no newer than the stored one moves nothing, but its tags or its fields may be the newest. */
     private void updateLate(Table table, int slot, Row row, byte[] bytes) {
-        Version ofTags = table.versions.of(Part.TAGS, slot);
-        boolean retags = row.hasPayload
-                && row.follows(RowRule.VERSIONED_LABELS)
-                && Version.of(row).isAfter(ofTags);
-        boolean otherTags = changesTags(table, table.labelsNumber(slot), row, bytes);
-        boolean setsFields = hasNewerFields(table, slot, row);
-        boolean otherFields = changesFields(table, slot, row);
-        boolean mayBeForgotten = (retags && ofTags.equals(Version.NONE))
-                || (setsFields && table.versions.ofFields(slot).equals(Version.NONE));
-        if (mayBeForgotten && isBehindHorizon(table, row, bytes)) {
-            exceptions.invalid(RowResult.Fault.FORGOTTEN);
-            return;
-        } else if (makeRoom(table, slot, row, bytes, retags && otherTags, setsFields) == IdIndex.ABSENT) {
-            exceptions.refuse();
-            return;
+        boolean repeats = repeats(table, slot, row, bytes);
+        var join = new Join(table, slot);
+        if (row.hasPayload && row.follows(RowRule.VERSIONED_LABELS)) {
+            join.takeTags(Version.of(row), labels -> labels.withTags(bytes, row.payloadOffset, row.payloadLength));
         }
-        if (retags) {
+        if (row.hasFields) {
+            join.takeFields(Version.of(row), row.fields);
+        }
+        if (join.hasTaken() && !losesTie(table, slot, row)) {
+            boolean mayBeForgotten = row.follows(RowRule.HORIZON_OF_REUSED_IDS)
+                    || (row.hasPayload && table.versions.of(Part.TAGS, slot).equals(Version.NONE))
+                    || (row.hasFields && table.versions.ofFields(slot).equals(Version.NONE));
+            if (mayBeForgotten && isBehindHorizon(table, row, bytes)) {
+                exceptions.invalid(RowResult.Fault.FORGOTTEN);
+                return;
+            } else if (!join.fits(row)) {
+                exceptions.refuse();
+                return;
+            }
+            save(table, slot, join);
+        }
+        exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
+    }
+
+    private static boolean repeats(Table table, int slot, Row row, byte[] bytes) {
+        ObjectRecord record = table.pages.record(slot);
+        return record.compareTo(row.epoch, row.seq) == 0
+                && (row.follows(RowRule.FIRST_STAYS)
+                        ? record.holdsReport(row, table.clockGapMicros == 0 ? 0 : ClockGap.LEAST_MICROS)
+                        : record.isPlacedAt(row.lonE7, row.latE7))
+                && !changesTags(table, table.labelsNumber(slot), row, bytes)
+                && !changesFields(table, slot, row);
+    }
+
+    /** For a late write that would change something: whether another has taken its version. That is then noted for its retries. */
+    private static boolean losesTie(Table table, int slot, Row row) {
+        boolean loses = row.follows(RowRule.FIRST_STAYS) && table.versions.isTaken(slot, Version.of(row));
+        if (loses) {
             table.beforeChange(slot);
-            table.versions.set(Part.TAGS, slot, Version.of(row));
+            table.versions.setTies(slot, table.versions.ties(slot).with(Version.of(row)));
         }
-        if (setsFields) {
-            table.beforeChange(slot);
-            table.fields.reported.set(slot, row.fields);
-            table.versions.setFields(slot, Version.of(row));
-        }
-        if ((retags && otherTags) || (setsFields && otherFields)) {
+        return loses;
+    }
+
+    private void save(Table table, int slot, Join join) {
+        boolean shows = join.saveParts(slot);
+        join.saveVersions(slot);
+        if (shows) {
             table.tellLabels(slot, table.snapshot, watcher);
         }
-        ObjectRecord record = table.pages.record(slot);
-        boolean repeats = record.compareTo(row.epoch, row.seq) == 0
-                && record.isPlacedAt(row.lonE7, row.latE7)
-                && !otherTags
-                && !otherFields;
-        exceptions.passOver(repeats, record, table.snapshot);
     }
 
     void remove(Table table, int found, Row row, byte[] bytes) {
@@ -159,32 +176,12 @@ final class ReportEffects {
         ObjectRecord record = table.pages.record(slot);
         Version removal = Version.of(row);
         boolean overtaken = record.version().isAfter(removal);
-        if (overtaken && row.follows(RowRule.VERSIONED_LABELS) && removal.isAfter(table.versions.ofLastRemoval(slot))) {
-            table.beforeChange(slot);
-            boolean endsFields = endFieldsBefore(table, slot, removal);
-            table.versions.keepRemoval(slot, removal);
-            LabelSet left = table.labels(slot);
-            if (removal.isAfter(table.versions.of(Part.TAGS, slot))) {
-                table.versions.set(Part.TAGS, slot, removal);
-                left = left.withoutTags();
-            }
-            var draft = new LabelDraft(left);
-            if (draft.eraseBefore(removal, table.versions.of(Part.MARKS, slot)) || endsFields) {
-                draft.keepFrom(table.isPresent(slot) ? 0 : table.snapshot);
-                left = draft.build();
-            }
-            if (table.setLabels(slot, left) || endsFields) {
-                table.tellLabels(slot, table.snapshot, watcher);
-            }
+        var join = new Join(table, slot);
+        join.takeRemoval(removal);
+        if (join.hasTaken() && !losesTie(table, slot, row) && overtaken && row.follows(RowRule.VERSIONED_LABELS)) {
+            save(table, slot, join);
         }
         exceptions.passOver(!overtaken && record.state() == ObjectRecord.REMOVED, record, table.snapshot);
-    }
-
-    /** Returns whether there were any. */
-    private static boolean endFieldsBefore(Table table, int slot, Version removal) {
-        boolean ofReports = removal.isAfter(table.versions.ofFields(slot)) && table.fields.reported.clear(slot);
-        MarkFields ofMarks = table.fields.ofMarks(slot);
-        return (ofMarks.eraseBefore(removal) && ofMarks.saveTo(table.fields.marked, slot)) || ofReports;
     }
 
     private static LabelSet withoutMarks(LabelSet labels) {
@@ -276,12 +273,30 @@ final class ReportEffects {
         return found == IdIndex.ABSENT || table.pages.record(found).compareTo(row.epoch, row.seq) > 0;
     }
 
-    /** A report without a fix time never is, since it looks just like the first of a new object. */
+    /** Whether a report that is newer by its version is from before its id was forgotten. */
+    static boolean isForgotten(Table table, int found, Row row, byte[] bytes) {
+        return (found == IdIndex.ABSENT
+                        || table.pages.record(found).state() != ObjectRecord.PLACED
+                        || mayBeOfAnEarlierLife(table, table.pages.chunk(found), table.pages.at(found), row))
+                && isBehindHorizon(table, row, bytes);
+    }
+
+    /** Whether a newer report may be of an earlier object with this id. It was then taken before the stored one. */
+    private static boolean mayBeOfAnEarlierLife(Table table, byte[] page, int at, Row row) {
+        return row.fixTime * 1000 - CLOCK_LEAD_MICROS <= table.horizon.goneBy()
+                && row.fixTime * 1000 < ObjectRecord.taken(page, at)
+                && row.follows(RowRule.HORIZON_OF_REUSED_IDS);
+    }
+
     static boolean isBehindHorizon(Table table, Row row, byte[] bytes) {
+        return isBehindHorizon(table, row, bytes, row.fixTime, Version.of(row));
+    }
+
+    /** For any report of the row's id. One without a fix time never is, since it looks just like the first of a new object. */
+    static boolean isBehindHorizon(Table table, Row row, byte[] bytes, long fixTime, Version version) {
         return row.follows(RowRule.HORIZON)
-                && row.fixTime != Row.NO_FIX_TIME
-                && table.horizon.hides(
-                        row, bytes, Horizon.Of.REPORT, row.fixTime * 1000 - CLOCK_LEAD_MICROS, Version.of(row));
+                && fixTime != Row.NO_FIX_TIME
+                && table.horizon.hides(row, bytes, Horizon.Of.REPORT, fixTime * 1000 - CLOCK_LEAD_MICROS, version);
     }
 
     /** The labels that the row would leave, or null if there is no room for those and for its fields. */

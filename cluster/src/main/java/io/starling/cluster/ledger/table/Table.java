@@ -305,26 +305,29 @@ public final class Table implements ShardWatcher.Contents {
         idsBeforeEntry = ids;
     }
 
-    void endEntry() {
+    /** Takes a row with the entry's format. */
+    void endEntry(Row row) {
         applied++;
-        sweep((applied % ENTRIES_PER_SWEEP == 0 ? SLOTS_PER_SWEEP : 0)
-                + (ids - idsBeforeEntry) * SWEPT_SLOTS_PER_NEW_ID);
+        sweep(
+                row,
+                (applied % ENTRIES_PER_SWEEP == 0 ? SLOTS_PER_SWEEP : 0)
+                        + (ids - idsBeforeEntry) * SWEPT_SLOTS_PER_NEW_ID);
         idsBeforeEntry = ids;
     }
 
     /** Looks at the next slots in turn, and frees those whose object has long been gone. */
-    private void sweep(int count) {
+    private void sweep(Row row, int count) {
         for (int i = Math.min(count, slots); i > 0; i--) {
             sweepSlot = sweepSlot + 1 < slots ? sweepSlot + 1 : 0;
-            freeIfGone(sweepSlot, snapshot - TOMBSTONE_MICROS);
+            freeIfGone(row, sweepSlot, snapshot - TOMBSTONE_MICROS);
         }
     }
 
     /** Frees a space's slots in one part whose object has been gone since before that time. Returns whether the part exists. */
-    boolean forget(int space, long part, long goneBefore) {
+    boolean forget(Row row, int space, long part, long goneBefore) {
         for (long slot = part * PART_SLOTS; slot < Math.min(slots, (part + 1) * PART_SLOTS); slot++) {
             if (spaces.of((int) slot) == space) {
-                freeIfGone((int) slot, goneBefore);
+                freeIfGone(row, (int) slot, goneBefore);
             }
         }
         return part * PART_SLOTS < slots;
@@ -335,7 +338,7 @@ public final class Table implements ShardWatcher.Contents {
     }
 
     /** An id with marks or their fields stays, since they are another service's data. */
-    private void freeIfGone(int slot, long goneBefore) {
+    private void freeIfGone(Row row, int slot, long goneBefore) {
         ObjectRecord record = pages.recordOrBlank(slot);
         if (record.goneSince() >= goneBefore
                 || labels(slot).hasMarks()
@@ -344,7 +347,7 @@ public final class Table implements ShardWatcher.Contents {
                 || labels(slot).keptFrom() >= goneBefore) {
             return;
         }
-        horizon.add(record, Math.max(record.goneSince(), labels(slot).keptFrom()), slots);
+        horizon.add(row, record, Math.max(record.goneSince(), labels(slot).keptFrom()), slots);
         free(slot);
     }
 

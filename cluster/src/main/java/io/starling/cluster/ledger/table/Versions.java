@@ -31,10 +31,15 @@ final class Versions {
         }
     }
 
-    static final int COLUMNS = 8;
+    static final int COLUMNS = 13;
 
     private static final int REMOVAL_COLUMN = 4;
     private static final int FIELDS_COLUMN = 6;
+    private static final int TIE_COLUMN = 8;
+    private static final int TIE_FLOOR_COLUMN = 10;
+
+    /** The last, and the only one that is no part of a version. */
+    private static final int TIE_BITS_COLUMN = 12;
 
     /**
      * A version takes two: how far its epoch is below the record's, which is seldom anything, and its seq plus one. Their order
@@ -105,6 +110,25 @@ final class Versions {
         write(REMOVAL_COLUMN, slot, version);
     }
 
+    Ties ties(int slot) {
+        return new Ties(read(TIE_COLUMN, slot), columns[TIE_BITS_COLUMN].get(slot), read(TIE_FLOOR_COLUMN, slot));
+    }
+
+    /** As {@link #set}. */
+    void setTies(int slot, Ties ties) {
+        write(TIE_COLUMN, slot, ties.newest());
+        write(TIE_FLOOR_COLUMN, slot, ties.floor());
+        columns[TIE_BITS_COLUMN].set(slot, ties.below());
+    }
+
+    /** Whether a report or removal with this version is known to have applied. */
+    boolean isTaken(int slot, Version version) {
+        return version.equals(records.apply(slot).version())
+                || version.equals(of(Part.TAGS, slot))
+                || version.equals(ofFields(slot))
+                || ties(slot).has(version);
+    }
+
     /** Takes over from the stored report the versions that its successor will not stand for. */
     void beforeReport(int slot, byte[] page, int at, boolean keepsTags, boolean hasMarks) {
         if (keepsTags && !ObjectRecord.areBehind(page, at, Part.TAGS.bit)) {
@@ -117,7 +141,7 @@ final class Versions {
 
     /** Comes before a record's epoch changes by so much. */
     void beforeEpoch(int slot, long rise) {
-        for (int column = 0; column < COLUMNS && rise != 0; column += 2) {
+        for (int column = 0; column < TIE_BITS_COLUMN && rise != 0; column += 2) {
             if (columns[column + 1].get(slot) != 0) {
                 columns[column].set(slot, columns[column].get(slot) + rise);
             }
@@ -176,7 +200,10 @@ final class Versions {
 
     /** Adds to the slot's row of {@link PageRows} the epoch and the seq of each version that is kept. */
     void save(int slot, long epoch, Sheet sheet, int row) {
-        for (int column = 0; column < COLUMNS; column += 2) {
+        if (columns[TIE_BITS_COLUMN].get(slot) != 0) {
+            sheet.set(PageRows.FIRST_VERSION + TIE_BITS_COLUMN, row, columns[TIE_BITS_COLUMN].get(slot));
+        }
+        for (int column = 0; column < TIE_BITS_COLUMN; column += 2) {
             long seq = columns[column + 1].get(slot) - 1;
             if (seq >= 0) {
                 sheet.set(PageRows.FIRST_VERSION + column, row, epoch - columns[column].get(slot));
@@ -186,7 +213,8 @@ final class Versions {
     }
 
     void load(int slot, Sheet sheet, int row) {
-        for (int column = 0; column < COLUMNS; column += 2) {
+        columns[TIE_BITS_COLUMN].set(slot, sheet.get(PageRows.FIRST_VERSION + TIE_BITS_COLUMN, row, 0));
+        for (int column = 0; column < TIE_BITS_COLUMN; column += 2) {
             int epochs = PageRows.FIRST_VERSION + column;
             if (sheet.has(epochs, row)) {
                 write(column, slot, new Version(sheet.get(epochs, row), sheet.get(epochs + 1, row)));

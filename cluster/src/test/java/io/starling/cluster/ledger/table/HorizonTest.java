@@ -69,6 +69,32 @@ class HorizonTest {
     }
 
     @Test
+    void anOldReportDoesNotMoveTheNextObjectWithItsId() {
+        table.write(REPORT + 500 + early, REMOVE + 501);
+        forget();
+
+        assertThat(table.write(REPORT + 1)).containsExactly(APPLIED);
+        assertThat(table.write(REPORT + 500 + early, REPORT + 2)).containsExactly(INVALID, APPLIED);
+    }
+
+    @Test
+    void whatOneSpaceForgetsKeepsNothingOutOfAnother() {
+        for (int day = 0; day < 20; day++) {
+            table.write(many("id:'" + day + "-%d' op:REMOVE seq:9", 1000));
+            forget();
+        }
+        List<Write> writes = List.of(TestTable.parse(REPORT + 1 + early));
+        Sheet rows = TestTable.rows(writes);
+        byte[] id = SpacePrefix.id(1, "car").toByteArray();
+        rows.setText(Columns.ID, 0, id, 0, id.length);
+
+        assertThat(table.apply(writes)).extracting(Result::outcome).containsExactly(INVALID);
+        assertThat(table.apply(writes, TestEntries.encode(rows, 0)))
+                .extracting(Result::outcome)
+                .containsExactly(APPLIED);
+    }
+
+    @Test
     void aForgottenIdMayStartAgainWithAnySeq() {
         table.write(REMOVE + 5);
         forget();
@@ -112,10 +138,10 @@ class HorizonTest {
     void aFullFilterMistakesUnderOneIdInTwoMillion() {
         var hashes = new SplittableRandom(1);
         ForgottenIds run = ForgottenIds.named();
-        hashes.longs(ForgottenIds.CAPACITY).forEach(hash -> run.add(hash, 0, 0, Version.NONE));
+        hashes.longs(ForgottenIds.CAPACITY).forEach(hash -> run.add(hash, 0, 0, 0, Version.NONE));
 
         assertThat(hashes.longs(20_000_000)
-                        .filter(hash -> run.mayOutlast(hash, Horizon.Of.REPORT, 0, Version.NONE))
+                        .filter(hash -> run.mayOutlast(hash, 0, Horizon.Of.REPORT, 0, Version.NONE))
                         .count())
                 .isLessThan(10);
     }

@@ -153,7 +153,8 @@ class LateWritesTest {
         StoredObject stored = table.object("car");
 
         assertThat(table.write("fix_time:" + (now - 5) + " " + FREE + 1, PLAIN + 1))
-                .containsOnly(DUPLICATE);
+                .containsOnly(SUPERSEDED);
+        assertThat(table.write("fix_time:" + (now - 9) + " " + FREE + 1)).containsOnly(DUPLICATE);
         assertThat(table.write("id:'car' lon:1 lat:3 seq:1", BUSY + 1, REMOVE + 1))
                 .containsOnly(SUPERSEDED);
         assertThat(table.object("car")).isEqualTo(stored);

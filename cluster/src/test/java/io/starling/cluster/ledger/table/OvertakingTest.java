@@ -38,11 +38,28 @@ class OvertakingTest {
         assertThat(writeBoth()).containsExactly(DUPLICATE, APPLIED);
     }
 
+    @Test
+    void anEarlierOneFromBehindTheHorizonHoldsNothingUp() {
+        String old = TAGGED + " fix_time:" + table.snapshot / 1000;
+        table.write("id:'a' op:REMOVE seq:2");
+        table.snapshot += 100 * TestTable.SECOND;
+        table.write("op:FORGET forget{gone_seconds:60}");
+
+        assertThat(writeBefore(old)).containsExactly(Outcome.INVALID, APPLIED);
+    }
+
     private List<Outcome> writeBoth() {
-        List<Write> writes = List.of(TestTable.parse(TAGGED), TestTable.parse(PLAIN));
+        return writeBefore(TAGGED);
+    }
+
+    private List<Outcome> writeBefore(String first) {
+        List<Write> writes = List.of(TestTable.parse(first), TestTable.parse(PLAIN));
         Sheet sheet = TestTable.rows(writes);
         sheet.set(BatchLegend.AFTER_EPOCH, 1, 0);
         sheet.set(BatchLegend.AFTER_SEQ, 1, 2);
+        if (writes.get(0).hasFixTime()) {
+            sheet.set(BatchLegend.AFTER_FIX_MILLIS, 1, writes.get(0).getFixTime());
+        }
         table.snapshot++;
         return table.apply(writes, TestEntries.encode(sheet, 0)).stream()
                 .map(Result::outcome)

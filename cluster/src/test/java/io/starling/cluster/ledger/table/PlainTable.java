@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -28,6 +29,12 @@ final class PlainTable {
 
     /** For each id and mark, the object as it was when that mark was last added or renewed. */
     private final Map<List<String>, StoredObject> lastMarked = new HashMap<>();
+
+    /** For each id, its stored report or removal, and the writes that would count but for another with their version. */
+    private final Map<String, Write> newest = new HashMap<>();
+
+    private final Map<String, NavigableSet<Write>> losers = new HashMap<>();
+    private final Map<String, Write> lastRemoval = new HashMap<>();
 
     private record Claim(Write write, Result result) {}
 
@@ -67,14 +74,26 @@ final class PlainTable {
         int order = compare(write, before);
         boolean removes = write.getOp() == Write.Op.REMOVE;
         List<Write> earlier = taggers.computeIfAbsent(write.getId(), id -> new ArrayList<>());
-        boolean hasNewestTags = (write.hasTags() || (removes && order != 0))
-                && earlier.stream().allMatch(other -> ORDER.compare(write, other) > 0);
-        if (hasNewestTags) {
+        boolean hasNewestTags =
+                (write.hasTags() || removes) && earlier.stream().allMatch(other -> ORDER.compare(write, other) > 0);
+        Write removal = lastRemoval.get(write.getId());
+        boolean counts = removes ? removal == null || ORDER.compare(write, removal) > 0 : hasNewestTags;
+        NavigableSet<Write> lost = losers.computeIfAbsent(write.getId(), id -> new TreeSet<>(ORDER));
+        boolean ties = order == 0 || (!earlier.isEmpty() && ORDER.compare(write, earlier.get(earlier.size() - 1)) == 0);
+        if (counts && (ties || hasLost(write, lost))) {
+            lost.add(write);
+            counts = false;
+        }
+        if (counts && removes) {
+            lastRemoval.put(write.getId(), write);
+        }
+        if (counts && hasNewestTags) {
             earlier.add(write);
         }
         if (order <= 0) {
-            return late(before, write, hasNewestTags, snapshot);
+            return late(before, write, counts && hasNewestTags, counts && removes, snapshot);
         }
+        newest.put(write.getId(), write);
         var after = StoredObject.newBuilder()
                 .setId(write.getId())
                 .setEpoch(write.getEpoch())
@@ -87,14 +106,29 @@ final class PlainTable {
         return stored(Outcome.APPLIED, after.build());
     }
 
-    private Result late(StoredObject before, Write write, boolean hasNewestTags, long snapshot) {
-        boolean removes = write.getOp() == Write.Op.REMOVE;
+    /** A tie that is over 62 below the newest stands for all versions up to it. */
+    private static boolean hasLost(Write write, NavigableSet<Write> lost) {
+        Write next = lost.ceiling(write);
+        return next != null
+                && (lost.contains(write)
+                        || next.getEpoch() != lost.last().getEpoch()
+                        || next.getSeq() < lost.last().getSeq() - 62);
+    }
+
+    /** A fix time that is ahead counts as none. */
+    private static List<Object> whatItSays(Write write, long snapshot) {
+        var placed = StoredObject.newBuilder();
+        place(placed, StoredObject.getDefaultInstance(), write, snapshot);
+        return List.of(write.getOp(), write.hasTags(), placed.build());
+    }
+
+    private Result late(StoredObject before, Write write, boolean hasNewestTags, boolean endsMarks, long snapshot) {
         List<String> tags = List.copyOf(new TreeSet<>(write.getTags().getValuesList()));
         var after = before.toBuilder();
         if (hasNewestTags) {
             after.clearTags().addAllTags(tags);
         }
-        if (removes && compare(write, before) < 0) {
+        if (endsMarks) {
             after.clearMarks();
             for (String name : before.getMarksList()) {
                 if (compare(write, lastMarked.getOrDefault(List.of(write.getId(), name), before)) > 0) {
@@ -105,12 +139,8 @@ final class PlainTable {
             }
         }
         objects.put(write.getId(), after.build());
-        boolean saysTheSame = removes
-                ? !before.getPlaced()
-                : before.getPlaced()
-                        && before.getLonE7() == (int) (write.getLon() * 1e7)
-                        && before.getLatE7() == (int) (write.getLat() * 1e7)
-                        && (!write.hasTags() || tags.equals(before.getTagsList()));
+        boolean saysTheSame = whatItSays(write, before.getReported())
+                .equals(whatItSays(newest.getOrDefault(write.getId(), write), before.getReported()));
         return compare(write, before) == 0 && saysTheSame
                 ? stored(Outcome.DUPLICATE, before)
                 : new Result(

@@ -8,7 +8,6 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that comes again must not do more than it did the first time. */
 class RepeatedWritesTest {
@@ -21,9 +20,6 @@ class RepeatedWritesTest {
     private final TestTable table = steps.rows;
 
     @Test
-    @ExpectedToFail(
-            value = "loss-13: a removal that lost a tie erases tags and marks when it is repeated",
-            withExceptions = AssertionError.class)
     void aRemovalThatHasLostChangesNothingWhenItComesAgain() {
         table.write(REPORT + "4 tags{values:'taxi'}", CLAIM, REPORT + 5);
         checkState(table.write(REMOVAL + 5, REPORT + 6).equals(List.of(Outcome.SUPERSEDED, Outcome.APPLIED)));
@@ -49,9 +45,6 @@ class RepeatedWritesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-28: an old removal lets an old report bring a forgotten object's tags back",
-            withExceptions = AssertionError.class)
     void aForgottenObjectsTagsStayGoneWhenItsQueueIsReplayed() {
         String oldReport = REPORT + "3 tags{values:'free'} fix_time:" + table.snapshot / 1000;
         table.write(REMOVAL + 2, oldReport, REMOVAL + 4);

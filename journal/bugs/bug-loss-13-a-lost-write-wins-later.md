@@ -1,0 +1,19 @@
+# The retry of a superseded removal deleted tags and a claim
+
+**Found by** the independent test of the ledger, run by a model, on real processes.
+
+**How it showed.** A removal with the `seq` of the last report was superseded. After one more report, its retry deleted the tags, fields and claim, and a second ride won the driver.
+
+**Cause.** Once a newer report was stored, the retry looked like a removal that is merely late. A second report under one `seq` could likewise set tags and fields, if the first had none.
+
+**Fix.** From level 6 on, a write changes nothing if its version is known to be taken. If it would have changed something, `Ties` notes the version.
+Late reports and removals now go through one `Join`, at all levels.
+
+An exact list among the labels was rejected. It would give each such object a set of its own, which a full table would have to refuse.
+
+**Cost.** Up to 40 bytes a slot in pages that have a tie, and nothing elsewhere.
+
+**What is left.** Ties are exact within 62 of an object's newest. An older one counts for all versions up to it, so a write from before it that has never come is ignored too.
+And a write that first comes after its rival was overtaken cannot be told from a late one, unless that rival set the tags or fields.
+
+**Tests.** `RepeatedWritesTest` and `TiesTest` failed without the fix.
