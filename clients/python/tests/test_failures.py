@@ -79,7 +79,7 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_each_attempt_has_the_clusters_time_and_longer_to_arrive(self):
         async def serve(request):
-            if request.path == "/readyz":
+            if request.path in ("/readyz", "/v1/waiting"):
                 return web.Response(headers={"Starling-Cluster": "c1", "Starling-Time": "70000"})
             stamps.append([round(int(request.headers[f"Starling-{name}"]), -1) for name in ("Sent", "Deadline")])
             dialed.add(request.headers["Starling-Dialed"])
@@ -145,8 +145,8 @@ class FailuresTest(unittest.IsolatedAsyncioTestCase):
             (ended.set if end is StarlingError else first.cancel)()
             with self.assertRaises(end):
                 await first
-            self.assertEqual((await third)[0]["outcome"], "applied")
             ended.set()
+            self.assertEqual((await third)[0]["outcome"], "applied")
             self.assertEqual(self.sent, [("car", 1), ("bus", 2), ("car", 3)])
 
     async def test_a_speed_or_heading_that_is_no_number_is_left_out(self):

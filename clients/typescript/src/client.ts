@@ -1,6 +1,7 @@
 // The client's calls.
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { Backlog } from './backlog.js';
 import { Events, change, parseLines, type Fence, type FenceOp, type FenceResult } from './fences.js';
 import { parse, parseBytes, type Encoded } from './json.js';
 import { StarlingError, Unanswered, Unsent, isUnsettled, toMember } from './messages.js';
@@ -10,7 +11,7 @@ import { withReleaseKey } from './order.js';
 import { Route } from './route.js';
 import { pathOf, type Space, type SpaceLimits, type SpaceList } from './spaces.js';
 import { Stream } from './stream.js';
-import { Turns } from './turns.js';
+import { Turns, type BeforeRetry } from './turns.js';
 import type { Watch } from './watch.js';
 
 const FEWEST_IN_A_REQUEST = 50;
@@ -31,13 +32,16 @@ export interface Options {
 export class Starling {
   readonly #nodes: Nodes;
   readonly #stream: Stream;
-  readonly #turns = new Turns((path, writes) => this.#settle(path, writes));
+  readonly #backlog: Backlog;
+  readonly #turns: Turns;
 
   /** @param servers nodes or balancers, each as HOST:PORT or a URL */
   constructor(servers: readonly string[], options: Options = {}) {
     const { clusterId, token, space, patienceMs = 1000, retryForMs = 10_000 } = options;
     this.#nodes = new Nodes(new Route(servers, clusterId, token, patienceMs, space), patienceMs, retryForMs);
-    this.#stream = new Stream(this.#nodes);
+    this.#backlog = new Backlog(this.#nodes.route);
+    this.#stream = new Stream(this.#nodes, this.#backlog);
+    this.#turns = new Turns(this.#settle.bind(this), this.#backlog);
   }
 
   /** Ends the standing queries. */
@@ -50,8 +54,7 @@ export class Starling {
    * `live: false` is for a file's load, whose waits then make nobody's results stale.
    */
   async write(writes: readonly Write[], { live = true } = {}): Promise<WriteResult[]> {
-    const path = live ? '/v1/write' : '/v1/write?live=false';
-    return this.#turns.write(path, writes.map(withReleaseKey));
+    return this.#turns.write(writes.map(withReleaseKey), live);
   }
 
   /** Of the holders who want this mark on an object that is there and matches, one gets `applied`. */
@@ -70,7 +73,7 @@ export class Starling {
   }
 
   async query(query: Query): Promise<Result> {
-    return toResult((await this.#read<SentResult>('/v1/query', query))!);
+    return this.#toResult((await this.#read<SentResult>('/v1/query', query))!);
   }
 
   /** Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place. */
@@ -78,7 +81,7 @@ export class Starling {
     if (queries.length === 0) return [];
     const reply = await this.#fetch('/v1/queries', queries.map((query) => JSON.stringify(query)).join('\n'));
     const answers = parseLines<SentResult | { error: string }>(reply!.toString());
-    return answers.map((answer) => ('error' in answer ? new StarlingError(answer.error) : toResult(answer)));
+    return answers.map((answer) => ('error' in answer ? new StarlingError(answer.error) : this.#toResult(answer)));
   }
 
   /** Undefined if the object is absent. With `absent`, one that has expired is given at its last place. */
@@ -109,7 +112,7 @@ export class Starling {
   /** Who is inside, in order of arrival and each with `entered`. Undefined if there is no such fence. */
   async members(fence: string): Promise<Result | undefined> {
     const answer = await this.#read<SentResult>(`/v1/fences/${encodeURIComponent(fence)}/members`);
-    return answer && toResult(answer);
+    return answer && this.#toResult(answer);
   }
 
   /** For `for await`. It begins after a cursor, at 'now', or else with the oldest event that is kept. */
@@ -165,7 +168,13 @@ export class Starling {
     throw new StarlingError(`No node answered. The last was ${cause?.message}`, { cause });
   }
 
-  async #settle(path: string, writes: Encoded[]): Promise<WriteResult[]> {
+  #toResult({ snapshot, stale, objects = [], count }: SentResult): Result {
+    const members = objects.map((sent) => toMember(sent, snapshot));
+    stale ||= performance.now() >= this.#backlog.freshUntil(snapshot);
+    return { snapshot, stale, objects: members, count: count ?? members.length };
+  }
+
+  async #settle(path: string, writes: Encoded[], beforeRetry: BeforeRetry): Promise<WriteResult[]> {
     const results = writes.map(({ id }): WriteResult => ({ id, outcome: 'refused' }));
     let places = [...writes.keys()];
     let most = places.length;
@@ -183,6 +192,7 @@ export class Starling {
         const unsettled = sent.filter((place) => isUnsettled(results[place]!));
         places = [...unsettled, ...places.slice(most)];
         if (unsettled.length === 0) continue pieces;
+        beforeRetry(results);
         // A node says nothing until it has the whole request, which may be too large for the link.
         if (hasLasted(start, attempt.silenceMs)) most = Math.max(Math.floor(sent.length / 4), FEWEST_IN_A_REQUEST);
         this.#nodes.tryAnother(attempt);
@@ -209,11 +219,6 @@ export class Starling {
     const results = lines.map((line) => parse<WriteResult>(line)).filter((line) => 'outcome' in line);
     return writes.map(({ id }, index) => results[index] ?? { id, outcome: 'unknown', error });
   }
-}
-
-function toResult({ snapshot, stale, objects = [], count }: SentResult): Result {
-  const members = objects.map((sent) => toMember(sent, snapshot));
-  return { snapshot, stale, objects: members, count: count ?? members.length };
 }
 
 /** A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one. */

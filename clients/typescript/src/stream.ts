@@ -3,13 +3,13 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { debuglog } from 'node:util';
 import WebSocket from 'ws';
 import type { Address } from './addresses.js';
+import { FRESH_MS, type Backlog } from './backlog.js';
 import { parseBytes } from './json.js';
 import type { Query, SentResult } from './messages.js';
 import { LONGEST_PAUSE_MS, PAUSE_MS, type Nodes } from './nodes.js';
 import type { Visit } from './visit.js';
 import { WatchState, type Progress, type Watch } from './watch.js';
 
-const FRESH_MS = 500;
 const PING_MS = 100;
 const MOST_PATIENCE_MS = 30_000;
 /** A fresh stream of this age has proved itself, though some query may have no result yet. */
@@ -31,6 +31,7 @@ const log = debuglog('starling');
 /** Pings its node, and registers everything at the next one when this one has not been fresh for too long. */
 export class Stream {
   readonly #nodes: Nodes;
+  readonly #backlog: Backlog;
   readonly #watches = new Map<string, WatchState>();
   readonly #pingTimes = new Map<number, number>();
   #progress: Progress = { snapshot: 0, freshUntil: -Infinity, lagging: new Set() };
@@ -48,7 +49,8 @@ export class Stream {
   #patienceMs: number;
   #pauseMs = PAUSE_MS;
 
-  constructor(nodes: Nodes) {
+  constructor(nodes: Nodes, backlog: Backlog) {
+    this.#backlog = backlog;
     this.#nodes = nodes;
     this.#patienceMs = nodes.patienceMs;
   }
@@ -200,9 +202,10 @@ export class Stream {
   /** Returns whether this node does as well as any could. */
   #onProgress(line: ProgressLine): boolean {
     const sentAt = line.stale ? -Infinity : (this.#pingTimes.get(line.pong ?? 0) ?? -Infinity);
-    this.#progress = { snapshot: line.progress, freshUntil: sentAt + FRESH_MS, lagging: new Set(line.except) };
+    const freshUntil = Math.min(sentAt + FRESH_MS, this.#backlog.freshUntil(line.progress));
+    this.#progress = { snapshot: line.progress, freshUntil, lagging: new Set(line.except) };
     for (const state of this.#watches.values()) state.onProgress(this.#progress);
-    const fresh = performance.now() < this.#progress.freshUntil;
+    const fresh = performance.now() < sentAt + FRESH_MS;
     if (fresh && this.#awaited.size === 0) this.#noRoomTimes = [];
     if (fresh && (this.#awaited.size === 0 || performance.now() - this.#openedAt >= PROVEN_MS)) {
       this.#patienceMs = this.#nodes.patienceMs;

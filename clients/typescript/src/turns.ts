@@ -1,7 +1,12 @@
 // Keeps each object's writes in the order of the calls, also of calls that overlap.
+import type { Backlog } from './backlog.js';
 import { encode, faultOf, type Encoded } from './json.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
 import { requests } from './order.js';
+
+const LIVE_PATH = '/v1/write';
+/** A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale. */
+const NO_ROOM_MS = 1000;
 
 interface Call {
   readonly path: string;
@@ -16,24 +21,34 @@ interface Entry {
   readonly write: Encoded;
   readonly id: string;
   isTaken: boolean;
+  result?: WriteResult;
+  /** From when it counts in the backlog, if it does. */
+  triedAt?: number | undefined;
   /** The next write to its object. */
   next?: Entry;
   settle(result: WriteResult): void;
 }
 
-type Settle = (path: string, writes: Encoded[]) => Promise<WriteResult[]>;
+/** Gets the results so far, whenever an attempt has left some unsettled. */
+export type BeforeRetry = (results: WriteResult[]) => void;
+type Settle = (path: string, writes: Encoded[], beforeRetry: BeforeRetry) => Promise<WriteResult[]>;
 
 /** A write waits only for those to its own object. What has waited goes together, so a backlog does not grow. */
 export class Turns {
   readonly #settle: Settle;
   /** By object, the last write without an outcome. */
   readonly #last = new Map<string, Entry>();
+  /** The objects whose reports find no room. The writes behind those would find none either. */
+  readonly #withoutRoom = new Set<string>();
+  readonly #backlog: Backlog;
 
-  constructor(settle: Settle) {
+  constructor(settle: Settle, backlog: Backlog) {
+    this.#backlog = backlog;
     this.#settle = settle;
   }
 
-  async write(path: string, writes: readonly Write[]): Promise<WriteResult[]> {
+  async write(writes: readonly Write[], live: boolean): Promise<WriteResult[]> {
+    const [path, now] = [live ? LIVE_PATH : `${LIVE_PATH}?live=false`, performance.now()];
     const results = writes.map((write): WriteResult => {
       const fault = faultOf(write);
       const outcome = fault ? 'invalid' : 'refused';
@@ -52,6 +67,7 @@ export class Turns {
         const before = this.#last.get(entry.id);
         if (before) before.next = entry;
         this.#last.set(entry.id, entry);
+        this.#count(entry, now);
       }
       this.#start(free);
     });
@@ -67,15 +83,20 @@ export class Turns {
 
   async #sendAll(entries: Entry[]): Promise<void> {
     const failed = new Set<string>();
-    for (const places of requests(entries.map(({ write }) => write))) {
-      const request = places.map((place) => entries[place]!);
+    const later = [...requests(entries.map(({ write }) => write))].map((places) => places.map((at) => entries[at]!));
+    while (later.length > 0) {
+      const request = later.shift()!;
       const due = request.filter(({ id, call }) => !failed.has(id) && !call.hasThrown);
       const writes = due.map(({ write }) => write);
+      const take = (results: WriteResult[]): void =>
+        due.forEach((entry, index) => entry.settle((entry.result = results[index]!)));
+      const beforeRetry = (results: WriteResult[]): void => {
+        take(results);
+        this.#freeOthers(request, later);
+      };
       try {
-        for (const [index, result] of (await this.#settle(entries[0]!.call.path, writes)).entries()) {
-          due[index]!.settle(result);
-          if (isUnsettled(result)) failed.add(due[index]!.id);
-        }
+        take(await this.#settle(entries[0]!.call.path, writes, beforeRetry));
+        for (const { id } of due.filter(hasFailed)) failed.add(id);
       } catch (failure) {
         for (const { call } of due) {
           call.hasThrown = true;
@@ -86,12 +107,62 @@ export class Turns {
     }
   }
 
+  /** Takes the objects that need not wait for a retry out of these requests, and lets them go on. */
+  #freeOthers(request: Entry[], later: Entry[][]): void {
+    const unsettled = request.filter(hasFailed);
+    const first = new Map(unsettled.reverse().map((entry) => [entry.id, entry]));
+    for (const entry of first.values()) this.#setRoom(entry, !findsNoRoom(entry) || entry.write.op === 'mark');
+    // Other failures would befall the rest of a large call too, so that keeps its pace.
+    const others = unsettled.every(findsNoRoom) ? request.concat(later.flat()) : request;
+    const free = new Set(others.map(({ id }) => id).filter((id) => !first.has(id)));
+    const followers = takeOut(request, free).flatMap((entry) => this.#finish(entry));
+    this.#start(later.flatMap((entries) => takeOut(entries, free)).concat(followers));
+  }
+
+  /** Says it of an object, whose writes from this one on are counted anew. */
+  #setRoom(first: Entry, hasRoom: boolean): void {
+    if (hasRoom) this.#withoutRoom.delete(first.id);
+    else this.#withoutRoom.add(first.id);
+    const now = performance.now();
+    for (let entry: Entry | undefined = first; entry; entry = entry.next) this.#count(entry, now);
+  }
+
+  #count(entry: Entry, now: number): void {
+    const counts = entry.call.path === LIVE_PATH && !this.#withoutRoom.has(entry.id) && !findsNoRoom(entry);
+    if (counts && entry.triedAt === undefined) {
+      this.#backlog.add((entry.triedAt = now));
+    } else if (!counts && entry.triedAt !== undefined) {
+      this.#backlog.remove(entry.triedAt);
+      entry.triedAt = undefined;
+    }
+  }
+
   /** Returns the writes whose turn has come. */
-  #finish({ call, id, next }: Entry): Entry[] {
+  #finish(entry: Entry): Entry[] {
+    if (this.#withoutRoom.has(entry.id)) this.#setRoom(entry, true);
+    const { call, id, next, triedAt, result } = entry;
+    if (triedAt !== undefined) {
+      if (hasFailed(entry) && result?.retryAfterMs === undefined) this.#backlog.onLost(triedAt);
+      this.#backlog.remove(triedAt, result?.snapshot);
+    }
     if (--call.openWrites === 0) call.resolve();
     if (!next) this.#last.delete(id);
     const due = [];
     for (let each = next; each && !each.isTaken && each.call.path === next?.call.path; each = each.next) due.push(each);
     return due;
   }
+}
+
+function hasFailed({ result }: Entry): boolean {
+  return result !== undefined && isUnsettled(result);
+}
+
+function findsNoRoom({ result }: Entry): boolean {
+  return (result?.retryAfterMs ?? 0) >= NO_ROOM_MS;
+}
+
+function takeOut(entries: Entry[], ids: Set<string>): Entry[] {
+  const taken: Entry[] = [];
+  for (const entry of entries.splice(0)) (ids.has(entry.id) ? taken : entries).push(entry);
+  return taken;
 }

@@ -15,6 +15,7 @@ const fleet = (number) =>
 async function heldOfSix(context, credit) {
   let held = 0;
   const server = createServer(async (request, reply) => {
+    if (request.url.includes('/v1/waiting')) return reply.end();
     if (request.url === '/readyz') return reply.writeHead(200, { 'Starling-Cluster': 'c1' }).end();
     await text(request);
     held += 'starling-held' in request.headers;

@@ -18,6 +18,7 @@ let replies = [];
 let requests = [];
 
 const server = createServer(async (request, reply) => {
+  if (request.url.includes('/v1/waiting')) return reply.end();
   if (request.url.endsWith('/readyz'))
     return reply.writeHead(200, { 'Starling-Cluster': 'c1', 'Starling-Time': 7e12 }).end();
   requests.push({
@@ -197,7 +198,7 @@ test('a burst of calls takes few connections', async () => {
 
 async function clientOf(context, options, onRequest) {
   const node = createServer((request, reply) =>
-    request.url === '/readyz' ? reply.end() : onRequest(request, reply),
+    /^\/(readyz|v1\/waiting)/.test(request.url) ? reply.end() : onRequest(request, reply),
   ).listen(0, '127.0.0.1');
   await once(node, 'listening');
   context.after(() => node.close().closeAllConnections());

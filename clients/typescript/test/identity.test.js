@@ -20,6 +20,7 @@ function turnAway(request) {
 }
 
 const server = createServer((request, reply) => {
+  if (request.url.includes('/v1/waiting')) return reply.end();
   const head = turnAway(request);
   if (head) return reply.writeHead(...head).end();
   applied.push(clusterOf(request));

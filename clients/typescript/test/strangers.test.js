@@ -23,6 +23,7 @@ mock.method(Math, 'random', () => 0); // The client starts at the first server.
 const nextReply = (request) => replies[request.url.split('/')[1]].pop();
 
 const server = createServer((request, reply) => {
+  if (request.url.includes('/v1/waiting')) return reply.end();
   if (request.url.endsWith('/readyz')) return reply.writeHead(200, OURS).end();
   const usual = request.url.endsWith('/nobody')
     ? [404, `{"error":"there is no object 'nobody'"}\n`]

@@ -1,5 +1,4 @@
 """The client's calls."""
-import asyncio
 import json
 import ssl
 import time
@@ -8,19 +7,17 @@ from typing import Any, Iterable, Self, cast
 from urllib.parse import quote
 
 from .arguments import copies_arguments
+from .backlog import Backlog
 from .fences import Events, FenceOp, FenceResult, change
 from .messages import (
-    UNSETTLED, Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_line,
-    to_member)
-from .nodes import Attempt, Nodes
+    Filter, Mark, Member, Query, Result, StarlingError, Unanswered, Unsent, Write, WriteResult, to_member)
+from .nodes import Nodes
 from .order import with_release_key
 from .route import Route
 from .spaces import Space, SpaceLimits, path_of
 from .stream import Stream
 from .turns import Turns
 from .watch import Watch
-
-FEWEST_IN_A_REQUEST = 50
 
 
 class Starling:
@@ -37,8 +34,9 @@ class Starling:
                  tls: ssl.SSLContext | None = None, patience: float = 1, retry_for: float = 10,
                  space: str | None = None) -> None:
         self._nodes = Nodes(Route(servers, cluster_id, token, tls, patience, space), patience, retry_for)
-        self._stream = Stream(self._nodes)
-        self._turns = Turns(self._settle)
+        self._backlog = Backlog(self._nodes.route)
+        self._stream = Stream(self._nodes, self._backlog)
+        self._turns = Turns(self._nodes, self._backlog)
 
     async def __aenter__(self) -> Self:
         return self
@@ -48,6 +46,7 @@ class Starling:
 
     async def close(self) -> None:
         await self._stream.close()
+        await self._backlog.close()
         await self._nodes.route.close()
 
     @copies_arguments
@@ -56,8 +55,7 @@ class Starling:
 
         :param live: False for a file's load, whose waits then make nobody's results stale
         """
-        path = "/v1/write" if live else "/v1/write?live=false"
-        return await self._turns.write(path, [with_release_key(write) for write in writes])
+        return await self._turns.write([with_release_key(write) for write in writes], live)
 
     @copies_arguments
     async def claim(self, id: str, mark: str, holder: str, ttl_seconds: float,
@@ -77,14 +75,14 @@ class Starling:
 
     @copies_arguments
     async def query(self, query: Query) -> Result:
-        return to_result(await self._read("/v1/query", json.dumps(query).encode()))
+        return self._to_result(await self._read("/v1/query", json.dumps(query).encode()))
 
     @copies_arguments
     async def query_all(self, queries: Iterable[Query]) -> list[Result | StarlingError]:
         """Answers up to 10,000 queries at one snapshot, in their order. A bad one has its error in its place."""
         lines = [json.dumps(query) for query in queries]
         reply = await self._fetch("/v1/queries", "\n".join(lines).encode()) if lines else None
-        return [StarlingError(answer["error"]) if "error" in answer else to_result(answer)
+        return [StarlingError(answer["error"]) if "error" in answer else self._to_result(answer)
                 for answer in map(json.loads, (reply or b"").splitlines())]
 
     async def get(self, id: str, *, absent: bool = False) -> Member | None:
@@ -108,7 +106,7 @@ class Starling:
     async def members(self, fence: str) -> Result | None:
         """Who is inside, in order of arrival and each with `entered`. None if there is no such fence."""
         answer = await self._read(f"/v1/fences/{quote(fence, safe='')}/members", None)
-        return None if answer is None else to_result(answer)
+        return None if answer is None else self._to_result(answer)
 
     def events(self, channel: str, after: str | None = None) -> Events:
         """For `async for`. It begins after a cursor, at "now", or else with the oldest event that is kept."""
@@ -152,57 +150,7 @@ class Starling:
                 cause = cause if cause and isinstance(failure, Unsent) else failure
         raise StarlingError(f"No node answered. The last was {cause}") from cause
 
-    async def _settle(self, path: str, writes: list[Write]) -> list[WriteResult]:
-        results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
-        places, most = list(range(len(writes))), len(writes)
-        while places:
-            async for attempt in self._nodes.attempts():
-                sent, start = places[:most], time.monotonic()
-                try:
-                    for place, result in zip(sent, await self._attempt(path, [writes[at] for at in sent], attempt)):
-                        results[place] = after(results[place], result)
-                except Unsent as failure:
-                    for place in places:
-                        results[place].setdefault("error", str(failure))
-                unsettled = [place for place in sent if results[place]["outcome"] in UNSETTLED]
-                places = unsettled + places[most:]
-                if not unsettled:
-                    break
-                if time.monotonic() - start >= attempt.silence:
-                    # A node says nothing until it has the whole request, which may be too large for the link.
-                    most = max(len(sent) // 4, FEWEST_IN_A_REQUEST)
-                self._nodes.try_another(attempt)
-                await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
-            else:
-                break
-        return results
-
-    async def _attempt(self, path: str, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
-        try:
-            body = "\n".join(map(to_line, writes)).encode()
-            reply = await self._nodes.request(path, body, attempt, writes=len(writes))
-            lines, error = (reply or b"").split(b"\n")[:-1], "the reply was cut short"
-        except Unsent:
-            raise
-        except Unanswered as failure:
-            lines, error = [], str(failure)
-        results: list[WriteResult] = [line for line in map(json.loads, lines) if "outcome" in line]
-        for write in writes[len(results):]:
-            results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
-        return results
-
-
-def to_result(answer: Any) -> Result:
-    objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
-    return Result(answer["snapshot"], answer["stale"], objects, answer.get("count", len(objects)))
-
-
-def after(earlier: WriteResult, later: WriteResult) -> WriteResult:
-    """A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one."""
-    if earlier["outcome"] == "unknown" and later["outcome"] in UNSETTLED:
-        limits = [each.get("until", 0) for each in (earlier, later) if each["outcome"] == "unknown"]
-        later["outcome"] = "unknown"
-        later.pop("until", None)
-        if all(limits):
-            later["until"] = max(limits)
-    return later
+    def _to_result(self, answer: Any) -> Result:
+        objects = [to_member(fields, answer["snapshot"]) for fields in answer.get("objects", [])]
+        stale = answer["stale"] or time.monotonic() >= self._backlog.fresh_until(answer["snapshot"])
+        return Result(answer["snapshot"], stale, objects, answer.get("count", len(objects)))

@@ -38,6 +38,8 @@ class Attempt:
     valid_seconds: float
     visit: Visit | None = None
     """Where it was sent."""
+    deadline: float = -math.inf
+    """After this, on the monotonic clock, no node takes its writes."""
 
 
 class Nodes:
@@ -123,6 +125,7 @@ class Nodes:
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         headers = identity.headers | {"Starling-Dialed": address.dialed}
         if path.startswith("/v1/write"):
+            attempt.deadline = asked_at + attempt.valid_seconds
             headers |= self.route.clock.stamp(attempt.valid_seconds) | ticket.headers
         try:
             with visit.session() as session:

@@ -65,6 +65,10 @@ class Route:
         self._visit = self._visit or Visit(self.addresses.queue[0], self._tls, self._headers)
         return self._visit
 
+    def visit_apart(self, address: Address) -> Visit:
+        """Connections that no other request shares. The caller closes them."""
+        return Visit(address, self._tls, self._headers)
+
     def check_cluster(self) -> None:
         """Raises if the addresses are of different clusters. Those that were silent at the start are asked on."""
         if self.identity.conflict:
@@ -133,7 +137,7 @@ class Route:
 
     async def _ask(self, address: Address) -> Mapping[str, str] | None:
         """Returns the headers of an answer. It may be a proxy's, which passes on only the paths under /v1."""
-        visit, asked_at = Visit(address, self._tls, self._headers), time.monotonic()
+        visit, asked_at = self.visit_apart(address), time.monotonic()
         try:
             with visit.session() as session:
                 async with session.get(f"{address.url}/readyz") as reply:

@@ -11,12 +11,12 @@ from typing import Any
 
 import aiohttp
 
+from .backlog import FRESH_SECONDS, Backlog
 from .messages import Query, StarlingError, Unsent
 from .nodes import LONGEST_PAUSE_SECONDS, PAUSE_SECONDS, Nodes
 from .visit import Visit
 from .watch import Progress, Watch, WatchState
 
-FRESH_SECONDS = 0.5
 PING_SECONDS = 0.1
 MOST_PATIENCE_SECONDS = 30.0
 # A fresh stream of this age has proved itself, though some query may have no result yet.
@@ -33,7 +33,8 @@ log = logging.getLogger(__package__)
 class Stream:
     """Pings its node, and registers everything at the next one when this one has not been fresh for too long."""
 
-    def __init__(self, nodes: Nodes) -> None:
+    def __init__(self, nodes: Nodes, backlog: Backlog) -> None:
+        self._backlog = backlog
         self._nodes = nodes
         self._closed = False
         self._opened_at = -math.inf
@@ -195,10 +196,11 @@ class Stream:
     def _on_progress(self, line: dict[str, Any]) -> bool:
         """Returns whether this node does as well as any could."""
         sent_at = -math.inf if line["stale"] else self._ping_times.get(line.get("pong", 0), -math.inf)
-        self._progress = Progress(line["progress"], sent_at + FRESH_SECONDS, frozenset(line["except"]))
+        fresh_until = min(sent_at + FRESH_SECONDS, self._backlog.fresh_until(line["progress"]))
+        self._progress = Progress(line["progress"], fresh_until, frozenset(line["except"]))
         for state in self._watches.values():
             state.on_progress(self._progress)
-        fresh = time.monotonic() < self._progress.fresh_until
+        fresh = time.monotonic() < sent_at + FRESH_SECONDS
         if fresh and not self._awaited:
             self._no_room_times.clear()
         if fresh and (not self._awaited or time.monotonic() - self._opened_at >= PROVEN_SECONDS):

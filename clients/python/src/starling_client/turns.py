@@ -1,10 +1,19 @@
 """Keeps each object's writes in the order of the calls, also of calls that overlap."""
 import asyncio
+import collections
+import time
 from dataclasses import dataclass, field
-from typing import Any, Callable, Coroutine
+from typing import Iterable
 
+from .backlog import Backlog
+from .delivery import Delivery
 from .messages import UNSETTLED, Write, WriteResult, to_line
+from .nodes import Nodes
 from .order import object_of, requests
+
+LIVE_PATH = "/v1/write"
+# A node asks for a wait this long when memory or `maxIds` leaves no room for a write. That makes nothing stale.
+NO_ROOM_MS = 1000
 
 
 @dataclass(slots=True)
@@ -21,23 +30,36 @@ class Entry:
     id: str
     is_taken: bool = False
     result: WriteResult | None = None
+    tried_at: float | None = None
+    """From when it counts in the backlog, if it does."""
     next: "Entry | None" = None
     """The next write to its object."""
+
+    @property
+    def is_unsettled(self) -> bool:
+        return self.result is not None and self.result["outcome"] in UNSETTLED
+
+    @property
+    def finds_no_room(self) -> bool:
+        return self.result is not None and self.result.get("retryAfterMs", 0) >= NO_ROOM_MS
 
 
 class Turns:
     """A write waits only for those to its own object. What has waited goes together, so a backlog does not grow."""
 
-    def __init__(self, settle: Callable[[str, list[Write]], Coroutine[Any, Any, list[WriteResult]]]) -> None:
-        self._settle = settle
+    def __init__(self, nodes: Nodes, backlog: Backlog) -> None:
+        self._nodes = nodes
+        self._backlog = backlog
         # By object, the last write without an outcome.
         self._last: dict[str, Entry] = {}
+        # The objects whose reports find no room. The writes behind those would find none either.
+        self._without_room: set[str] = set()
         self._senders: set[asyncio.Task[None]] = set()
 
-    async def write(self, path: str, writes: list[Write]) -> list[WriteResult]:
+    async def write(self, writes: list[Write], live: bool) -> list[WriteResult]:
         if not writes:
             return []
-        call = Call(path, len(writes))
+        call, now = Call(LIVE_PATH if live else f"{LIVE_PATH}?live=false", len(writes)), time.monotonic()
         entries = [Entry(call, write, object_of(write)) for write in writes]
         free = []
         for entry in entries:
@@ -49,6 +71,7 @@ class Turns:
             if before := self._last.get(entry.id):
                 before.next = entry
             self._last[entry.id] = entry
+            self._count(entry, now)
         self._start(free)
         await call.ended
         return [entry.result or {"id": entry.write.get("id"), "outcome": "refused",
@@ -64,31 +87,73 @@ class Turns:
 
     async def _send_all(self, entries: list[Entry]) -> None:
         failed: set[str] = set()
-        for places in requests([entry.write for entry in entries]):
-            request = [entries[place] for place in places]
+        later = collections.deque(
+            [entries[place] for place in places] for places in requests([entry.write for entry in entries]))
+        while later:
+            request = later.popleft()
             if due := [entry for entry in request if entry.id not in failed and not entry.call.ended.done()]:
-                await self._send(due)
-                failed.update(entry.id for entry in due if entry.result and entry.result["outcome"] in UNSETTLED)
+                await self._send(due, request, later)
+                failed.update(entry.id for entry in due if entry.is_unsettled and not entry.call.ended.done())
             self._start([follower for entry in request for follower in self._finish(entry)])
 
-    async def _send(self, entries: list[Entry]) -> None:
+    async def _send(self, due: list[Entry], request: list[Entry], later: Iterable[list[Entry]]) -> None:
         """Stops trying once all their calls have been cancelled."""
-        calls = {entry.call.ended for entry in entries}
-        settling = asyncio.create_task(self._settle(entries[0].call.path, [entry.write for entry in entries]))
-        asyncio.gather(*calls, return_exceptions=True).add_done_callback(lambda _: settling.cancel())
-        await asyncio.wait([settling])
-        if settling.cancelled():
-            return
-        if failure := settling.exception():
-            for ended in calls:
-                if not ended.done():
-                    ended.set_exception(failure)
-        else:
-            for entry, result in zip(entries, settling.result()):
+        def take_results() -> None:
+            for entry, result in zip(due, delivery.results):
                 entry.result = result
+
+        def before_retry() -> None:
+            take_results()
+            self._free_others(request, later)
+
+        calls = {entry.call.ended for entry in due}
+        delivery = Delivery(self._nodes, due[0].call.path, [entry.write for entry in due], before_retry)
+        asyncio.gather(*calls, return_exceptions=True).add_done_callback(lambda _: delivery.abandon())
+        failure = await delivery.end()
+        if failure is None:
+            take_results()
+        for ended in calls:
+            if failure and not ended.done():
+                ended.set_exception(failure)
+
+    def _free_others(self, request: list[Entry], later: Iterable[list[Entry]]) -> None:
+        """Takes the objects that need not wait for a retry out of these requests, and lets them go on."""
+        unsettled = [entry for entry in request if entry.is_unsettled]
+        first = {entry.id: entry for entry in reversed(unsettled)}
+        for entry in first.values():
+            self._set_room(entry, not entry.finds_no_room or entry.write.get("op") == "mark")
+        # Other failures would befall the rest of a large call too, so that keeps its pace.
+        others = [request, *later] if all(entry.finds_no_room for entry in unsettled) else [request]
+        free = {entry.id for entries in others for entry in entries} - first.keys()
+        followers = [follower for entry in take_out(request, free) for follower in self._finish(entry)]
+        self._start([entry for entries in later for entry in take_out(entries, free)] + followers)
+
+    def _set_room(self, first: Entry, has_room: bool) -> None:
+        """Says it of an object, whose writes from this one on are counted anew."""
+        (self._without_room.discard if has_room else self._without_room.add)(first.id)
+        entry: Entry | None = first
+        now = time.monotonic()
+        while entry:
+            self._count(entry, now)
+            entry = entry.next
+
+    def _count(self, entry: Entry, now: float) -> None:
+        counts = entry.call.path == LIVE_PATH and entry.id not in self._without_room and not entry.finds_no_room
+        if counts and entry.tried_at is None:
+            entry.tried_at = now
+            self._backlog.add(now)
+        elif not counts and entry.tried_at is not None:
+            self._backlog.remove(entry.tried_at)
+            entry.tried_at = None
 
     def _finish(self, entry: Entry) -> list[Entry]:
         """Returns the writes whose turn has come."""
+        if entry.id in self._without_room:
+            self._set_room(entry, True)
+        if entry.tried_at is not None:
+            if entry.result and entry.is_unsettled and "error" in entry.result and "retryAfterMs" not in entry.result:
+                self._backlog.on_lost(entry.tried_at)
+            self._backlog.remove(entry.tried_at, entry.result.get("snapshot", 0) if entry.result else 0)
         entry.call.open_writes -= 1
         if entry.call.open_writes == 0 and not entry.call.ended.done():
             entry.call.ended.set_result(None)
@@ -100,3 +165,9 @@ class Turns:
             entry = entry.next
             due.append(entry)
         return due
+
+
+def take_out(entries: list[Entry], ids: set[str]) -> list[Entry]:
+    taken = [entry for entry in entries if entry.id in ids]
+    entries[:] = [entry for entry in entries if entry.id not in ids]
+    return taken

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * A connection to a cluster. It finds the gateways, spreads work over them and goes round those that fail. One serves a
@@ -64,7 +65,7 @@ public final class StarlingClient implements AutoCloseable {
         var streamIds = new AtomicInteger();
         for (int i = 0; i < settings.watchThreads; i++) {
             var loop = newLoop("watch-" + i);
-            watchers.add(new Watcher(loop, directory, settings, streamIds::getAndIncrement));
+            watchers.add(new Watcher(loop, directory, settings, streamIds::getAndIncrement, writer.own()::floor));
         }
         directory.start(id -> loops.forEach(loop -> loop.clusterId = id));
         calls.start();
@@ -113,6 +114,24 @@ public final class StarlingClient implements AutoCloseable {
 
     /** Answers a query once, from a snapshot with every write that was acknowledged before this call. */
     public CompletableFuture<Answer> query(Query query) {
+        return judged(ask(query), writer.own()::judge);
+    }
+
+    /** Unlike a dependent future, it fails with the cause itself, and passes a cancellation on. */
+    private static <T> CompletableFuture<T> judged(CompletableFuture<T> asked, UnaryOperator<T> judge) {
+        var judged = new CompletableFuture<T>();
+        var unused = asked.whenComplete((answer, failure) -> {
+            if (failure == null) {
+                judged.complete(judge.apply(answer));
+            } else {
+                judged.completeExceptionally(failure);
+            }
+        });
+        unused = judged.whenComplete((answer, failure) -> asked.cancel(false));
+        return judged;
+    }
+
+    private CompletableFuture<Answer> ask(Query query) {
         String fault = Inputs.faultOf(query);
         if (fault != null) {
             return CompletableFuture.failedFuture(Failure.invalid(fault));
@@ -134,7 +153,9 @@ public final class StarlingClient implements AutoCloseable {
      * Answers up to 10,000 queries at one snapshot, in their order. A bad one has an error in place of its answer.
      */
     public CompletableFuture<List<Answered>> queryAll(List<Query> queries) {
-        return QueryLists.ask(calls, queries);
+        return judged(
+                QueryLists.ask(calls, queries),
+                all -> all.stream().map(writer.own()::judge).toList());
     }
 
     /** Looks up one object. The reply has none if it is absent. */

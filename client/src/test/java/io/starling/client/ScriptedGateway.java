@@ -63,6 +63,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     final AtomicInteger statusCalls = new AtomicInteger();
 
     volatile int packing;
+    volatile int creditMs;
+
+    /** Gets each request that says what its sender holds. */
+    volatile Consumer<WriteRequest> onWord = word -> {};
+
     volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
     volatile String requiredToken = "";
     volatile LongSupplier clockMillis = () -> 0;
@@ -194,6 +199,9 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public StreamObserver<WriteRequest> write(StreamObserver<WriteReply> replies) {
         return reader(replies, () -> {}, request -> {
+            if (request.getSender() != 0 && !frozen.contains(replies)) {
+                onWord.accept(request);
+            }
             if (request.getBehind()) {
                 saidBehind.add(replies);
             } else if (request.hasBehind()) {
@@ -204,6 +212,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
             } else if (!silent && !frozen.contains(replies)) {
                 replies.onNext(WriteReply.newBuilder()
                         .setPacking(packing)
+                        .setCreditMs(creditMs)
                         .setTime(request.hasSent() ? clockMillis.getAsLong() : 0)
                         .build());
             }

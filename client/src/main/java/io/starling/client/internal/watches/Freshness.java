@@ -2,6 +2,7 @@ package io.starling.client.internal.watches;
 
 import io.starling.client.internal.transport.Loop;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 
 /**
  * Which snapshots are fresh, on this process's clock alone. A pong says that its snapshot covers all writes before a
@@ -17,6 +18,12 @@ final class Freshness {
     private int size;
 
     private long staleBefore;
+    private final LongSupplier ownFloor;
+
+    /** @param ownFloor the oldest snapshot that lacks none of this client's own late writes */
+    Freshness(LongSupplier ownFloor) {
+        this.ownFloor = ownFloor;
+    }
 
     /** A pong may have passed a write while nobody heard its gateway. Any stream can bring the word that it has failed. */
     void onStaleBefore(long snapshot) {
@@ -51,7 +58,7 @@ final class Freshness {
 
     /** The oldest snapshot that is fresh at this time, or the highest number if none is. */
     long floor(long nowNanos) {
-        return Math.max(staleBefore, floorByPongs(nowNanos));
+        return Math.max(Math.max(staleBefore, ownFloor.getAsLong()), floorByPongs(nowNanos));
     }
 
     private long floorByPongs(long nowNanos) {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ public final class Watcher {
     final Object resultLock = new Object();
 
     /** Changed under that lock too. */
-    final Freshness freshness = new Freshness();
+    final Freshness freshness;
 
     private final Directory directory;
     private final @Nullable Consumer<StreamProgress> progressListener;
@@ -66,7 +67,8 @@ public final class Watcher {
     private boolean ticking;
     private long ticks;
 
-    public Watcher(Loop loop, Directory directory, Settings settings, IntSupplier streamIds) {
+    public Watcher(Loop loop, Directory directory, Settings settings, IntSupplier streamIds, LongSupplier ownFloor) {
+        freshness = new Freshness(ownFloor);
         this.loop = loop;
         this.backoff = new Backoff(loop);
         this.directory = directory;

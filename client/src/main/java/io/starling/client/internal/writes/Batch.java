@@ -38,6 +38,9 @@ public final class Batch {
     /** Its writes' time counts from no earlier than this. */
     long startNanos;
 
+    /** Whether memory or {@code maxIds} left no room for the last attempt. That makes nothing stale. */
+    boolean findsNoRoom;
+
     /** Writes that follow each other in one submission. */
     static final class Run {
         final Submission submission;
@@ -57,6 +60,9 @@ public final class Batch {
     private int bytes;
     private long oldestNanos = Long.MAX_VALUE;
 
+    private long triedNanos = WriteLinks.NEVER;
+    private boolean tookOverMark;
+
     public Batch(int failures) {
         this.failures = failures;
     }
@@ -66,6 +72,17 @@ public final class Batch {
     }
 
     public void add(Submission submission, int from, int to) {
+        add(submission, from, to, 0);
+    }
+
+    /** Adds a write whose wait counts against results from no earlier than this. */
+    void takeOver(Submission submission, int index, long countsFromNanos) {
+        add(submission, index, index + 1, countsFromNanos);
+        tookOverMark |= submission.goesAlone(index);
+    }
+
+    private void add(Submission submission, int from, int to, long countsFromNanos) {
+        triedNanos = Math.min(triedNanos, Math.max(submission.submittedNanos, countsFromNanos));
         Run last = runs.isEmpty() ? null : runs.get(runs.size() - 1);
         if (last == null || last.submission != submission || last.to != from) {
             last = new Run(submission, from);
@@ -97,6 +114,16 @@ public final class Batch {
     /** From when its oldest write's time counts. */
     long oldestNanos() {
         return Math.max(oldestNanos, startNanos);
+    }
+
+    /** From when results lack its oldest write. */
+    long triedNanos(long ifExcused) {
+        return findsNoRoom ? ifExcused : triedNanos;
+    }
+
+    /** The same for the writes that wait for it. Behind reports that find no room, they would find none either. */
+    long waitingTriedNanos(long ifExcused) {
+        return waiting == null || (findsNoRoom && !tookOverMark) ? ifExcused : waiting.triedNanos;
     }
 
     /** From when the time of a submission's writes in it counts. */

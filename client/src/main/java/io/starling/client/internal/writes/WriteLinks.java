@@ -14,6 +14,7 @@ import io.starling.client.internal.gateways.Directory;
 import io.starling.client.internal.gateways.Front;
 import io.starling.client.internal.gateways.Probation;
 import io.starling.client.internal.sources.BehindLinks;
+import io.starling.client.internal.sources.WaitLinks;
 import io.starling.client.internal.transport.Addresses;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Link;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,9 @@ final class WriteLinks {
 
     /** A gateway refuses a small live request that took longer to reach it. That doubles with each attempt. */
     private static final long FIRST_VALID_NANOS = 1_000 * Loop.MILLI;
+
+    /** Further links to a balancer, which may lead them past a silent node. */
+    private static final int MOST_SPARE_LINKS = 3;
 
     private static final int LEAST_WINDOW = 256;
     private static final int MAX_UNANSWERED = 256;
@@ -135,6 +140,8 @@ final class WriteLinks {
     private final long hasteNanos;
 
     private final @Nullable BehindLinks behindLinks;
+    private final WaitLinks waitLinks;
+    private final boolean pinned;
     private long answeredBytes;
 
     /** How long the newest request that was carried out took. */
@@ -142,6 +149,10 @@ final class WriteLinks {
 
     private long droppedNanos;
     private long holdingSinceNanos = NEVER;
+
+    /** Whether some gateway has granted credit. Older ones reject the word of missing writes. */
+    private boolean takesWords;
+
     private long lastNumber;
     private int turn;
     private int handovers;
@@ -155,6 +166,8 @@ final class WriteLinks {
         probation = new Probation(loop);
         done = new Front(loop);
         behindLinks = settings.behind == null ? null : new BehindLinks(loop, directory, settings.behind);
+        waitLinks = new WaitLinks(loop, directory, this::wordApart);
+        pinned = settings.pinned;
         live = settings.live;
         hasteNanos = settings.live ? settings.retryFor.toNanos() - ALONE_NANOS : 0;
     }
@@ -172,25 +185,23 @@ final class WriteLinks {
         return links.stream().anyMatch(link -> link.isLive(now) && link.isSlow(now));
     }
 
-    /** When the oldest request was sent that a live gateway has yet to answer, or {@link #NEVER}. */
-    long unansweredSinceNanos() {
-        long now = loop.now();
+    /** The batches that are with some gateway. */
+    Stream<Batch> unanswered() {
         return links.stream()
-                .filter(link -> link.isLive(now))
-                .mapToLong(WriteLink::unansweredSinceNanos)
-                .reduce(NEVER, Math::min);
+                .flatMap(link -> link.unanswered.values().stream())
+                .flatMap(request -> Stream.ofNullable(request.batch));
     }
 
     /**
-     * Gateways hear at once that writes are held back, or no longer are, and else with each heartbeat.
+     * Gateways hear at once that writes wait, or no longer do, and else with each heartbeat.
      *
      * @param heldNanos how long writes have been held back of late
-     * @param holdingSinceNanos when the oldest that is still held back was ready, or {@link #NEVER}
+     * @param triedNanos when the oldest without an outcome was first tried, or {@link #NEVER}
      * @param droppedNanos see {@link DroppedWrites#ageNanos}
      */
-    void onMissing(long heldNanos, long holdingSinceNanos, long droppedNanos) {
+    void onMissing(long heldNanos, long triedNanos, long droppedNanos) {
         long now = loop.now();
-        this.holdingSinceNanos = holdingSinceNanos;
+        holdingSinceNanos = triedNanos;
         this.droppedNanos = droppedNanos;
         boolean worthTelling = heldNanos >= HEARTBEAT_NANOS || isHolding();
         for (WriteLink link : List.copyOf(links)) {
@@ -200,6 +211,26 @@ final class WriteLinks {
                 link.beat(heldNanos, now);
             }
         }
+        waitLinks.tick(speaksApart(now));
+    }
+
+    /** By now, the word on the write links may be stuck among the writes. */
+    private boolean speaksApart(long now) {
+        return takesWords && holdingSinceNanos <= now - QUIET_NANOS;
+    }
+
+    /** It has a name of its own, so that no late word on a write link withdraws it. */
+    private WriteRequest wordApart() {
+        long now = loop.now();
+        var word = WriteRequest.newBuilder().setSent(clock.millisAt(now));
+        return (speaksApart(now) ? withMissing(word, now) : word)
+                .setSender(sender + 2)
+                .build();
+    }
+
+    private WriteRequest.Builder withMissing(WriteRequest.Builder request, long now) {
+        return request.setHoldingMs(holdingSinceNanos == NEVER ? 0 : (int) ((now - holdingSinceNanos) / Loop.MILLI) + 1)
+                .setDroppedMs((int) (droppedNanos / Loop.MILLI));
     }
 
     /** Offers a gateway the dropped writes that only a node can judge, unless one has yet to answer for the last. */
@@ -226,11 +257,12 @@ final class WriteLinks {
         long now = loop.now();
         List<String> wanted = directory.addresses();
         List<WriteLink> able = new ArrayList<>(links);
-        able.removeIf(link -> !link.isLive(now));
+        boolean hasSpares = links.size() > wanted.size();
+        able.removeIf(link -> !link.isLive(now) || (hasSpares && link.isSpare(now)));
         if (able.stream().anyMatch(link -> wanted.contains(link.gateway))) {
             able.removeIf(link -> !wanted.contains(link.gateway));
         }
-        if (able.size() > 1) {
+        if (able.stream().anyMatch(link -> !link.gateway.equals(batch.failedAt))) {
             able.removeIf(link -> link.gateway.equals(batch.failedAt));
         }
         List<WriteLink> choice = probation.trusted(able, link -> link.gateway).stream()
@@ -246,7 +278,7 @@ final class WriteLinks {
             WriteLink link = choice.get((turn + i) % choice.size());
             best = link.unanswered.size() < best.unanswered.size() ? link : best;
         }
-        batch.heldMillis = best.toMillis(heldNanos);
+        batch.heldMillis = heldNanos < HEARTBEAT_NANOS ? 0 : best.toMillis(heldNanos);
         best.sendBatch(batch, now);
         return true;
     }
@@ -261,10 +293,17 @@ final class WriteLinks {
         List.copyOf(links).forEach(Link::keepsToCluster);
         for (String gateway : wanted) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
-                var link = new WriteLink(gateway);
-                links.add(link);
-                link.start();
-                link.beat(0, now);
+                open(gateway, now);
+            }
+        }
+        if ((pinned || wanted.size() == 1)
+                && !wanted.isEmpty()
+                && !links.isEmpty()
+                && links.size() < wanted.size() + MOST_SPARE_LINKS
+                && links.stream().allMatch(WriteLink::isQuiet)) {
+            String balancer = wanted.get(links.size() % wanted.size());
+            if (backoff.allows(balancer, now)) {
+                open(balancer, now);
             }
         }
         boolean anyLive = links.stream().anyMatch(link -> link.isLive(now) && wanted.contains(link.gateway));
@@ -274,7 +313,15 @@ final class WriteLinks {
         }
     }
 
+    private void open(String gateway, long now) {
+        var link = new WriteLink(gateway);
+        links.add(link);
+        link.start();
+        link.beat(0, now);
+    }
+
     void close() {
+        waitLinks.close();
         List.copyOf(links).forEach(link -> link.end(Status.CANCELLED.withDescription("The client was closed")));
         if (behindLinks != null) {
             behindLinks.close();
@@ -322,6 +369,17 @@ final class WriteLinks {
                             || loop.awakeNanosSince(quietSinceNanos()) < HEARTBEAT_NANOS);
         }
 
+        boolean isQuiet() {
+            return owes() && loop.awakeNanosSince(quietSinceNanos()) >= QUIET_NANOS;
+        }
+
+        /** Whether an older link to its address serves. */
+        boolean isSpare(long now) {
+            return links.stream()
+                    .takeWhile(other -> other != this)
+                    .anyMatch(other -> other.gateway.equals(gateway) && other.isLive(now));
+        }
+
         boolean hasCredit() {
             return hasRoom() && unanswered.size() < MAX_UNANSWERED && (creditNanos == 0 || window.hasRoom());
         }
@@ -362,7 +420,9 @@ final class WriteLinks {
         void beat(long heldNanos, long now) {
             expectReply(now);
             beats.add(now);
-            var heartbeat = WriteRequest.newBuilder().setSent(0).setHeldMs(toMillis(heldNanos));
+            var heartbeat = WriteRequest.newBuilder()
+                    .setSent(isHolding() ? clock.millisAt(now) : 0)
+                    .setHeldMs(toMillis(heldNanos));
             send(Slices.of(tellMissing(heartbeat, now).build().toByteArray()));
         }
 
@@ -378,9 +438,7 @@ final class WriteLinks {
         private WriteRequest.Builder tellMissing(WriteRequest.Builder request, long now) {
             if (creditNanos > 0 && (toldHolding || isHolding())) {
                 toldHolding = isHolding();
-                request.setSender(sender)
-                        .setHoldingMs(holdingSinceNanos == NEVER ? 0 : toMillis(now - holdingSinceNanos) + 1)
-                        .setDroppedMs(toMillis(droppedNanos));
+                withMissing(request, now).setSender(sender);
             }
             return request;
         }
@@ -415,7 +473,7 @@ final class WriteLinks {
             if (oldest != null && mayBeOnItsWay(oldest)) {
                 patience = PATIENCE_NANOS << Math.min(oldest.failures, 3);
             }
-            if (oldest == null && !wanted && anyLive) {
+            if (oldest == null && anyLive && (!wanted || isSpare(now))) {
                 end(Status.OK);
             } else if ((owes() && loop.awakeNanosSince(quietSinceNanos()) >= patience)
                     || (oldest != null && loop.awakeNanosSince(oldest.sentNanos) >= REPLY_NANOS)) {
@@ -462,6 +520,7 @@ final class WriteLinks {
                 leastRoundTripNanos = Math.min(leastRoundTripNanos, loop.now() - sentNanos);
             }
             creditNanos = reply.getCreditMs() == 0 ? creditNanos : reply.getCreditMs() * Loop.MILLI;
+            takesWords |= creditNanos > 0;
             if (request != null) {
                 settle(request, reply);
             }
@@ -545,7 +604,9 @@ final class WriteLinks {
         private boolean mayRepeat(Batch batch, long now) {
             return now - batch.oldestNanos() < hasteNanos
                     && links.stream()
-                            .anyMatch(other -> other != this && other.isLive(now) && !probation.holds(other.gateway))
+                            .anyMatch(other -> other != this
+                                    && other.isLive(now)
+                                    && (other.gateway.equals(gateway) || !probation.holds(other.gateway)))
                     && repeats.spend(batch.size(), MOST_SAVED_REPEATS);
         }
 

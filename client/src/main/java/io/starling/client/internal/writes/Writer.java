@@ -12,12 +12,11 @@ import io.starling.client.internal.transport.NettyLoop;
 import io.starling.client.internal.transport.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,6 +44,8 @@ public final class Writer implements WriteLinks.Listener {
     /** In overload, a write that is not to be retried waits so long for credit. */
     private static final long USUAL_WAIT_NANOS = 150 * Loop.MILLI;
 
+    private static final long WORTH_TELLING_NANOS = 100 * Loop.MILLI;
+
     private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
 
     private final Loop loop;
@@ -69,20 +70,15 @@ public final class Writer implements WriteLinks.Listener {
     private final Queue<Batch> resting = new PriorityQueue<>(Comparator.comparingLong(batch -> batch.notBeforeNanos));
     private Batch filling = new Batch(0);
 
-    /** The writes that wait for another batch's objects. */
-    private final Set<Batch> blocked = new HashSet<>();
+    /** How many batches have writes waiting for their objects. */
+    private int blocking;
 
     private final Overload overload = new Overload(USUAL_WAIT_NANOS);
     private final DroppedWrites dropped;
+    private final OwnWrites own;
 
     /** Since when a slow cluster has held writes back without a break, or never. */
     private long heldSinceNanos = Long.MAX_VALUE;
-
-    /**
-     * From when the wait of the writes that are held back counts against results, or never. That begins with the request
-     * that they wait for, long before a cluster shows as slow. Earlier waits were not its doing.
-     */
-    private long countsFromNanos = WriteLinks.NEVER;
 
     /** The longest wait of a write that was sent of late, and when. Those behind others to their objects show only so. */
     private long sentWaitNanos;
@@ -110,6 +106,11 @@ public final class Writer implements WriteLinks.Listener {
         this.maxBytes = settings.maxPendingBytes;
         this.memory = new Semaphore(maxBytes, true);
         this.dropped = new DroppedWrites(maxBytes, loop.now());
+        this.own = new OwnWrites(loop);
+    }
+
+    public OwnWrites own() {
+        return own;
     }
 
     /** Connects now, and not at the first write. */
@@ -221,7 +222,7 @@ public final class Writer implements WriteLinks.Listener {
         }
         seal();
         onRoom();
-        if (!closed && !links.isHolding() && !(ready.isEmpty() && blocked.isEmpty())) {
+        if (!closed && !links.isHolding() && (blocking > 0 || !ready.isEmpty())) {
             tellMissing(loop.now());
         }
     }
@@ -233,11 +234,11 @@ public final class Writer implements WriteLinks.Listener {
             filling.add(submission, from, next);
         }
         while (next < to) {
-            admit(submission, next++);
+            admitOne(submission, next++, 0);
         }
     }
 
-    private void admit(Submission submission, int index) {
+    private void admitOne(Submission submission, int index, long countsFromNanos) {
         if (submission.length(index) > Batch.MAX_BYTES) {
             String cause = "The write has " + submission.length(index) + " bytes, and the limit is " + Batch.MAX_BYTES;
             settle(submission, index, Outcome.INVALID, 0, error(cause));
@@ -249,16 +250,16 @@ public final class Writer implements WriteLinks.Listener {
         }
         Batch holder = holders.claim(submission, index, filling);
         if (holder == null) {
-            filling.add(submission, index);
+            filling.takeOver(submission, index, countsFromNanos);
             if (filling.isFull()) {
                 seal();
             }
         } else {
             if (holder.waiting == null) {
                 holder.waiting = new Batch(0);
-                blocked.add(holder.waiting);
+                blocking++;
             }
-            holder.waiting.add(submission, index);
+            holder.waiting.takeOver(submission, index, countsFromNanos);
         }
     }
 
@@ -296,22 +297,20 @@ public final class Writer implements WriteLinks.Listener {
         boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
-        countsFromNanos =
-                Math.min(links.unansweredSinceNanos(), held ? Math.min(countsFromNanos, now) : WriteLinks.NEVER);
-        links.onMissing(heldNanos, live ? holdingSinceNanos() : WriteLinks.NEVER, dropped.ageNanos(now));
+        long triedNanos = live ? oldestTriedNanos() : WriteLinks.NEVER;
+        own.setOldest(triedNanos);
+        // Pongs must not pass a write that is held back. One that is on its way is seldom worth a word.
+        boolean worthTelling = blocking > 0 || !ready.isEmpty() || triedNanos <= now - WORTH_TELLING_NANOS;
+        links.onMissing(heldNanos, worthTelling ? triedNanos : WriteLinks.NEVER, dropped.ageNanos(now));
     }
 
-    private long holdingSinceNanos() {
-        long oldestNanos = Stream.concat(ready.stream(), blocked.stream())
-                .mapToLong(Writer::readyNanos)
-                .reduce(WriteLinks.NEVER, Math::min);
-        return Math.max(oldestNanos, countsFromNanos);
-    }
-
-    private long countedNanos(Batch batch, long now) {
-        return links.isHolding()
-                ? Math.max(0, now - Math.max(countsFromNanos, readyNanos(batch)))
-                : heldNanos(batch, now);
+    /** When the oldest write without an outcome was first tried, whatever it waits for, or never. */
+    private long oldestTriedNanos() {
+        Submission next = inbox.peek();
+        return Stream.concat(Stream.concat(ready.stream(), resting.stream()), links.unanswered())
+                .mapToLong(batch ->
+                        Math.min(batch.triedNanos(WriteLinks.NEVER), batch.waitingTriedNanos(WriteLinks.NEVER)))
+                .reduce(next == null ? WriteLinks.NEVER : next.submittedNanos, Math::min);
     }
 
     private void noteWait(long waitNanos, long now) {
@@ -367,7 +366,7 @@ public final class Writer implements WriteLinks.Listener {
             if (stopped != null) {
                 onDenied(stopped);
             } else if (maySend(ready.element(), now)
-                    && links.send(ready.element(), countedNanos(ready.element(), now))) {
+                    && links.send(ready.element(), live ? now - ready.element().triedNanos(now) : 0)) {
                 noteWait(heldNanos(ready.remove(), now), now);
             } else if (isOverdue(ready.element(), now)) {
                 giveUp(ready.remove(), now);
@@ -381,7 +380,11 @@ public final class Writer implements WriteLinks.Listener {
     public void onReply(Batch batch, WriteReply reply, boolean atOnce) {
         Batch retry = retryOf(batch, reply.getReason(), atOnce, reply.getRetryAfterMs() * Loop.MILLI);
         retry.failedByReply = true;
-        if (wouldCrowdOut(reply)) {
+        // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
+        retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
+        long triedNanos = batch.triedNanos(loop.now());
+        own.onSettled(triedNanos, Collections.max(reply.getSnapshotsList()));
+        if (retry.findsNoRoom && wouldCrowdOut(reply)) {
             retry.notBeforeNanos += retryNanos;
         }
         WriteDetail failure = error(reply.getReason());
@@ -396,10 +399,10 @@ public final class Writer implements WriteLinks.Listener {
                     detail = reply.getDetails(details++);
                 }
                 switch (outcome) {
-                    case REFUSED -> fail(run.submission, index, retry, failure);
+                    case REFUSED -> fail(run.submission, index, triedNanos, retry, failure);
                     case UNKNOWN, UNRECOGNIZED -> {
                         run.submission.results.markUnknown(index, reply.getUntil());
-                        fail(run.submission, index, retry, failure);
+                        fail(run.submission, index, triedNanos, retry, failure);
                     }
                     default -> {
                         progressNanos = loop.now();
@@ -417,6 +420,7 @@ public final class Writer implements WriteLinks.Listener {
     @Override
     public void onAllApplied(Batch batch, long snapshot) {
         progressNanos = loop.now();
+        own.onSettled(batch.triedNanos(progressNanos), snapshot);
         for (Batch.Run run : batch.runs) {
             run.submission.results.setApplied(run.from, run.to, snapshot);
             dropped.onSettled(run.submission, run.from, run.to);
@@ -429,10 +433,11 @@ public final class Writer implements WriteLinks.Listener {
     public void onLost(Batch batch, String reason) {
         Batch retry = retryOf(batch, reason, batch.failures == 0, 0);
         excuseWait(retry);
+        long triedNanos = batch.triedNanos(loop.now());
         WriteDetail failure = error(reason);
         batch.forEach((submission, index) -> {
             submission.results.markUnknown(index, 0);
-            fail(submission, index, retry, failure);
+            fail(submission, index, triedNanos, retry, failure);
         });
         conclude(batch, retry);
     }
@@ -450,11 +455,8 @@ public final class Writer implements WriteLinks.Listener {
     private boolean wouldCrowdOut(WriteReply reply) {
         return live
                 && !stopsAtFailure
-                && reply.getRetryAfterMs() >= LASTING_REFUSAL_MS
                 && memory.availablePermits() < maxBytes / 2
-                && reply.getOutcomesList().contains(Outcome.APPLIED)
-                // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
-                && reply.getUntil() == 0;
+                && reply.getOutcomesList().contains(Outcome.APPLIED);
     }
 
     private Batch retryOf(Batch batch, String reason, boolean atOnce, long atLeastNanos) {
@@ -464,11 +466,11 @@ public final class Writer implements WriteLinks.Listener {
         return retry;
     }
 
-    private void fail(Submission submission, int index, Batch retry, WriteDetail cause) {
+    private void fail(Submission submission, int index, long triedNanos, Batch retry, WriteDetail cause) {
         if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
-            retry.add(submission, index);
+            retry.takeOver(submission, index, triedNanos);
         } else {
-            settle(submission, index, Outcome.REFUSED, 0, cause);
+            drop(retry, submission, index, cause, loop.now());
         }
     }
 
@@ -480,13 +482,14 @@ public final class Writer implements WriteLinks.Listener {
     private void giveUp(Batch batch, String reason, long now) {
         Batch rest = batch.successor(batch.failures, batch.reason);
         rest.failedByReply = batch.failedByReply;
+        rest.findsNoRoom = batch.findsNoRoom;
         WriteDetail cause = error(reason);
         long droppedNanos = loop.now();
         batch.forEach((submission, index) -> {
             if (isOverdue(batch, batch.sinceNanos(submission), now)) {
-                drop(submission, index, cause, droppedNanos);
+                drop(batch, submission, index, cause, droppedNanos);
             } else {
-                rest.add(submission, index);
+                rest.takeOver(submission, index, batch.triedNanos(droppedNanos));
             }
         });
         conclude(batch, rest);
@@ -500,27 +503,28 @@ public final class Writer implements WriteLinks.Listener {
             resting.add(retry);
         }
         if (batch.waiting != null) {
-            blocked.remove(batch.waiting);
-            admit(batch.waiting);
+            blocking--;
+            admit(batch.waiting, batch.waitingTriedNanos(loop.now()));
         }
         seal();
     }
 
     /** In overload most are overdue, and would only hold their objects against newer writes. */
-    private void admit(Batch waiting) {
+    private void admit(Batch waiting, long triedNanos) {
         long now = loop.now();
         WriteDetail cause = !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(OVERLOADED) : null;
         waiting.forEach((submission, index) -> {
             if (cause != null && isOverdue(waiting, submission.submittedNanos, now)) {
-                drop(submission, index, cause, now);
+                drop(waiting, submission, index, cause, now);
             } else {
-                admit(submission, index);
+                admitOne(submission, index, triedNanos);
             }
         });
     }
 
-    private void drop(Submission submission, int index, WriteDetail cause, long now) {
-        if (live && overload.lasts(now)) {
+    /** A gateway that has failed a write accounts for it. */
+    private void drop(Batch from, Submission submission, int index, WriteDetail cause, long now) {
+        if (live && !from.failedByReply) {
             dropped.add(submission, index, now);
         }
         settle(submission, index, Outcome.REFUSED, 0, cause);

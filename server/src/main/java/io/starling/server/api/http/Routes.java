@@ -33,7 +33,8 @@ final class Routes {
     private static final String FENCES = "/v1/fences/";
     private static final String SPACES = "/v1/spaces/";
     private static final String METRICS = "/metrics";
-    private static final Set<String> QUICK = Set.of(WriteBody.PATH, "/v1/query", WatchStream.PATH, "/readyz");
+    private static final Set<String> QUICK =
+            Set.of(WriteBody.PATH, SourceRoutes.WAITING, "/v1/query", WatchStream.PATH, "/readyz");
 
     private final Ports ports;
     private final RequestChecks checks;
@@ -163,6 +164,8 @@ final class Routes {
                         POST,
                         Role.WRITE,
                         asked -> SourceRoutes.vouch(asked, asked.ports().writes()));
+            case SourceRoutes.WAITING ->
+                new Route(POST, Role.WRITE, SourceRoutes::waiting, SourceRoutes.SENDER, SourceRoutes.MS);
             case SourceRoutes.RETIRE ->
                 new Route(
                         POST,
@@ -195,7 +198,7 @@ final class Routes {
                     throw new Refusal(
                             HttpResponseStatus.NOT_FOUND,
                             "there is nothing at " + BadInput.quote(path)
-                                    + "; the paths are /v1/write, /v1/sources, /v1/query, /v1/queries,"
+                                    + "; the paths are /v1/write, /v1/waiting, /v1/sources, /v1/query, /v1/queries,"
                                     + " /v1/watch, /v1/objects/ID, /v1/fences, /v1/events, /v1/forwarders, /v1/spaces,"
                                     + " /v1/init, /v1/status, /v1/drain, /readyz, /settledz and /metrics");
                 }

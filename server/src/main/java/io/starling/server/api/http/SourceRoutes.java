@@ -1,9 +1,14 @@
 package io.starling.server.api.http;
 
+import com.google.common.primitives.Ints;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.VouchRequest;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.port.Writes;
+import io.starling.model.BadInput;
 import io.starling.model.SourceRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
@@ -14,12 +19,31 @@ import io.starling.server.api.guard.Retirements;
 import io.starling.server.api.json.SourceReader;
 import java.nio.charset.StandardCharsets;
 
-/** Serves the paths on which a source vouches for its watermark, and an operator retires it. */
+/** Serves the paths on which a source vouches for its watermark, an operator retires it, and a sender tells its wait. */
 final class SourceRoutes {
     static final String VOUCH = "/v1/sources";
     static final String RETIRE = "/v1/sources/retire";
+    static final String WAITING = "/v1/waiting";
+    static final String SENDER = "sender";
+    static final String MS = "ms";
 
     private SourceRoutes() {}
+
+    /** Takes the age of a sender's oldest live write that has no outcome. */
+    static void waiting(Exchange exchange) {
+        long sender = UrlParameters.whole(exchange.request, SENDER);
+        if (sender == 0) {
+            throw BadInput.of("%s must be a whole number from 1", SENDER);
+        }
+        var word = WriteRequest.newBuilder()
+                .setSender(sender)
+                .setHoldingMs(Ints.saturatedCast(UrlParameters.whole(exchange.request, MS)));
+        WritePort port = exchange.ports().writes();
+        port.write(
+                Writes.of(word.build()).stamped(StampHeaders.read(exchange.request.headers())),
+                Arrival.live(port.nanos()),
+                reply -> exchange.run(() -> answer(exchange, "{}\n")));
+    }
 
     static void vouch(Exchange exchange, WritePort port) {
         exchange.read(new WholeBody(exchange, json -> {

@@ -1,0 +1,127 @@
+package io.starling.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.stub.StreamObserver;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What a client says and does about live writes that have no outcome yet. */
+class WaitingWritesTest extends TwoGateways {
+    private final List<WriteRequest> words = new ArrayList<>();
+
+    WaitingWritesTest() {
+        first.creditMs = 100;
+        first.onWord = words::add;
+    }
+
+    /** A client's close waits for its writes. */
+    @AfterEach
+    void endWrites() {
+        time.advance(60_000);
+    }
+
+    @Test
+    void theWaitCountsFromTheCallThroughRetriesUntilTheOutcome() {
+        refuse(100);
+        StarlingClient client = connect(options(first).pinned(true));
+        var result = report(client, 1);
+        time.advance(1000);
+
+        assertThat(lastWord().getHoldingMs()).isBetween(900, 1001);
+        assertThat(isStale(client)).isTrue();
+
+        first.onWrite = (request, replies) -> replies.onNext(ScriptedGateway.reply(request, Outcome.APPLIED));
+        time.await(result);
+        time.advance(50);
+        assertThat(lastWord().getHoldingMs()).isZero();
+        assertThat(isStale(client)).as("at a snapshot before the write's").isTrue();
+        first.onQuestion =
+                answered -> answered.setAnswer(answered.getAnswer().toBuilder().setSnapshot(42));
+        assertThat(isStale(client)).isFalse();
+    }
+
+    @Test
+    void reportsThatFindNoRoomMakeNothingStaleNorDoThoseBehindThem() {
+        refuse(1000);
+        StarlingClient client = connect(options(first).pinned(true));
+        for (int seq = 1; seq < 30; seq++) {
+            var unused = report(client, seq);
+            time.advance(500);
+            assertThat(isStale(client)).isFalse();
+        }
+        time.advance(30_000);
+
+        assertThat(words).noneMatch(word -> word.getHoldingMs() >= 100 || word.getDroppedMs() > 0);
+    }
+
+    @Test
+    void aWriteGoesRoundAFrozenNodeBehindABalancerAndTheSpareLinkEnds() {
+        StarlingClient client = connect(options(first).pinned(true));
+        time.await(report(client, 1));
+        int streams = first.openStreamsFor.size();
+        freezeNextCarrier();
+        var result = report(client, 2);
+        time.advance(450);
+        boolean inTime = result.isDone();
+        time.advance(60_000);
+
+        assertThat(inTime).isTrue();
+        assertThat(result.join().isApplied()).isTrue();
+        assertThat(first.openStreamsFor).hasSize(streams);
+    }
+
+    @Test
+    void aWriteThatIsGivenUpUnansweredCountsUntilALaterOneApplies() {
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
+        time.await(report(client, 1));
+        freezeNextCarrier();
+        assertThat(time.await(report(client, 2)).outcome()).isEqualTo(Outcome.UNKNOWN);
+        time.advance(3000);
+        assertThat(lastWord().getDroppedMs()).isGreaterThan(2900);
+
+        time.await(report(client, 3));
+        time.advance(50);
+        assertThat(lastWord().getDroppedMs()).isZero();
+    }
+
+    private void freezeNextCarrier() {
+        List<StreamObserver<WriteReply>> frozen = first.frozen;
+        first.onWrite = (request, replies) -> {
+            if (frozen.isEmpty()) {
+                frozen.add(replies);
+            } else if (!frozen.contains(replies)) {
+                replies.onNext(ScriptedGateway.reply(request, Outcome.APPLIED));
+            }
+        };
+    }
+
+    private void refuse(int retryAfterMs) {
+        first.onWrite = (request, replies) -> {
+            var reply =
+                    ScriptedGateway.reply(request, Outcome.REFUSED).toBuilder().clearSnapshots();
+            request.getWritesList().forEach(write -> reply.addSnapshots(0));
+            replies.onNext(reply.setRetryAfterMs(retryAfterMs).build());
+        };
+    }
+
+    private WriteRequest lastWord() {
+        assertThat(words).isNotEmpty();
+        return words.get(words.size() - 1);
+    }
+
+    private boolean isStale(StarlingClient client) {
+        return time.await(client.query(Queries.nearest(13.4, 52.5, 1).build())).getStale();
+    }
+
+    private static CompletableFuture<WriteResult> report(StarlingClient client, long seq) {
+        return client.write(Writes.update("car", seq, 13.4, 52.5).build());
+    }
+}

@@ -1,0 +1,99 @@
+"""The live writes that have no outcome yet. The cluster cannot see those, so it is told the age of the oldest."""
+import asyncio
+import collections
+import contextlib
+import math
+import secrets
+import time
+
+import aiohttp
+
+from .addresses import Address
+from .route import Route
+from .visit import Visit
+
+FRESH_SECONDS = 0.5
+WORTH_TELLING_SECONDS = 0.1
+TELL_EVERY_SECONDS = 0.05
+WORD_SECONDS = 2.0
+# As long as a node counts a write that nobody tries again.
+LAPSE_SECONDS = 10.0
+# The node that the writes wait for may hear nothing, and so may its neighbour.
+LISTENERS = 3
+
+
+class Backlog:
+    """Its words have connections of their own, since among the writes they would be latest when they matter most."""
+
+    def __init__(self, route: Route) -> None:
+        self._route = route
+        self._sender = secrets.randbits(62) + 1
+        self._counts = collections.Counter[float]()  # By when they were first tried.
+        self._oldest: float | None = None
+        self._lost_until = -math.inf
+        self._lost_since = math.inf
+        self._late_snapshot = 0
+        self._teller: asyncio.Task[None] | None = None
+
+    def add(self, tried_at: float) -> None:
+        self._counts[tried_at] += 1
+        if self._oldest is not None:
+            self._oldest = min(self._oldest, tried_at)
+        if self._teller is None or (self._teller.done() and not self._teller.cancelled()):
+            self._teller = asyncio.create_task(self._keep_telling())
+
+    def remove(self, tried_at: float, snapshot: int = 0) -> None:
+        """Takes the snapshot of its outcome, if it has one."""
+        self._counts[tried_at] -= 1
+        if not self._counts[tried_at]:
+            del self._counts[tried_at]
+            self._oldest = None
+        if snapshot > self._late_snapshot and time.monotonic() - tried_at >= FRESH_SECONDS:
+            self._late_snapshot = snapshot
+
+    def on_lost(self, tried_at: float) -> None:
+        """A write is given up, and no node may have seen it."""
+        now = time.monotonic()
+        self._lost_since = min(tried_at, self._lost_since if now < self._lost_until else math.inf)
+        self._lost_until = now + LAPSE_SECONDS
+
+    def fresh_until(self, snapshot: int) -> float:
+        """From then on, this snapshot may lack a write that is late."""
+        return -math.inf if snapshot < self._late_snapshot else self._since() + FRESH_SECONDS
+
+    async def close(self) -> None:
+        if self._teller is not None:
+            self._teller.cancel()
+            await asyncio.wait([self._teller])
+
+    def _since(self) -> float:
+        if self._oldest is None:
+            self._oldest = min(self._counts, default=math.inf)
+        return min(self._oldest, self._lost_since if time.monotonic() < self._lost_until else math.inf)
+
+    async def _keep_telling(self) -> None:
+        while self._since() < math.inf:
+            async with contextlib.AsyncExitStack() as ends, asyncio.TaskGroup() as group:
+                visits: dict[Address, Visit] = {}
+                told: list[Address] = []
+                words: list[asyncio.Task[None]] = []
+                while told or words or self._since() < math.inf:
+                    await asyncio.sleep(TELL_EVERY_SECONDS)
+                    age = time.monotonic() - self._since()
+                    is_due = age >= WORTH_TELLING_SECONDS and not self._route.identity.conflict
+                    listeners = self._route.addresses.queue[:LISTENERS] if is_due else []
+                    words = [word for word in words if not word.done()]
+                    for address in {*told, *listeners}:
+                        if address not in visits:
+                            visits[address] = self._route.visit_apart(address)
+                            ends.push_async_callback(visits[address].close)
+                        words.append(group.create_task(self._tell(visits[address], age if address in listeners else 0)))
+                    told = listeners
+
+    async def _tell(self, visit: Visit, age: float) -> None:
+        """A word that fails is not repeated, since the next is on its way."""
+        url = f"{visit.address.url}/v1/waiting?sender={self._sender}&ms={math.ceil(1000 * age)}"
+        headers = self._route.identity.headers | self._route.clock.stamp(WORD_SECONDS)
+        with contextlib.suppress(aiohttp.ClientError, OSError), visit.session() as session:
+            async with asyncio.timeout(WORD_SECONDS), session.post(url, headers=headers) as reply:
+                await reply.read()

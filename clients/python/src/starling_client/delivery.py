@@ -1,0 +1,93 @@
+"""Tries one request's writes until each has an outcome."""
+import asyncio
+import json
+import math
+import time
+from typing import Callable
+
+from .messages import UNSETTLED, Unanswered, Unsent, Write, WriteResult, to_line
+from .nodes import Attempt, Nodes
+
+FEWEST_IN_A_REQUEST = 50
+
+
+class Delivery:
+    """It starts at once. `before_retry` runs whenever an attempt has left some of the `results` unsettled."""
+
+    def __init__(self, nodes: Nodes, path: str, writes: list[Write], before_retry: Callable[[], None]) -> None:
+        self.results: list[WriteResult] = [{"id": write.get("id"), "outcome": "refused"} for write in writes]
+        self._nodes = nodes
+        self._path = path
+        self._writes = writes
+        self._before_retry = before_retry
+        self._open: Attempt | None = None
+        self._deadline = -math.inf
+        self._is_abandoned = False
+        self._task = asyncio.create_task(self._settle())
+
+    def abandon(self) -> None:
+        """Sends nothing more. An attempt that has left cannot be called back, so it goes on."""
+        self._is_abandoned = True
+        if self._open is None or self._open.visit is None:
+            self._task.cancel()
+
+    async def end(self) -> BaseException | None:
+        """Returns why all the writes have failed, if so. Abandoned ones end with their outcome or their deadline."""
+        await asyncio.wait([self._task])
+        if self._is_abandoned and any(result["outcome"] == "unknown" for result in self.results):
+            await asyncio.sleep(self._deadline - time.monotonic())
+        return None if self._task.cancelled() else self._task.exception()
+
+    async def _settle(self) -> None:
+        results, places, most = self.results, list(range(len(self._writes))), len(self._writes)
+        while places:
+            async for attempt in self._nodes.attempts():
+                sent, start = places[:most], time.monotonic()
+                try:
+                    for place, result in zip(sent, await self._attempt([self._writes[at] for at in sent], attempt)):
+                        results[place] = after(results[place], result)
+                except Unsent as failure:
+                    for place in places:
+                        results[place].setdefault("error", str(failure))
+                if self._is_abandoned:
+                    return
+                unsettled = [place for place in sent if results[place]["outcome"] in UNSETTLED]
+                places = unsettled + places[most:]
+                if not unsettled:
+                    break
+                self._before_retry()
+                if time.monotonic() - start >= attempt.silence:
+                    # A node says nothing until it has the whole request, which may be too large for the link.
+                    most = max(len(sent) // 4, FEWEST_IN_A_REQUEST)
+                self._nodes.try_another(attempt)
+                await asyncio.sleep(max(results[place].get("retryAfterMs", 0) for place in unsettled) / 1000)
+            else:
+                break
+
+    async def _attempt(self, writes: list[Write], attempt: Attempt) -> list[WriteResult]:
+        self._open = attempt
+        try:
+            body = "\n".join(map(to_line, writes)).encode()
+            reply = await self._nodes.request(self._path, body, attempt, writes=len(writes))
+            lines, error = (reply or b"").split(b"\n")[:-1], "the reply was cut short"
+        except Unsent:
+            raise
+        except Unanswered as failure:
+            lines, error = [], str(failure)
+        finally:
+            self._open, self._deadline = None, max(self._deadline, attempt.deadline)
+        results: list[WriteResult] = [line for line in map(json.loads, lines) if "outcome" in line]
+        for write in writes[len(results):]:
+            results.append({"id": write.get("id"), "outcome": "unknown", "error": error})
+        return results
+
+
+def after(earlier: WriteResult, later: WriteResult) -> WriteResult:
+    """A write's outcome after one more attempt. It has an `until` only if each attempt that may apply has one."""
+    if earlier["outcome"] == "unknown" and later["outcome"] in UNSETTLED:
+        limits = [each.get("until", 0) for each in (earlier, later) if each["outcome"] == "unknown"]
+        later["outcome"] = "unknown"
+        later.pop("until", None)
+        if all(limits):
+            later["until"] = max(limits)
+    return later

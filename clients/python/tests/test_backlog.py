@@ -1,0 +1,100 @@
+"""Writes that wait in the client, against a mock node that has no room for one object and never answers for another."""
+import asyncio
+import json
+import time
+import unittest
+
+from aiohttp import test_utils, web
+from starling_client import Starling
+
+
+def report(id, seq=1):
+    return {"op": "update", "id": id, "seq": seq, "lon": 0, "lat": 0}
+
+
+class BacklogTest(unittest.IsolatedAsyncioTestCase):
+    async def asyncSetUp(self):
+        self.sent, self.words, self.snapshot = [], asyncio.Queue(), 5
+        self.held, self.freed = asyncio.Event(), asyncio.Event()
+        app = web.Application()
+        app.add_routes([web.post("/v1/write", self.write), web.post("/v1/waiting", self.waiting),
+                        web.post("/v1/query", self.query)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        self.starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=60, retry_for=600))
+        self.addCleanup(self.freed.set)
+
+    async def write(self, request):
+        writes = [json.loads(line) for line in (await request.text()).splitlines()]
+        self.sent += writes
+        if any(write["id"] == "slow" for write in writes):
+            self.held.set()
+            await self.freed.wait()
+        if any(write["id"] == "lost" and write["seq"] == 1 for write in writes):
+            self.held.set()
+            return web.Response(status=502)
+        outcomes = [{"outcome": "refused", "retryAfterMs": 1000} if write["id"] == "new" and not self.freed.is_set()
+                    else {"outcome": "applied", "snapshot": 9} for write in writes]
+        return web.Response(text="".join(json.dumps({"id": "car", **outcome}) + "\n" for outcome in outcomes))
+
+    async def waiting(self, request):
+        self.words.put_nowait(int(request.query["ms"]))
+        return web.json_response({})
+
+    async def query(self, _):
+        return web.json_response({"snapshot": self.snapshot, "stale": False})
+
+    async def is_stale(self):
+        return (await self.starling.query({"ids": ["car"]})).stale
+
+    async def await_word(self, is_it):
+        async with asyncio.timeout(20):
+            while not is_it(await self.words.get()):
+                pass
+
+    async def test_a_wait_is_told_and_withdrawn_and_makes_the_clients_own_results_stale(self):
+        call = asyncio.create_task(self.starling.write([report("slow")]))
+        await self.await_word(lambda ms: ms > 500)
+        self.assertTrue(await self.is_stale())
+        self.freed.set()
+        await call
+        await self.await_word(lambda ms: ms == 0)
+        self.assertTrue(await self.is_stale())
+        self.snapshot = 9
+        self.assertFalse(await self.is_stale())
+
+    async def test_an_object_without_room_holds_no_other_back(self):
+        mark = {"op": "mark", "id": "car", "add": ["a"]}
+        first = asyncio.create_task(self.starling.write([report("car"), report("new"), mark]))
+        second = asyncio.create_task(self.starling.write([report("car", 2)]))
+        await asyncio.wait_for(second, 20)
+        self.assertEqual([each for each in self.sent if each["id"] == "car"], [report("car"), mark, report("car", 2)])
+        self.freed.set()
+        self.assertEqual([result["outcome"] for result in await first], ["applied"] * 3)
+
+    async def test_writes_without_room_and_those_that_are_not_live_make_nothing_stale(self):
+        calls = asyncio.gather(self.starling.write([report("new")]), self.starling.write([report("new", 2)]),
+                               self.starling.write([report("slow")], live=False))
+        while self.sent.count(report("new")) < 2:
+            await asyncio.sleep(0.01)
+        self.assertFalse(await self.is_stale())
+        self.freed.set()
+        await calls
+
+    async def test_a_cancelled_write_holds_its_object_until_its_outcome(self):
+        claim = asyncio.create_task(self.starling.claim("slow", "claimed", "ride", 600))
+        await self.held.wait()
+        claim.cancel()
+        release = asyncio.create_task(self.starling.release("slow", "claimed", "ride"))
+        for seq in range(10):
+            await self.starling.write([report("car", seq)])
+        self.assertFalse(any("drop" in write for write in self.sent))
+        self.freed.set()
+        self.assertEqual((await release)["outcome"], "applied")
+
+    async def test_or_without_one_until_its_deadline(self):
+        self.starling._nodes.patience, start = 1, time.monotonic()
+        first = asyncio.create_task(self.starling.write([report("lost")]))
+        await self.held.wait()
+        first.cancel()
+        await self.starling.write([report("lost", 2)])
+        self.assertGreaterEqual(time.monotonic() - start, 1)

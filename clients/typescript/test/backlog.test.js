@@ -1,0 +1,74 @@
+// Writes that wait in the client, against a mock node that has no room for one object and never answers for another.
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { createServer } from 'node:http';
+import { text } from 'node:stream/consumers';
+import { test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { Starling } from 'starling-client';
+
+const report = (id, seq = 1) => ({ op: 'update', id, seq, lon: 0, lat: 0 });
+
+async function until(condition) {
+  for (const start = performance.now(); !condition(); await sleep(5)) assert.ok(performance.now() - start < 20_000);
+}
+
+async function setUp(context) {
+  const node = { sent: [], words: [], snapshot: 5, isFreed: false };
+  const server = createServer(async (request, reply) => {
+    const [{ pathname, searchParams }, body] = [new URL(request.url, 'http://node'), await text(request)];
+    if (pathname === '/v1/waiting') node.words.push(Number(searchParams.get('ms')));
+    if (pathname !== '/v1/write') return reply.end(JSON.stringify({ snapshot: node.snapshot, stale: false }));
+    const writes = body.split('\n').map((line) => JSON.parse(line));
+    node.sent.push(...writes);
+    while (writes.some(({ id }) => id === 'slow') && !node.isFreed) await sleep(5);
+    const outcomeOf = ({ id }) =>
+      id === 'new' && !node.isFreed
+        ? { id, outcome: 'refused', retryAfterMs: 1000 }
+        : { id, outcome: 'applied', snapshot: 9 };
+    reply.end(writes.map((write) => `${JSON.stringify(outcomeOf(write))}\n`).join(''));
+  }).listen(0, '127.0.0.1');
+  await once(server, 'listening');
+  context.after(() => {
+    node.isFreed = true;
+    server.close();
+  });
+  const starling = new Starling([`127.0.0.1:${server.address().port}`], { patienceMs: 60_000, retryForMs: 30_000 });
+  return { node, starling, isStale: async () => (await starling.query({ ids: ['car'] })).stale };
+}
+
+test("a wait is told and withdrawn, and makes the client's own results stale", async (context) => {
+  const { node, starling, isStale } = await setUp(context);
+  const call = starling.write([report('slow')]);
+  await until(() => node.words.some((ms) => ms > 500));
+  assert.equal(await isStale(), true);
+  node.isFreed = true;
+  await call;
+  await until(() => node.words.includes(0));
+  assert.equal(await isStale(), true);
+  node.snapshot = 9;
+  assert.equal(await isStale(), false);
+});
+
+test('an object without room holds no other back', async (context) => {
+  const { node, starling } = await setUp(context);
+  const mark = { op: 'mark', id: 'car', add: ['a'] };
+  const calls = [starling.write([report('car'), report('new'), mark]), starling.write([report('car', 2)])];
+  await until(() => node.sent.some(({ seq }) => seq === 2));
+  assert.deepEqual(
+    node.sent.filter(({ id }) => id === 'car'),
+    [report('car'), mark, report('car', 2)],
+  );
+  node.isFreed = true;
+  assert.ok((await Promise.all(calls)).flat().every(({ outcome }) => outcome === 'applied'));
+});
+
+test('writes without room, and those that are not live, make nothing stale', async (context) => {
+  const { node, starling, isStale } = await setUp(context);
+  const calls = [1, 2].map((seq) => starling.write([report('new', seq)]));
+  calls.push(starling.write([report('slow')], { live: false }));
+  await until(() => node.sent.filter(({ id }) => id === 'new').length > 1);
+  assert.equal(await isStale(), false);
+  node.isFreed = true;
+  await Promise.all(calls);
+});
