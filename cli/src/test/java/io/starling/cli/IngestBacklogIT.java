@@ -2,6 +2,7 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.SourceStatus;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
@@ -128,5 +129,19 @@ class IngestBacklogIT extends WithKafka {
             assertThat(running.waitFor()).as(starling.output()).isZero();
             assertThat(count()).isEqualTo(200);
         }
+    }
+
+    @Test
+    void aRunThatOnlyCatchesUpLeavesTheSourceOfALastingOne() throws Exception {
+        upWithTopic(1);
+        Process running = starling.start(ingest);
+        until(running, () -> !sources().isEmpty());
+        String lasting = sources().get(0).getName();
+        running.destroy();
+        running.waitFor();
+
+        starling.run(ingest + " --until-caught-up");
+
+        assertThat(sources()).extracting(SourceStatus::getName).contains(lasting);
     }
 }

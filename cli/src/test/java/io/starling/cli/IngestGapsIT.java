@@ -87,11 +87,11 @@ class IngestGapsIT extends WithKafka {
         assertThat(starling.run(ingest + " --until-caught-up")).contains("fixes-0 is compacted below");
         assertThat(client.get("van").join().getObject().getSeq()).isEqualTo(3);
         assertThat(starling.run(ingest + " --until-caught-up --group new", 1))
-                .contains("has no tags", "--group new --topic fixes --reset-offsets --to-earliest");
+                .contains("before the group began", "--group new --topic fixes --reset-offsets --to-earliest");
     }
 
     @Test
-    void aNewGroupReadsACompactedTopicWhoseUpdatesAllHaveTags() throws Exception {
+    void aNewGroupReadsACompactedTopicOnlyOnceTheGapIsAccepted() throws Exception {
         upWithTopic(1);
         try (var producer = producer()) {
             producer.send(new ProducerRecord<>("fixes", "van", update("van", 1, ",\"tags\":[\"free\"]")))
@@ -102,6 +102,11 @@ class IngestGapsIT extends WithKafka {
                             .get());
         }
 
+        assertThat(starling.run(ingest + " --until-caught-up", 1)).contains("fields and removals may be missing");
+        onceGroupIsEmpty()
+                .alterConsumerGroupOffsets("starling", Map.of(FIXES, new OffsetAndMetadata(0)))
+                .all()
+                .get();
         starling.run(ingest + " --until-caught-up");
 
         assertThat(client.get("van").join().getObject().getTagsList()).containsExactly("busy");

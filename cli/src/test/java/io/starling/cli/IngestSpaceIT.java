@@ -36,4 +36,18 @@ class IngestSpaceIT extends WithKafka {
             assertThat(count()).isZero();
         }
     }
+
+    @Test
+    void aGroupThatHasReadIntoOneSpaceIsRefusedForAnother() throws Exception {
+        upWithTopic(1);
+        sendCars(0, 100);
+        starling.run("spaces put rides --server 127.0.0.1:" + starling.port);
+        starling.run(ingest + " --until-caught-up --space rides");
+
+        assertThat(starling.run(ingest + " --until-caught-up", 1)).contains("/rides@", "--group of its own");
+        assertThat(sources()).hasSize(1);
+
+        starling.run(ingest + " --until-caught-up --group other");
+        assertThat(count()).isEqualTo(100);
+    }
 }

@@ -124,4 +124,23 @@ class IngestTopicsIT extends WithKafka {
 
         assertThat(count()).isEqualTo(200);
     }
+
+    @Test
+    void appliesTheRecordsOfKeysThatMoveInTheirOrder() throws Exception {
+        upWithTopic(2);
+        starling.run(ingest + " --until-caught-up");
+        addPartition(2);
+        long time = System.currentTimeMillis();
+        try (var producer = producer()) {
+            for (int move = 0; move < 9; move++) {
+                String id = "van-" + move;
+                producer.send(new ProducerRecord<>("fixes", move / 3, time++, id, update(id, 1, "")))
+                        .get();
+                producer.send(new ProducerRecord<>("fixes", move % 3, time++, id, update(id, 2, "")))
+                        .get();
+            }
+        }
+
+        assertThat(starling.run(ingest + " --until-caught-up")).contains("18 applied");
+    }
 }

@@ -10,7 +10,6 @@ final class Backlog {
     private static final String END = " first-end:";
     private static final String ACCEPTED = " reset";
     private static final String AT_OLDEST = " at-oldest";
-    private static final String TAGS_NEEDED = " tags-needed-below:";
 
     final long end;
 
@@ -19,12 +18,6 @@ final class Backlog {
 
     /** The oldest offset, until a record is done. A group that waits there has yet to start, and follows retention. */
     long oldest = -1;
-
-    /**
-     * Compaction keeps the last record of each key. A record below this offset may be what is left of several, and then
-     * says all that they did only if it is a removal or has tags.
-     */
-    long tagsNeededBelow;
 
     /** Its gaps are accepted and were warned of, so they need not be looked for. */
     boolean warned;
@@ -39,15 +32,12 @@ final class Backlog {
                 Partitions.numberAfter(END, commit).orElse(0L),
                 commit.metadata().contains(ACCEPTED));
         backlog.oldest = commit.metadata().contains(AT_OLDEST) ? commit.offset() : -1;
-        backlog.tagsNeededBelow = Partitions.numberAfter(TAGS_NEEDED, commit).orElse(0L);
         return backlog;
     }
 
     /** What a commit of this offset must pass on. */
     String inWords(long offset) {
-        return (end > offset ? END + end + (accepted ? ACCEPTED : "") : "")
-                + (waitsAt(offset) ? AT_OLDEST : "")
-                + (tagsNeededBelow > offset ? TAGS_NEEDED + tagsNeededBelow : "");
+        return (end > offset ? END + end + (accepted ? ACCEPTED : "") : "") + (waitsAt(offset) ? AT_OLDEST : "");
     }
 
     boolean waitsAt(long offset) {

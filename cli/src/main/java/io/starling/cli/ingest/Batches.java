@@ -2,14 +2,22 @@ package io.starling.cli.ingest;
 
 import io.starling.cli.ingest.Leaders.Term;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -23,13 +31,15 @@ class Batches {
     /** A broker answers a fetch over the quota with nothing, and the link waits until it may ask again. */
     private static final int MOST_TRIES = 4;
 
-    /** It is whole while it has a record for each of its offsets. A marker ends a transaction. */
-    record Batch(long first, long last, boolean whole, boolean marker) {}
+    /** It is hidden from a consumer if it was aborted or is a marker, which ends a transaction. */
+    record Batch(long first, long last, boolean hidden, boolean marker) {}
 
     private final BrokerLinks links;
     private final Leaders leaders;
+    private final IsolationLevel isolation;
 
-    Batches(BrokerLinks links, Leaders leaders) {
+    Batches(BrokerLinks links, Leaders leaders, IsolationLevel isolation) {
+        this.isolation = isolation;
         this.links = links;
         this.leaders = leaders;
     }
@@ -54,7 +64,7 @@ class Batches {
         return Map.copyOf(found);
     }
 
-    private static FetchRequest.Builder toFetch(Map<TopicPartition, Term> terms, Map<TopicPartition, Long> offsets) {
+    private FetchRequest.Builder toFetch(Map<TopicPartition, Term> terms, Map<TopicPartition, Long> offsets) {
         Map<TopicPartition, FetchRequest.PartitionData> wanted = new HashMap<>();
         terms.forEach((partition, term) -> wanted.put(
                 partition,
@@ -63,6 +73,7 @@ class Batches {
         // Versions after 12 name a topic only by its id, which old brokers do not give.
         boolean haveIds = wanted.values().stream().noneMatch(each -> each.topicId.equals(Uuid.ZERO_UUID));
         return FetchRequest.Builder.forConsumer(haveIds ? ApiKeys.FETCH.latestVersion(false) : 12, 0, 1, wanted)
+                .isolationLevel(isolation)
                 .setMaxBytes(BYTES_A_BROKER);
     }
 
@@ -73,14 +84,31 @@ class Batches {
         for (var topic : ((FetchResponse) answer).data().responses()) {
             String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
             for (var partition : topic.partitions()) {
-                for (var batch : FetchResponse.recordsOrFail(partition).batches()) {
-                    Integer count = batch.countOrNull();
-                    boolean whole = count != null && count == batch.lastOffset() - batch.baseOffset() + 1;
-                    found.computeIfAbsent(
-                                    new TopicPartition(name, partition.partitionIndex()), none -> new ArrayList<>())
-                            .add(new Batch(batch.baseOffset(), batch.lastOffset(), whole, batch.isControlBatch()));
+                List<Batch> batches = toBatches(partition);
+                if (!batches.isEmpty()) {
+                    found.put(new TopicPartition(name, partition.partitionIndex()), batches);
                 }
             }
         }
+    }
+
+    /** The broker names where each aborted transaction begins. It ends at its producer's next marker. */
+    static List<Batch> toBatches(FetchResponseData.PartitionData partition) {
+        var coming = new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
+        coming.addAll(Objects.requireNonNullElse(partition.abortedTransactions(), List.of()));
+        Set<Long> aborting = new HashSet<>();
+        List<Batch> batches = new ArrayList<>();
+        for (var batch : FetchResponse.recordsOrFail(partition).batches()) {
+            while (!coming.isEmpty() && coming.element().firstOffset() <= batch.lastOffset()) {
+                aborting.add(coming.remove().producerId());
+            }
+            boolean marker = batch.isControlBatch();
+            boolean aborted = batch.isTransactional() && aborting.contains(batch.producerId());
+            batches.add(new Batch(batch.baseOffset(), batch.lastOffset(), marker || aborted, marker));
+            if (marker) {
+                aborting.remove(batch.producerId());
+            }
+        }
+        return batches;
     }
 }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.UnaryOperator;
@@ -26,12 +27,13 @@ class Bookmarks {
 
     private static final Duration SAVE_EVERY = Duration.ofSeconds(2);
     private static final int MOST_IN_A_CALL = 2000;
-    private static final Pattern TEXT = Pattern.compile("(\\S+) (\\d{1,9}) (\\d{1,18})");
+    private static final Pattern TEXT = Pattern.compile("(\\S+) (\\d{1,9}) (\\d{1,18})(?: (\\d{1,9}))?");
 
     /** @param firstWidth how many partitions the topic had when the group began with it */
-    record Bookmark(String topicId, int firstWidth, long offset) {
+    record Bookmark(String topicId, int firstWidth, long offset, Optional<Integer> epoch) {
         String text() {
-            return topicId + " " + firstWidth + " " + offset;
+            return topicId + " " + firstWidth + " " + offset
+                    + epoch.map(known -> " " + known).orElse("");
         }
     }
 
@@ -55,7 +57,11 @@ class Bookmarks {
             if (parts.matches()) {
                 found.put(
                         new TopicPartition(topic, partition),
-                        new Bookmark(parts.group(1), Integer.parseInt(parts.group(2)), Long.parseLong(parts.group(3))));
+                        new Bookmark(
+                                parts.group(1),
+                                Integer.parseInt(parts.group(2)),
+                                Long.parseLong(parts.group(3)),
+                                Optional.ofNullable(parts.group(4)).map(Integer::valueOf)));
             }
         });
         return found;

@@ -16,7 +16,8 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Finds the offsets that a poll has passed over because compaction has deleted their records. A transaction's marker
- * and aborted records are passed over too, but they are still in the log.
+ * and aborted records are passed over too, and the leader's log tells which those are. That it still has a record proves
+ * nothing, since each replica compacts by itself, and the poll may have read another.
  */
 final class Holes {
     private final Batches batches;
@@ -49,8 +50,8 @@ final class Holes {
         while (!open.isEmpty()) {
             batches.from(Maps.transformValues(open, Holes::first)).forEach((partition, stored) -> {
                 RangeSet<Long> holes = open.getOrDefault(partition, TreeRangeSet.create());
-                holes.removeAll(offsetsOf(stored, Batch::whole));
-                markers.put(partition, offsetsOf(stored, batch -> batch.whole() && batch.marker()));
+                holes.removeAll(offsetsOf(stored, Batch::hidden));
+                markers.put(partition, offsetsOf(stored, Batch::marker));
                 if (!holes.isEmpty()
                         && first(holes) <= stored.get(stored.size() - 1).last()) {
                     deleted.put(partition, first(holes));

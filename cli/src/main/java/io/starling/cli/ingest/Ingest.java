@@ -19,7 +19,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
@@ -68,19 +67,23 @@ public final class Ingest {
     public static String run(
             Preflight found,
             StarlingClient client,
+            Destination destination,
             Supplier<StarlingClient> sayBehind,
             boolean live,
             boolean untilCaughtUp,
             BooleanSupplier stopped)
             throws IOException {
-        Map<String, String> sources = live ? Maps.toMap(found.kafka().topics, found::sourceOf) : Map.of();
+        List<String> topics = live ? found.kafka().topics : List.of();
+        Map<String, String> lasting = Maps.toMap(topics, found::sourceOf);
+        Map<String, String> sources = untilCaughtUp ? Maps.toMap(topics, found::passingSourceOf) : lasting;
         var lag = new Lag();
         var calls = new ClusterCalls(stopped);
         var bookmarks = new Bookmarks(client.sources(), found::sourceOf, calls);
-        try (var vouching = new Vouching(sources, lag, client, calls, sayBehind)) {
+        try (var vouching = new Vouching(sources, lasting, lag, client, calls, sayBehind)) {
             Tally tally = readUntil(
                     found,
                     client,
+                    destination,
                     lag,
                     bookmarks,
                     vouching,
@@ -100,6 +103,7 @@ public final class Ingest {
     private static Tally readUntil(
             Preflight found,
             StarlingClient client,
+            Destination destination,
             Lag lag,
             Bookmarks bookmarks,
             Vouching vouching,
@@ -111,7 +115,7 @@ public final class Ingest {
         try (var canvass = new Canvass(kafka.links(), kafka.topics(), kafka.topics, leaders, lag);
                 BrokerLinks links = kafka.links()) {
             canvass.start();
-            var holes = new Holes(new Batches(links, leaders));
+            var holes = new Holes(new Batches(links, leaders, kafka.isolationLevel()));
             var tally = new Tally();
             // Kafka's clients stay with a broker for as long as it answers, so only new ones leave one that is cut off.
             for (boolean first = true; ; first = false) {
@@ -121,14 +125,21 @@ public final class Ingest {
                 var values = new PollBudget();
                 try (Producer<byte[], byte[]> producer = route.producer();
                         Topics topics = route.topics();
-                        Survey survey = new Survey(route::topics, lag);
+                        Survey survey = new Survey(route::topics, lag, destination);
                         var reader = new Reader(
-                                route.consumer(keys, values, found.brokers()),
+                                route.consumer(keys, values, found.brokers(), found.partitions()),
                                 List.of(keys, values),
                                 survey,
-                                new Partitions(topics, kafka.group, kafka.start(), lag, bookmarks),
+                                new Partitions(
+                                        topics,
+                                        kafka.group,
+                                        kafka.start(),
+                                        lag,
+                                        new StoredOffsets(topics, bookmarks, destination)),
                                 holes,
-                                bookmarks)) {
+                                bookmarks,
+                                new TimeOrder(lag))) {
+                    new StoredOffsets(topics, bookmarks, destination).checkBeforeJoining();
                     var ingest = new Ingest(reader, new BadRecords(producer, kafka.badTopic), client, tally);
                     survey.start();
                     reader.subscribe(kafka.topics, ingest::finishAll);
@@ -144,6 +155,9 @@ public final class Ingest {
                     Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
                 }
             }
+        } catch (Gap gap) {
+            vouching.register(); // The space lacks records, even if this is the first run.
+            throw gap;
         } catch (KafkaException failure) {
             throw kafka.inWords(failure);
         } catch (LinkageError failure) {
@@ -166,7 +180,7 @@ public final class Ingest {
     }
 
     private void turn() {
-        ConsumerRecords<byte[], byte[]> records = reader.poll(unsettled.isEmpty() ? POLL : SHORT_POLL);
+        Polled records = reader.poll(unsettled.isEmpty() ? POLL : SHORT_POLL);
         if (!records.nextOffsets().isEmpty()) {
             var batch = new PolledBatch(records, client);
             unsettled.add(batch);

@@ -94,7 +94,8 @@ public final class KafkaOptions {
         return new BrokerLinks(settings());
     }
 
-    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values, int brokerCount) throws IOException {
+    Consumer<byte[], byte[]> consumer(PollBudget keys, PollBudget values, int brokerCount, int partitions)
+            throws IOException {
         if (topics.contains(badTopic)) {
             throw BadInput.of("%s would get its own bad records again and again. Name another --bad-topic", badTopic);
         }
@@ -114,12 +115,21 @@ public final class KafkaOptions {
         settings.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, 1000);
         // The consumer holds an answer from every broker at once, and this limit is for each.
         settings.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCHED_BYTES / Math.max(2, brokerCount));
+        // While partitions are merged, it holds an answer for each, and a quiet one must not delay the fetch of
+        // another.
+        settings.putIfAbsent(
+                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+                Math.min(ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES, 2 * FETCHED_BYTES / partitions));
+        settings.putIfAbsent(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 50);
         return new KafkaConsumer<>(settings, keys, values);
     }
 
     Topics topics() throws IOException {
-        var isolation = IsolationLevel.valueOf(isolation().toUpperCase(Locale.ROOT));
-        return new Topics(Admin.create(settings()), topics, group, isolation);
+        return new Topics(Admin.create(settings()), topics, group, isolationLevel());
+    }
+
+    IsolationLevel isolationLevel() throws IOException {
+        return IsolationLevel.valueOf(isolation().toUpperCase(Locale.ROOT));
     }
 
     /** Where a partition without a committed offset starts, or null if that is an error. */

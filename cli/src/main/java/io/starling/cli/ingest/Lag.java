@@ -3,6 +3,7 @@ package io.starling.cli.ingest;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Maps;
 import io.starling.client.SourceLag;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,6 +38,9 @@ final class Lag {
      * @param disputed whether they know different topics of its name
      */
     record Leader(String topicId, int epoch, @Nullable Long confirmedNanos, boolean disputed) {}
+
+    /** @param caughtUpNanos when it last had no record that is not done by now */
+    record Progress(long caughtUpNanos, OffsetAndMetadata done) {}
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
@@ -181,6 +185,12 @@ final class Lag {
         return lags.isEmpty()
                 ? List.of(SourceLag.of(source, Duration.ZERO, Math.max(1, width), List.of()))
                 : List.copyOf(lags);
+    }
+
+    synchronized Map<TopicPartition, Progress> progressOf(String topic) {
+        return Map.copyOf(Maps.transformValues(
+                Maps.filterKeys(partitions, each -> each.topic().equals(topic)),
+                each -> new Progress(each.caughtUpNanos, each.done)));
     }
 
     private static Duration toLag(long nanos) {

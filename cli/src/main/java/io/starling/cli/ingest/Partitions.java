@@ -5,19 +5,17 @@ import com.google.common.collect.Sets;
 import io.starling.cli.ingest.Bookmarks.Bookmark;
 import io.starling.cli.ingest.Topics.Layout;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.logging.Logger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -32,13 +30,13 @@ final class Partitions {
     private static final Logger LOG = Logger.getLogger(Partitions.class.getName());
 
     private static final String EPOCH = " leader-epoch:";
-    private static final String FIRST_WIDTH = " first-partitions:";
+    static final String FIRST_WIDTH = " first-partitions:";
 
     private final Topics topics;
     private final String group;
     private final @Nullable OffsetSpec start;
     private final Lag lag;
-    private final Bookmarks bookmarks;
+    private final StoredOffsets stored;
     private final Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
 
     /** The id that each topic had when it was first seen. */
@@ -51,14 +49,15 @@ final class Partitions {
     private final Map<String, Integer> firstWidths = new HashMap<>();
 
     private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
+    private final Map<String, Growth> growthById = new HashMap<>();
 
     /** @param start where a partition without a committed offset starts, or null if that is an error */
-    Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag, Bookmarks bookmarks) {
+    Partitions(Topics topics, String group, @Nullable OffsetSpec start, Lag lag, StoredOffsets stored) {
         this.topics = topics;
         this.group = group;
         this.start = start;
         this.lag = lag;
-        this.bookmarks = bookmarks;
+        this.stored = stored;
     }
 
     Map<TopicPartition, OffsetAndMetadata> done() {
@@ -74,14 +73,20 @@ final class Partitions {
     /**
      * The leader's epoch goes into the metadata. A consumer that reads one of a deleted topic in its proper field takes
      * the new topic's leaders for outdated, and never fetches from them.
+     *
+     * @param more what else to say with a partition's offset
      */
-    Map<TopicPartition, OffsetAndMetadata> commits() {
+    Map<TopicPartition, OffsetAndMetadata> commits(BiFunction<TopicPartition, Long, String> more) {
         Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
         done.forEach((partition, each) -> commits.put(
                 partition,
                 new OffsetAndMetadata(
                         each.offset(),
                         each.metadata()
+                                + stored.destination.inWords()
+                                + Objects.requireNonNull(growthById.get(each.metadata()))
+                                        .inWords()
+                                + more.apply(partition, each.offset())
                                 + FIRST_WIDTH
                                 + firstWidths.get(each.metadata())
                                 + backlog(partition).inWords(each.offset())
@@ -92,7 +97,24 @@ final class Partitions {
     Map<TopicPartition, Bookmark> toBookmarks() {
         return Map.copyOf(Maps.transformValues(
                 done,
-                each -> new Bookmark(each.metadata(), firstWidths.getOrDefault(each.metadata(), 0), each.offset())));
+                each -> new Bookmark(
+                        each.metadata(),
+                        firstWidths.getOrDefault(each.metadata(), 0),
+                        each.offset(),
+                        each.leaderEpoch())));
+    }
+
+    /** By the name of each topic that has been placed. */
+    Map<String, Growth> growthIn(Layout layout, long nowNanos) {
+        Map<String, Growth> byTopic = new HashMap<>();
+        layout.ids().forEach((topic, id) -> {
+            Growth growth = growthById.get(id);
+            if (growth != null) {
+                growth.onWidth(layout.width(topic), nowNanos);
+                byTopic.put(topic, growth);
+            }
+        });
+        return byTopic;
     }
 
     static Optional<Integer> epochOf(OffsetAndMetadata offset) {
@@ -131,8 +153,9 @@ final class Partitions {
     void place(Set<TopicPartition> assigned, Layout layout) {
         Set<TopicPartition> existing = Sets.intersection(assigned, layout.partitions());
         Set<TopicPartition> taken = Set.copyOf(Sets.difference(existing, done.keySet()));
-        Map<TopicPartition, OffsetAndMetadata> committed = taken.isEmpty() ? Map.of() : committedOrSaved(taken);
+        Map<TopicPartition, OffsetAndMetadata> committed = taken.isEmpty() ? Map.of() : stored.of(taken, layout);
         learnFirstWidths(layout, committed);
+        learnGrowth(layout, existing, committed);
         learnBacklogs(taken, committed);
         Set<TopicPartition> fresh = new HashSet<>();
         for (TopicPartition partition : existing) {
@@ -158,28 +181,34 @@ final class Partitions {
                 done.put(partition, new OffsetAndMetadata(offset, layout.ids().get(partition.topic())));
             });
         }
+        addEpochs();
         publish();
     }
 
-    /** Where Kafka has no offset for one of these, the cluster's copy takes its place. */
-    private Map<TopicPartition, OffsetAndMetadata> committedOrSaved(Set<TopicPartition> taken) {
-        Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>(topics.committed());
-        committed.values().removeIf(Objects::isNull);
-        Set<TopicPartition> lacking = Set.copyOf(Sets.difference(taken, committed.keySet()));
-        for (String topic :
-                lacking.stream().map(TopicPartition::topic).distinct().toList()) {
-            bookmarks
-                    .recall(topic)
-                    .forEach((partition, saved) -> committed.putIfAbsent(
-                            partition,
-                            new OffsetAndMetadata(saved.offset(), saved.topicId() + FIRST_WIDTH + saved.firstWidth())));
+    /** Only with an epoch does the consumer notice a log that was cut short and has grown past its offset again. */
+    private void addEpochs() {
+        var bare = Maps.filterValues(
+                done, each -> each.offset() > 0 && each.leaderEpoch().isEmpty());
+        topics.ends(Set.copyOf(bare.keySet()))
+                .forEach((partition, end) -> done.computeIfPresent(
+                        partition,
+                        (same, each) -> each.offset() > end.offset()
+                                ? each
+                                : new OffsetAndMetadata(each.offset(), end.leaderEpoch(), each.metadata())));
+    }
+
+    private void learnGrowth(Layout layout, Set<TopicPartition> own, Map<TopicPartition, OffsetAndMetadata> committed) {
+        for (TopicPartition partition : own) {
+            growthById.computeIfAbsent(
+                    layout.ids().get(partition.topic()),
+                    id -> new Growth(
+                            firstWidths.getOrDefault(id, 0),
+                            Maps.filterEntries(
+                                            committed,
+                                            each -> each.getKey().topic().equals(partition.topic())
+                                                    && !Layout.isOfAnotherTopic(id, each.getValue()))
+                                    .values()));
         }
-        Set<TopicPartition> lost = Sets.intersection(lacking, committed.keySet());
-        if (!lost.isEmpty()) {
-            LOG.warning(
-                    "Kafka has lost the group's offsets in " + lost + ". Going on from the cluster's copy of them.");
-        }
-        return committed;
     }
 
     private void learnBacklogs(Set<TopicPartition> taken, Map<TopicPartition, OffsetAndMetadata> committed) {
@@ -211,7 +240,7 @@ final class Partitions {
     /**
      * Returns the offset from which further gaps in the same poll matter.
      *
-     * @throws Gap if that record came after the group had begun
+     * @throws Gap unless an operator has accepted it
      */
     long onCompacted(TopicPartition partition, long offset) {
         Backlog backlog = backlog(partition);
@@ -225,33 +254,15 @@ final class Partitions {
                                     + Objects.requireNonNull(done.get(partition))
                                             .offset()));
         }
-        if (backlog.accepted) {
-            backlog.warned = true;
-            LOG.warning(
-                    partition + " is compacted below offset " + backlog.end + ", so tags and removals may be missing.");
-        } else {
-            backlog.tagsNeededBelow = Collections.max(
-                    topics.offsets(Set.of(partition), OffsetSpec.latest()).values());
+        if (!backlog.accepted) {
+            throw new Gap(
+                    "Kafka's compaction has deleted records that %s had before the group began".formatted(partition),
+                    "--group %s --topic %s --reset-offsets --to-earliest".formatted(group, partition.topic()));
         }
+        backlog.warned = true;
+        LOG.warning(partition + " is compacted below offset " + backlog.end
+                + ", so tags, fields and removals may be missing.");
         return backlog.end;
-    }
-
-    /** @throws Gap if one of these may have taken the place of a record with tags */
-    void checkTags(ConsumerRecords<byte[], byte[]> records) {
-        for (TopicPartition partition : records.partitions()) {
-            long below = backlog(partition).tagsNeededBelow;
-            for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
-                if (record.offset() >= below) {
-                    break;
-                }
-                if (PolledBatch.leavesTags(record)) {
-                    throw new Gap(
-                            "Kafka's compaction has deleted records of %s unread, and the update at offset %d has no tags"
-                                    .formatted(partition, record.offset()),
-                            "--group %s --topic %s --reset-offsets --to-earliest".formatted(group, partition.topic()));
-                }
-            }
-        }
     }
 
     private void learnFirstWidths(Layout layout, Map<TopicPartition, OffsetAndMetadata> committed) {
@@ -303,6 +314,7 @@ final class Partitions {
             LOG.warning("Kafka has cut " + partition + " short, so it is read again from offset " + offset + ".");
             done.put(partition, new OffsetAndMetadata(offset, before.metadata()));
         });
+        addEpochs();
         publish();
     }
 

@@ -16,16 +16,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one poll, on their way to their outcomes. */
 final class PolledBatch {
-    /** About what a record's objects take beside its value. */
-    private static final int RECORD_OVERHEAD_BYTES = 200;
-
     final Map<TopicPartition, OffsetAndMetadata> nextOffsets;
     private final List<ConsumerRecord<byte[], byte[]>> sent;
     private final List<Rejected> rejected = new ArrayList<>();
@@ -34,13 +30,12 @@ final class PolledBatch {
     private @Nullable WriteResults results;
     private long bytes;
 
-    PolledBatch(ConsumerRecords<byte[], byte[]> records, StarlingClient client) {
-        nextOffsets = records.nextOffsets();
-        sent = new ArrayList<>(records.count());
-        List<Write> writes = new ArrayList<>(records.count());
-        for (ConsumerRecord<byte[], byte[]> record : records) {
-            bytes += RECORD_OVERHEAD_BYTES + record.serializedKeySize() + record.serializedValueSize();
-            bytes += PollBudget.bytesOf(record.headers());
+    PolledBatch(Polled polled, StarlingClient client) {
+        nextOffsets = polled.nextOffsets();
+        sent = new ArrayList<>(polled.records().size());
+        List<Write> writes = new ArrayList<>(polled.records().size());
+        for (ConsumerRecord<byte[], byte[]> record : polled.records()) {
+            bytes += Polled.bytesOf(record);
             try {
                 writes.add(toWrite(record));
                 sent.add(record);
@@ -85,16 +80,6 @@ final class PolledBatch {
             counts.merge(outcome, 1L, Long::sum);
         }
         return rejected;
-    }
-
-    /** Whether it is an update that says nothing of its object's tags. */
-    static boolean leavesTags(ConsumerRecord<byte[], byte[]> record) {
-        try {
-            Write write = toWrite(record);
-            return write.getOp() == Write.Op.UPDATE && !write.hasTags();
-        } catch (BadInput setAsideInItsTurn) {
-            return false;
-        }
     }
 
     /** A record may be read again at any later time. Only sequence numbers make that harmless, so marks are refused. */

@@ -14,21 +14,24 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 
 /** What the brokers say before anything is read or registered, so that a misspelt option leaves no source behind. */
-public record Preflight(KafkaOptions kafka, String clusterId, int brokers) {
+public record Preflight(KafkaOptions kafka, String clusterId, int brokers, int partitions) {
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     public static Preflight check(KafkaOptions kafka) throws IOException {
-        try (Consumer<?, ?> consumer = kafka.consumer(new PollBudget(), new PollBudget(), 1);
+        try (Consumer<?, ?> consumer = kafka.consumer(new PollBudget(), new PollBudget(), 1, 1);
                 Producer<?, ?> producer = kafka.producer();
                 Topics topics = kafka.topics()) {
+            int partitions = 0;
             for (String topic : kafka.topics) {
-                if (consumer.partitionsFor(topic, PATIENCE).isEmpty()) {
+                int width = consumer.partitionsFor(topic, PATIENCE).size();
+                partitions += width;
+                if (width == 0) {
                     throw BadInput.of("Kafka has no topic %s", BadInput.quote(topic));
                 }
             }
             producer.partitionsFor(kafka.badTopic); // A missing topic must not wait for the first bad record to show.
             kafka.start();
-            return new Preflight(kafka, topics.clusterId(), topics.brokerCount());
+            return new Preflight(kafka, topics.clusterId(), topics.brokerCount(), partitions);
         } catch (KafkaException failure) {
             throw kafka.inWords(failure);
         }
@@ -36,7 +39,16 @@ public record Preflight(KafkaOptions kafka, String clusterId, int brokers) {
 
     /** Two Kafka clusters may have a group and a topic of the same names, and must not vouch for each other. */
     String sourceOf(String topic) {
-        String name = UrlEscapers.urlPathSegmentEscaper().escape(kafka.group) + "/" + topic + "@" + clusterId;
+        return sourceOf(topic, "");
+    }
+
+    /** A run that stops at the end retires its source, which therefore must not be that of a run that goes on. */
+    String passingSourceOf(String topic) {
+        return sourceOf(topic, "/until-caught-up");
+    }
+
+    private String sourceOf(String topic, String suffix) {
+        String name = UrlEscapers.urlPathSegmentEscaper().escape(kafka.group) + "/" + topic + "@" + clusterId + suffix;
         return Ascii.truncate(
                 name, Limits.NAME_BYTES, "~" + Hashing.murmur3_128().hashString(name, UTF_8));
     }

@@ -1,6 +1,7 @@
 package io.starling.cli.ingest;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.starling.cli.ingest.Topics.Layout;
 import java.time.Duration;
 import java.util.Collection;
@@ -40,8 +41,9 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     private final Partitions partitions;
     private final Holes holes;
     private final Bookmarks bookmarks;
+    private final TimeOrder order;
 
-    /** In each partition, the offset after those that were given out. */
+    /** In each partition, the offset after those that were given out or wait for their turn. */
     private final Map<TopicPartition, Long> given = new HashMap<>();
 
     /** By the listener's calls. Under the newer group protocol, the consumer's own set shrinks some polls later. */
@@ -63,13 +65,15 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             Survey survey,
             Partitions partitions,
             Holes holes,
-            Bookmarks bookmarks) {
+            Bookmarks bookmarks,
+            TimeOrder order) {
         this.consumer = consumer;
         this.budgets = budgets;
         this.survey = survey;
         this.partitions = partitions;
         this.holes = holes;
         this.bookmarks = bookmarks;
+        this.order = order;
     }
 
     /** @param finishAll returns once every record that was given out is done */
@@ -78,7 +82,8 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
         consumer.subscribe(names, this);
     }
 
-    ConsumerRecords<byte[], byte[]> poll(Duration patience) {
+    Polled poll(Duration patience) {
+        survey.checkDestination();
         commitSoon();
         ConsumerRecords<byte[], byte[]> records = ConsumerRecords.empty();
         InvalidOffsetException invalid = null;
@@ -94,14 +99,13 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
             layout = survey.layout();
             if (!ahead && invalid == null && partitions.arePlaced(own, layout)) {
                 stopAtDeleted(records);
-                records.nextOffsets().forEach((partition, next) -> given.put(partition, next.offset()));
-                return records;
+                return inOrder(records);
             }
             goBack(invalid);
         } catch (RetriableException failure) {
             onWait(failure);
         }
-        return ConsumerRecords.empty();
+        return new Polled();
     }
 
     void onDone(Map<TopicPartition, OffsetAndMetadata> nextOffsets) {
@@ -175,7 +179,26 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     private void forget(Collection<TopicPartition> gone) {
         own.removeAll(gone);
+        order.drop(gone);
         partitions.forget(gone);
+    }
+
+    private Polled inOrder(ConsumerRecords<byte[], byte[]> records) {
+        long nowNanos = System.nanoTime();
+        order.add(records, given, nowNanos).forEach((partition, next) -> {
+            given.put(partition, next.offset());
+            if (!next.equals(records.nextOffsets().get(partition))) {
+                consumer.seek(partition, next);
+            }
+        });
+        Polled due = order.take(own, partitions.growthIn(layout, nowNanos));
+        Set<TopicPartition> sated = order.sated(own.size());
+        Set<TopicPartition> paused = Sets.intersection(consumer.paused(), own);
+        if (!sated.equals(paused)) {
+            consumer.resume(Set.copyOf(Sets.difference(paused, sated)));
+            consumer.pause(sated);
+        }
+        return due;
     }
 
     private void stopAtDeleted(ConsumerRecords<byte[], byte[]> records) {
@@ -187,7 +210,6 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
                 deleted = holes.firstDeleted(records, from);
                 deleted.forEach((partition, offset) -> from.put(partition, partitions.onCompacted(partition, offset)));
             } while (!deleted.isEmpty());
-            partitions.checkTags(records);
         } catch (Gap gap) {
             handOver(HANDOVER_PATIENCE); // The next run stops too.
             throw gap;
@@ -197,6 +219,7 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
     /** Sets the consumer to the first record that is not done, in each partition. */
     private void goBack(@Nullable InvalidOffsetException invalid) {
         finishAll.run();
+        order.drop(own);
         layout = survey.askLayout();
         partitions.place(own, layout);
         if (invalid instanceof OffsetOutOfRangeException outOfRange) {
@@ -234,6 +257,6 @@ final class Reader implements ConsumerRebalanceListener, AutoCloseable {
 
     /** Brokers refuse the offsets of a deleted topic, and with them the others. */
     private Map<TopicPartition, OffsetAndMetadata> committable() {
-        return Map.copyOf(Maps.filterKeys(partitions.commits(), layout.partitions()::contains));
+        return Map.copyOf(Maps.filterKeys(partitions.commits(order::inWords), layout.partitions()::contains));
     }
 }

@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.starling.cli.ingest.Topics.Layout;
@@ -40,6 +41,7 @@ final class Survey implements AutoCloseable {
     private final Topics forCommits;
 
     private final Lag lag;
+    private final Destination destination;
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2,
             new ThreadFactoryBuilder()
@@ -47,8 +49,11 @@ final class Survey implements AutoCloseable {
                     .setNameFormat("survey-%d")
                     .build());
     private volatile Known known = new Known(new Layout(Map.of(), Set.of()), System.nanoTime(), System.nanoTime());
+    private @Nullable Map<TopicPartition, OffsetAndMetadata> lastCommits;
+    private volatile @Nullable Gap shared;
 
-    Survey(Topics.Source brokers, Lag lag) throws IOException {
+    Survey(Topics.Source brokers, Lag lag, Destination destination) throws IOException {
+        this.destination = destination;
         this.lag = lag;
         forLayout = brokers.open();
         forCommits = brokers.open();
@@ -63,6 +68,13 @@ final class Survey implements AutoCloseable {
     Layout layout() {
         Known last = known;
         return System.nanoTime() - last.untilNanos < 0 ? last.layout : askLayout();
+    }
+
+    /** Throws if a process of the group has been seen to read into another space. */
+    void checkDestination() {
+        if (shared != null) {
+            throw shared;
+        }
     }
 
     Layout askLayout() {
@@ -85,15 +97,22 @@ final class Survey implements AutoCloseable {
         List.of(forLayout, forCommits).forEach(Topics::close);
     }
 
-    private void askCommits() {
+    void askCommits() {
         if (!lag.areAllOwn()) {
             Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
-            forCommits.committed().forEach((partition, offset) -> {
-                if (offset != null && !known.layout.isOfAnotherTopic(partition, offset)) {
+            Map<TopicPartition, OffsetAndMetadata> all = forCommits.committed();
+            all.forEach((partition, offset) -> {
+                if (offset == null || known.layout.isOfAnotherTopic(partition, offset)) {
+                    return;
+                }
+                if (!destination.isForeign(offset)) {
                     committed.put(partition, offset);
                     Partitions.epochOf(offset).ifPresent(epoch -> lag.onReplicated(partition, offset.offset(), epoch));
+                } else if (lastCommits != null && !offset.equals(lastCommits.get(partition))) {
+                    shared = destination.refusal(partition, offset);
                 }
             });
+            lastCommits = all;
             lag.onCommitted(committed);
         }
     }

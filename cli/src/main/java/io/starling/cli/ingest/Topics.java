@@ -28,6 +28,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /**
  * Asks the brokers what a consumer cannot tell. Any thread may call. A call that gets no answer throws a
@@ -87,6 +88,11 @@ class Topics implements AutoCloseable {
         admin.describeTopics(names, options).topicNameValues().forEach((name, answer) -> {
             try {
                 TopicDescription topic = await(answer);
+                if (Uuid.ZERO_UUID.equals(topic.topicId())) {
+                    throw new UnsupportedVersionException(
+                            "The brokers give the topic " + name + " no id, so its records"
+                                    + " could be skipped unseen if it is made again. Upgrade them to Kafka 2.8 or later");
+                }
                 layout.ids.put(name, Layout.toId(topic.topicId()));
                 topic.partitions().forEach(each -> layout.partitions.add(new TopicPartition(name, each.partition())));
             } catch (UnknownTopicOrPartitionException deleted) {
@@ -97,11 +103,19 @@ class Topics implements AutoCloseable {
     }
 
     Map<TopicPartition, Long> offsets(Set<TopicPartition> partitions, OffsetSpec which) {
+        return new HashMap<>(Maps.transformValues(list(partitions, which), ListOffsetsResultInfo::offset));
+    }
+
+    /** Each has the epoch of the present leader. */
+    Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> partitions) {
+        return partitions.isEmpty() ? Map.of() : list(partitions, OffsetSpec.latest());
+    }
+
+    private Map<TopicPartition, ListOffsetsResultInfo> list(Set<TopicPartition> partitions, OffsetSpec which) {
         Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
         partitions.forEach(partition -> asked.put(partition, which));
-        var answers = await(admin.listOffsets(asked, new ListOffsetsOptions(isolation).timeoutMs(PATIENCE_MS))
+        return await(admin.listOffsets(asked, new ListOffsetsOptions(isolation).timeoutMs(PATIENCE_MS))
                 .all());
-        return new HashMap<>(Maps.transformValues(answers, ListOffsetsResultInfo::offset));
     }
 
     Collection<Node> brokers() {

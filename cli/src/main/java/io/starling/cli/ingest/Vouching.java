@@ -1,5 +1,6 @@
 package io.starling.cli.ingest;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.api.v1.SourceStatus;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,10 @@ final class Vouching implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(50);
 
     private final Map<String, String> sourceByTopic;
+
+    /** Those of the group's lasting runs, if they are registered. This run reports to them too, but never ends them. */
+    private final Map<String, String> borrowed;
+
     private final Lag lag;
     private final StarlingClient client;
     private final ClusterCalls calls;
@@ -29,6 +35,7 @@ final class Vouching implements AutoCloseable {
     /** @param sayBehind connects a client that is behind until it is closed */
     Vouching(
             Map<String, String> sourceByTopic,
+            Map<String, String> lastingByTopic,
             Lag lag,
             StarlingClient client,
             ClusterCalls calls,
@@ -37,16 +44,23 @@ final class Vouching implements AutoCloseable {
         this.lag = lag;
         this.client = client;
         this.calls = calls;
-        reported = Map.copyOf(Maps.filterValues(sourceByTopic, registered()::contains));
+        List<String> registered = registered();
+        reported = Map.copyOf(Maps.filterValues(sourceByTopic, registered::contains));
+        borrowed = Map.copyOf(Maps.filterValues(
+                lastingByTopic, source -> registered.contains(source) && !sourceByTopic.containsValue(source)));
         unnamed = reported.equals(sourceByTopic) ? null : sayBehind.get();
         client.sources().report(this::lags);
     }
 
-    /** Comes after each poll. It waits once for the registration, so that a stop at the first record leaves a source. */
+    /** Comes after each poll. */
     void review() {
-        if (unnamed == null || !lag.hasJoined()) {
-            return;
+        if (unnamed != null && lag.hasJoined()) {
+            register();
         }
+    }
+
+    /** It waits once for the registration, so that a stop at the first record leaves a source. */
+    void register() {
         reported = sourceByTopic;
         for (; !registered().containsAll(reported.values()); pausesLeft--) {
             if (pausesLeft == 0) {
@@ -65,7 +79,7 @@ final class Vouching implements AutoCloseable {
     @Override
     public void close() {
         closeUnnamed();
-        for (String source : reported.values()) {
+        for (String source : Iterables.concat(reported.values(), borrowed.values())) {
             System.err.printf(
                     "Results are stale while no process reads this topic. If none is to, run"
                             + " `starling sources --retire %s`.%n",
@@ -80,7 +94,7 @@ final class Vouching implements AutoCloseable {
     }
 
     private List<SourceLag> lags() {
-        return reported.entrySet().stream()
+        return Stream.concat(reported.entrySet().stream(), borrowed.entrySet().stream())
                 .flatMap(each -> lag.of(each.getKey(), each.getValue(), System.nanoTime()).stream())
                 .toList();
     }

@@ -3,6 +3,7 @@ package io.starling.cli.remote;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cli.ingest.ClusterCalls;
+import io.starling.cli.ingest.Destination;
 import io.starling.cli.ingest.Ingest;
 import io.starling.cli.ingest.KafkaOptions;
 import io.starling.cli.ingest.Preflight;
@@ -50,9 +51,9 @@ public final class IngestCommand implements Callable<Integer> {
         try {
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
             var client = StarlingClient.connect(server.forJob(!notLive).retryFor(Ingest.RETRY_FOR));
-            new ClusterCalls(() -> stopped).await(client::status);
-            System.out.println(
-                    Ingest.run(checkBrokers(), client, this::sayBehind, !notLive, untilCaughtUp, () -> stopped));
+            var destination = Destination.of(new ClusterCalls(() -> stopped).await(client::status), server.space);
+            System.out.println(Ingest.run(
+                    checkBrokers(), client, destination, this::sayBehind, !notLive, untilCaughtUp, () -> stopped));
         } finally {
             ended.countDown();
         }

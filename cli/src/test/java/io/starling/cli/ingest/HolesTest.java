@@ -23,7 +23,7 @@ class HolesTest {
 
     HolesTest() {
         for (long first = 0; first < 100; first += 10) {
-            log.add(new Batch(first, first + 8, true, false));
+            log.add(new Batch(first, first + 8, false, false));
             log.add(new Batch(first + 9, first + 9, true, true));
         }
     }
@@ -40,7 +40,6 @@ class HolesTest {
     @Test
     void aRecordThatIsDeletedAfterThatFetchIsFound() {
         assertThat(poll(0, 0)).isEmpty();
-        log.set(2, new Batch(10, 18, false, false));
 
         assertThat(poll(10, 11)).isEqualTo(Map.of(FIXES, 10L));
     }
@@ -49,7 +48,7 @@ class HolesTest {
     void aLogThatIsReadAgainMayHaveOtherRecordsWhereItsMarkersWere() {
         assertThat(poll(0, 0)).isEmpty();
         assertThat(poll(10, 10)).isEmpty();
-        log.replaceAll(batch -> new Batch(batch.first(), batch.last(), !batch.marker(), false));
+        log.replaceAll(batch -> new Batch(batch.first(), batch.last(), false, false));
 
         assertThat(poll(10, 10)).isEqualTo(Map.of(FIXES, 19L));
     }
@@ -66,7 +65,7 @@ class HolesTest {
 
     private final class Stored extends Batches {
         Stored() {
-            super(null, null);
+            super(null, null, null);
         }
 
         @Override

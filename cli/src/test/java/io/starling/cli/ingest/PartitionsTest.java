@@ -1,6 +1,5 @@
 package io.starling.cli.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,10 +8,10 @@ import io.starling.cli.ingest.Bookmarks.Bookmark;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
@@ -24,13 +23,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Where a group goes on in a partition of which Kafka has deleted records or offsets. */
 class PartitionsTest {
     private static final TopicPartition OWN = new TopicPartition("fixes", 0);
-    private static final Topics.Layout LAYOUT = new Topics.Layout(Map.of("fixes", "topic-id:1"), Set.of(OWN));
-    private static final String PLAIN = "{\"op\":\"update\",\"id\":\"a\",\"seq\":9,\"lon\":1,\"lat\":1}";
-    private static final String TAGGED = PLAIN.replace("}", ",\"t\\u0061gs\":[]}");
-    private static final String REMOVAL = "{\"op\":\"remove\",\"id\":\"b\",\"seq\":1}";
+    private static final int PRESENT_EPOCH = 9;
 
     private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
     private final Map<TopicPartition, Bookmark> saved = new HashMap<>();
+    private Topics.Layout layout = new Topics.Layout(Map.of("fixes", "topic-id:1"), Set.of(OWN));
     private OffsetSpec reset = OffsetSpec.earliest();
     private Partitions partitions;
     private long oldest;
@@ -45,14 +42,14 @@ class PartitionsTest {
         }
         start();
         deleteBelow(1);
-        committed.putAll(partitions.commits());
+        committed.putAll(partitions.commits((partition, offset) -> ""));
         start();
         deleteBelow(2);
         assertThat(partitions.done().get(OWN).offset()).isEqualTo(2);
 
         partitions.onDone(Map.of(OWN, new OffsetAndMetadata(3)));
         assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
-        committed.putAll(partitions.commits());
+        committed.putAll(partitions.commits((partition, offset) -> ""));
         start();
         assertThatThrownBy(() -> deleteBelow(4)).hasMessageContaining("deleted the records 3 to 3");
     }
@@ -96,7 +93,7 @@ class PartitionsTest {
     @Test
     void aBookmarkOfAFormerTopicHasTheNewOneReadWhole() {
         fill(9);
-        saved.put(OWN, new Bookmark("topic-id:2", 1, 5));
+        saved.put(OWN, new Bookmark("topic-id:2", 1, 5, Optional.empty()));
         reset = OffsetSpec.latest();
 
         start();
@@ -105,19 +102,68 @@ class PartitionsTest {
     }
 
     @Test
-    void afterAGapANewGroupNeedsTagsInAllThatWasThereByThenAlsoAtItsNextStart() {
+    void aNewGroupStopsAtAGapInWhatWasThereAlsoAtItsNextStart() {
         fill(5);
         start();
-        read(0, PLAIN);
-        fill(2);
-        partitions.onCompacted(OWN, 1);
-        read(2, TAGGED);
-        read(5, REMOVAL);
-        committed.putAll(partitions.commits());
+        read(0);
+        assertThatThrownBy(() -> partitions.onCompacted(OWN, 1)).hasMessageContaining("--to-earliest");
+        committed.putAll(partitions.commits((partition, offset) -> ""));
         start();
 
-        assertThatThrownBy(() -> read(6, PLAIN)).hasMessageContaining("at offset 6 has no tags");
-        read(7, PLAIN);
+        assertThatThrownBy(() -> partitions.onCompacted(OWN, 1)).hasMessageContaining("--to-earliest");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOffsetThatWasLostOrResetKeepsItsLeadersEpoch(boolean wasReset) {
+        fill(5);
+        start();
+        partitions.onDone(Map.of(OWN, new OffsetAndMetadata(5, Optional.of(3), "")));
+        saved.putAll(partitions.toBookmarks());
+        if (wasReset) {
+            committed.put(OWN, new OffsetAndMetadata(4));
+        }
+
+        start();
+
+        assertThat(partitions.done().get(OWN).leaderEpoch()).contains(3);
+    }
+
+    @Test
+    void aStartAtTheEndHasThePresentLeadersEpoch() {
+        fill(5);
+        reset = OffsetSpec.latest();
+
+        start();
+
+        assertThat(partitions.done().get(OWN).leaderEpoch()).contains(PRESENT_EPOCH);
+    }
+
+    @Test
+    void aPartitionThatWasAddedAroundAResetIsReadWhole() {
+        var added = new TopicPartition("fixes", 1);
+        fill(5);
+        reset = OffsetSpec.latest();
+        start();
+        saved.putAll(partitions.toBookmarks());
+        committed.put(OWN, new OffsetAndMetadata(0));
+        layout = new Topics.Layout(layout.ids(), Set.of(OWN, added));
+
+        start();
+
+        assertThat(partitions.done().get(added).offset()).isZero();
+    }
+
+    @Test
+    void anotherSpacesOffsetGivesWayToABookmarkAndIsElseRefused() {
+        fill(5);
+        committed.put(OWN, new OffsetAndMetadata(5, "topic-id:1 into:former/default@0 first-partitions:1"));
+        assertThatThrownBy(this::start).hasMessageContaining("--group of its own");
+
+        saved.put(OWN, new Bookmark("topic-id:1", 1, 3, Optional.empty()));
+        start();
+
+        assertThat(partitions.done().get(OWN).offset()).isEqualTo(3);
     }
 
     @Test
@@ -125,11 +171,11 @@ class PartitionsTest {
         fill(5);
         committed.put(OWN, new OffsetAndMetadata(0));
         start();
-        committed.putAll(partitions.commits());
+        committed.putAll(partitions.commits((partition, offset) -> ""));
         start();
 
         partitions.onCompacted(OWN, 1);
-        read(2, PLAIN);
+        read(2);
 
         assertThatThrownBy(() -> partitions.onCompacted(OWN, 5)).hasMessageContaining("first at offset 5");
     }
@@ -151,15 +197,17 @@ class PartitionsTest {
                 return saved;
             }
         };
-        partitions = new Partitions(new Brokers(), "group", reset, new Lag(), bookmarks);
-        partitions.place(Set.of(OWN), LAYOUT);
+        partitions = new Partitions(
+                new Brokers(),
+                "group",
+                reset,
+                new Lag(),
+                new StoredOffsets(new Brokers(), bookmarks, new Destination("cluster/default@0")));
+        partitions.place(layout.partitions(), layout);
     }
 
-    private void read(long offset, String value) {
-        var record = new ConsumerRecord<>("fixes", 0, offset, new byte[0], value.getBytes(UTF_8));
-        var next = Map.of(OWN, new OffsetAndMetadata(offset + 1));
-        partitions.checkTags(new ConsumerRecords<>(Map.of(OWN, List.of(record)), next));
-        partitions.onDone(next);
+    private void read(long offset) {
+        partitions.onDone(Map.of(OWN, new OffsetAndMetadata(offset + 1)));
     }
 
     private final class Brokers extends Topics {
@@ -170,6 +218,11 @@ class PartitionsTest {
         @Override
         Map<TopicPartition, Long> offsets(Set<TopicPartition> wanted, OffsetSpec which) {
             return new HashMap<>(Maps.toMap(wanted, any -> which instanceof OffsetSpec.EarliestSpec ? oldest : end));
+        }
+
+        @Override
+        Map<TopicPartition, ListOffsetsResultInfo> ends(Set<TopicPartition> wanted) {
+            return Maps.toMap(wanted, any -> new ListOffsetsResultInfo(end, -1, Optional.of(PRESENT_EPOCH)));
         }
 
         @Override

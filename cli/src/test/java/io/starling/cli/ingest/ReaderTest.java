@@ -2,8 +2,11 @@ package io.starling.cli.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
+import io.starling.cli.ingest.Bookmarks.Bookmark;
+import io.starling.cli.ingest.Topics.Layout;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,8 +29,10 @@ import org.junit.jupiter.api.Timeout;
 class ReaderTest {
     private static final TopicPartition KEPT = new TopicPartition("fixes", 0);
     private static final TopicPartition GIVEN_UP = new TopicPartition("fixes", 1);
+    private static final Destination HERE = new Destination("cluster/default@0");
 
     private final Lag lag = new Lag();
+    private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();
     private final Bookmarks bookmarks = new Bookmarks(null, null, null) {
         @Override
         Map<TopicPartition, Bookmark> recall(String topic) {
@@ -37,7 +42,8 @@ class ReaderTest {
         @Override
         void save(Map<TopicPartition, Bookmark> present) {}
     };
-    private final Partitions partitions = new Partitions(new Brokers(), "group", OffsetSpec.earliest(), lag, bookmarks);
+    private final Partitions partitions = new Partitions(
+            new Brokers(), "group", OffsetSpec.earliest(), lag, new StoredOffsets(new Brokers(), bookmarks, HERE));
 
     @Test
     void aRevokedPartitionIsNotTakenBackThoughTheConsumerStillListsIt() throws Exception {
@@ -66,11 +72,31 @@ class ReaderTest {
         assertThatNoException().isThrownBy(readerOf(consumer)::close);
     }
 
-    private Reader readerOf(MockConsumer<byte[], byte[]> consumer) throws IOException {
-        return new Reader(consumer, List.of(), new Survey(Brokers::new, lag), partitions, new Holes(null), bookmarks);
+    @Test
+    void aCommitForAnotherSpaceCountsForNothingAndStopsTheReader() throws Exception {
+        try (var survey = new Survey(Brokers::new, lag, HERE)) {
+            survey.askLayout();
+            survey.askCommits();
+            committed.put(GIVEN_UP, new OffsetAndMetadata(5, "topic-id:1 into:cluster/staging@7"));
+            survey.askCommits();
+
+            assertThat(lag.progressOf("fixes").get(GIVEN_UP).done().offset()).isZero();
+            assertThatThrownBy(survey::checkDestination).hasMessageContaining("into cluster/staging@7");
+        }
     }
 
-    private static final class Brokers extends Topics {
+    private Reader readerOf(MockConsumer<byte[], byte[]> consumer) throws IOException {
+        return new Reader(
+                consumer,
+                List.of(),
+                new Survey(Brokers::new, lag, HERE),
+                partitions,
+                new Holes(null),
+                bookmarks,
+                new TimeOrder(lag));
+    }
+
+    private final class Brokers extends Topics {
         Brokers() {
             super(null, List.of("fixes"), "group", IsolationLevel.READ_COMMITTED);
         }
@@ -87,7 +113,7 @@ class ReaderTest {
 
         @Override
         Map<TopicPartition, OffsetAndMetadata> committed() {
-            return Map.of();
+            return Map.copyOf(committed);
         }
 
         @Override

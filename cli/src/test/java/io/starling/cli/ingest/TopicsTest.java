@@ -1,0 +1,26 @@
+package io.starling.cli.ingest;
+
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import java.util.Set;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.List;
+import com.google.common.reflect.Reflection;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
+
+class TopicsTest {
+    @Test
+    void brokersThatGiveTopicsNoIdAreRefused() {
+        var topic = new TopicDescription("fixes", false, List.of(), Set.of(), Uuid.ZERO_UUID);
+        var answer = new DescribeTopicsResult(null, Map.of("fixes", KafkaFuture.completedFuture(topic))) {};
+        Admin admin = Reflection.newProxy(Admin.class, (proxy, method, arguments) -> answer);
+
+        assertThatThrownBy(new Topics(admin, List.of("fixes"), "group", IsolationLevel.READ_COMMITTED)::layout)
+                .hasMessageContaining("Kafka 2.8");
+    }
+}
