@@ -8,6 +8,8 @@ const OPS_IN_A_REQUEST = 1000;
 const CHARS_IN_A_REQUEST = 256 << 10;
 /** A node sends over ten progress lines a second. After so many with the same cursor, another may do better. */
 const MOST_REPEATS = 40;
+/** A request that leaves later than this says how long ago 'now' was. */
+const PROMPT_MS = 50;
 
 export interface Fence {
   op: 'put';
@@ -99,6 +101,7 @@ export class Events implements AsyncIterable<FenceEvent> {
   /** All events up to this snapshot have been given. */
   progress = 0;
   readonly #nodes: Nodes;
+  readonly #openedMs = performance.now();
   #isClosed = false;
 
   /** @param cursor the place after the last event that was given. It also moves while there are none */
@@ -131,7 +134,9 @@ export class Events implements AsyncIterable<FenceEvent> {
   async *#read(): AsyncGenerator<FenceEvent> {
     const { route, patienceMs } = this.#nodes;
     const visit = await route.visit();
-    const query = new URLSearchParams({ channel: this.channel, ...(this.cursor && { after: this.cursor }) });
+    const lateMs = Math.round(performance.now() - this.#openedMs);
+    const after = this.cursor === 'now' && lateMs > PROMPT_MS ? `now-${lateMs}` : this.cursor;
+    const query = new URLSearchParams({ channel: this.channel, ...(after && { after }) });
     let [rest, repeats] = ['', 0];
     try {
       for await (const { status, headers, text } of visit.stream(`/v1/events?${query}`, route.headers, patienceMs)) {

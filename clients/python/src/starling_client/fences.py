@@ -2,6 +2,7 @@
 import asyncio
 import json
 import random
+import time
 from typing import Any, AsyncGenerator, Iterable, Literal, NotRequired, Required, TypedDict
 from urllib.parse import urlencode
 
@@ -15,6 +16,8 @@ OPS_IN_A_REQUEST = 1000
 BYTES_IN_A_REQUEST = 256 << 10
 # A node sends over ten progress lines a second. After so many with the same cursor, another may do better.
 MOST_REPEATS = 40
+# A request that leaves later than this says how long ago "now" was.
+PROMPT_MS = 50
 
 
 class FenceOp(TypedDict, total=False):
@@ -105,6 +108,7 @@ class Events:
         """All events up to this snapshot have been given."""
         self._nodes = nodes
         self._channel = channel
+        self._opened = time.monotonic()
 
     async def __aiter__(self) -> AsyncGenerator[Event, None]:
         pause = PAUSE_SECONDS
@@ -131,7 +135,9 @@ class Events:
         """Gives the lines of one connection, and then raises. The caller's own time is no node's silence."""
         route = self._nodes.route
         visit = await route.visit()
-        query = urlencode({"channel": self._channel} | ({"after": self.cursor} if self.cursor else {}))
+        late_ms = round(1000 * (time.monotonic() - self._opened))
+        after = f"now-{late_ms}" if self.cursor == "now" and late_ms > PROMPT_MS else self.cursor
+        query = urlencode({"channel": self._channel} | ({"after": after} if after else {}))
         try:
             with visit.session() as session:
                 async with asyncio.timeout(2 * self._nodes.patience):

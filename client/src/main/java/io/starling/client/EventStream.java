@@ -29,16 +29,20 @@ public final class EventStream implements AutoCloseable {
     /** Begins with the oldest event that is kept. */
     public static final String OLDEST = "";
 
-    /** Begins after the writes that have been acknowledged by the time of the first frame. */
+    /** Begins with the writes that follow the call, also if the first gateway fails. */
     public static final String NOW = "now";
 
     private static final int FRAMES_AHEAD = 4;
     private static final long PATIENCE_NANOS = 1_000 * Loop.MILLI;
     private static final int MOST_DOUBLINGS = 3;
 
+    /** A request that leaves later than this says how long ago {@link #NOW} was. */
+    private static final long PROMPT_MS = 50;
+
     private final Loop loop;
     private final Calls calls;
     private final String channel;
+    private final long openedNanos;
     private final Set<Gateway> tried = new HashSet<>();
     private volatile Attempt attempt;
     private volatile boolean closed;
@@ -51,6 +55,7 @@ public final class EventStream implements AutoCloseable {
         this.calls = calls;
         this.channel = channel;
         cursor = after;
+        openedNanos = loop.now();
         attempt = new Attempt();
     }
 
@@ -110,18 +115,15 @@ public final class EventStream implements AutoCloseable {
         /** For how long the reader has waited since the cursor last moved. */
         long stillNanos;
 
+        private final String after = cursor;
         private @Nullable ClientCall<?, ?> call;
         private String address = "";
         private volatile boolean cancelled;
 
         Attempt() {
-            var request = EventsRequest.newBuilder()
-                    .setChannel(channel)
-                    .setAfter(cursor)
-                    .build();
             calls.withGateway(
                     tried,
-                    gateway -> start(gateway, request),
+                    this::start,
                     none -> news.add(
                             Calls.isWorthRetrying(none.code().toStatus())
                                             || none.code() == Status.Code.DEADLINE_EXCEEDED
@@ -129,8 +131,13 @@ public final class EventStream implements AutoCloseable {
                                     : none));
         }
 
-        private void start(Gateway gateway, EventsRequest request) {
+        private void start(Gateway gateway) {
             if (!cancelled && !closed) {
+                long lateMs = (loop.now() - openedNanos) / Loop.MILLI;
+                var request = EventsRequest.newBuilder()
+                        .setChannel(channel)
+                        .setAfter(after.equals(NOW) && lateMs > PROMPT_MS ? NOW + "-" + lateMs : after)
+                        .build();
                 address = gateway.address;
                 call = gateway.call(StarlingGrpc.getEventsMethod(), CallOptions.DEFAULT, loop.headers(), request, this);
                 call.request(FRAMES_AHEAD);

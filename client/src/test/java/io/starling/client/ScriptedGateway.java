@@ -16,6 +16,8 @@ import io.starling.api.PackedResults;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.EventsFrame;
+import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.FenceOps;
@@ -89,6 +91,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
             answered -> answered.setAnswer(Answer.newBuilder().setSnapshot(7));
     volatile boolean holdsAnswers;
     volatile Consumer<StreamObserver<FenceResults>> onFences = replies -> {};
+    volatile BiConsumer<EventsRequest, StreamObserver<EventsFrame>> onEvents = (request, frames) -> {};
     volatile BiConsumer<VouchRequest, StreamObserver<VouchReply>> onVouch = (request, replies) -> {};
 
     /** Each answers one question that waits. */
@@ -169,6 +172,11 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void changeFences(FenceOps request, StreamObserver<FenceResults> replies) {
         onFences.accept(replies);
+    }
+
+    @Override
+    public void events(EventsRequest request, StreamObserver<EventsFrame> frames) {
+        onEvents.accept(request, frames);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.starling.cli.fences;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
@@ -79,15 +80,11 @@ public final class Forwarding {
         long delivered = 0;
         long savedNanos = System.nanoTime() - SAVE_NANOS;
         boolean unsaved = false;
-        if (place.getCursor().isEmpty()) {
-            save(); // So that the status shows one whose sink never takes anything.
-        }
         try (EventStream events = fences.events(place.getChannel(), place.getCursor())) {
+            saveStart(events, stopped);
             for (long progress = 0; progress < lastSnapshot && !stopped.getAsBoolean(); ) {
-                EventsFrame frame = events.next(WAIT);
-                if (frame == null) {
-                    log.accept("No gateway gives events. Trying on.");
-                } else if (deliver(sink, frame.getEventsList(), stopped)) {
+                EventsFrame frame = next(events);
+                if (frame != null && deliver(sink, frame.getEventsList(), stopped)) {
                     delivered += frame.getEventsCount();
                     progress = frame.getProgress();
                     place.setCursor(frame.getCursor());
@@ -103,6 +100,33 @@ public final class Forwarding {
             log.accept("The next run will repeat some events.");
         }
         return delivered;
+    }
+
+    /** At the next run, "oldest" and "now" would be later places. Their first frame has a cursor, and no events. */
+    private void saveStart(EventStream events, BooleanSupplier stopped) throws InterruptedException {
+        while (!stopped.getAsBoolean()) {
+            if (Set.of(EventStream.OLDEST, EventStream.NOW).contains(place.getCursor())) {
+                EventsFrame first = next(events);
+                if (first != null && first.getEventsCount() > 0) {
+                    throw new IllegalStateException(
+                            "a new forwarder needs nodes of 0.7.0 or later. Upgrade them first");
+                }
+                place.setCursor(events.cursor());
+            } else if (save()) {
+                log.accept("Forwarding as " + place.getName() + ".");
+                return;
+            } else {
+                NANOSECONDS.sleep(SAVE_NANOS);
+            }
+        }
+    }
+
+    private @Nullable EventsFrame next(EventStream events) throws InterruptedException {
+        EventsFrame frame = events.next(WAIT);
+        if (frame == null) {
+            log.accept("No gateway gives events. Trying on.");
+        }
+        return frame;
     }
 
     /** Returns false if it was stopped first. */

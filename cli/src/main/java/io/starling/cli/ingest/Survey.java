@@ -1,6 +1,5 @@
 package io.starling.cli.ingest;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.starling.cli.ingest.Topics.Layout;
@@ -18,6 +17,7 @@ import java.util.logging.Logger;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link Lag} told of the partitions and the group's commits, and keeps the topics' layout recent. It has threads of

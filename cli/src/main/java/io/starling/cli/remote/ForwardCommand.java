@@ -1,5 +1,8 @@
 package io.starling.cli.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cli.fences.Forwarding;
 import io.starling.cli.fences.KafkaSink;
@@ -14,9 +17,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.config.SslConfigs;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -112,7 +119,6 @@ public final class ForwardCommand implements Callable<Integer> {
             long last = untilCaughtUp ? ServerOptions.await(client.get(".")).getSnapshot() : Long.MAX_VALUE;
             String start = "oldest".equals(from) ? EventStream.OLDEST : from;
             var forwarding = new Forwarding(client.fences(), name(), channel, start, System.err::println);
-            System.err.println("Forwarding as " + name() + ".");
             System.out.println("Delivered " + forwarding.run(sink, last, () -> stopped) + " events.");
         } finally {
             ended.countDown();
@@ -131,9 +137,25 @@ public final class ForwardCommand implements Callable<Integer> {
     }
 
     /** Two targets must not share a place, and a URL may hold a secret. */
-    private String name() {
+    private String name() throws IOException {
         String whole = channel + " " + (target.webhook != null ? target.webhook : target.brokers + " " + topic());
+        String account = String.join("\n", account());
+        int hash = account.isEmpty()
+                ? whole.hashCode()
+                : Hashing.sha256().hashString(whole + "\n" + account, UTF_8).asInt();
         String kind = target.webhook != null ? "webhook" : "kafka";
-        return name != null ? name : "%.24s-%s-%08x".formatted(channel, kind, whole.hashCode());
+        return name != null ? name : "%.24s-%s-%08x".formatted(channel, kind, hash);
+    }
+
+    /** What tells two receivers at one address apart. */
+    private List<String> account() throws IOException {
+        if (target.brokers == null) {
+            return headers.stream().sorted().toList();
+        }
+        Map<String, Object> settings = KafkaOptions.settings(target.brokers, kafkaConfig);
+        return Stream.of(SaslConfigs.SASL_JAAS_CONFIG, SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG)
+                .filter(settings::containsKey)
+                .map(setting -> String.valueOf(settings.get(setting)))
+                .toList();
     }
 }

@@ -1,17 +1,18 @@
 package io.starling.cli.ingest;
 
-import java.util.Map;
-import org.apache.kafka.common.Uuid;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.List;
+
 import com.google.common.reflect.Reflection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.clients.admin.DescribeTopicsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
 
 class TopicsTest {
     @Test

@@ -17,7 +17,7 @@ import java.util.TreeSet;
  * lacks the events. A node has one ask at a time, so a slow one gets no more work, and a full queue asks for nothing.
  */
 final class EventFetcher {
-    private final Errand errand;
+    private final EventReader errand;
     private final FenceReads reads;
     private final String channel;
     private final List<ShardQueue> queues;
@@ -31,7 +31,7 @@ final class EventFetcher {
 
     private record Ask(long token, long sentNanos, long waitFor) {}
 
-    EventFetcher(Errand errand, String channel, List<ShardQueue> queues) {
+    EventFetcher(EventReader errand, String channel, List<ShardQueue> queues) {
         this.errand = errand;
         this.reads = errand.reads;
         this.channel = channel;
@@ -126,6 +126,7 @@ final class EventFetcher {
                 .setToken(ask.token)
                 .setChannel(channel)
                 .setMostBytes(quota * hungry.size())
+                .setSeeksOldest(errand.seeksOldest())
                 .setWaitFor(ask.waitFor);
         for (ShardQueue queue : hungry) {
             queue.awaited = ask.token;

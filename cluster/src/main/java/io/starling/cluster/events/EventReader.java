@@ -1,6 +1,7 @@
 package io.starling.cluster.events;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.api.v1.EventsRequest;
 import io.starling.cluster.port.FencePort;
@@ -13,6 +14,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +23,14 @@ import org.jspecify.annotations.Nullable;
  * every shard has been fetched up to its place. That order is the same at every gateway, and from every copy.
  */
 final class EventReader extends Errand implements FencePort.Events {
-    static final String NOW = "now";
+    /** A client that asks late, as after a failover, says how many milliseconds ago its caller did. */
+    private static final Pattern NOW = Pattern.compile("now(?:-(\\d{1,12}))?");
 
     private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(50);
 
     private final String channel;
     private final boolean fromNow;
+    private final long lateMicros;
     private final Cursors.@Nullable Parsed after;
     /** It has been told of a gap up to this snapshot, and goes on without the missing events. */
     private final long excusedThrough;
@@ -44,7 +49,9 @@ final class EventReader extends Errand implements FencePort.Events {
     EventReader(FenceReads reads, EventsRequest request) {
         super(reads);
         channel = request.getChannel();
-        fromNow = request.getAfter().equals(NOW);
+        Matcher now = NOW.matcher(request.getAfter());
+        fromNow = now.matches();
+        lateMicros = fromNow && now.group(1) != null ? MILLISECONDS.toMicros(Long.parseLong(now.group(1))) : 0;
         after = fromNow || request.getAfter().isEmpty() ? null : Cursors.parse(request.getAfter(), channel);
         excusedThrough = after == null ? 0 : after.excusedThrough();
         fetcher = new EventFetcher(this, channel, queues);
@@ -80,7 +87,7 @@ final class EventReader extends Errand implements FencePort.Events {
             failure(arrivedNanos, nowNanos).ifPresent(this::fail);
         }
         if (!over && queues.isEmpty()) {
-            findStart();
+            findStart(nowNanos);
         }
         if (!queues.isEmpty()) {
             passOn(nowNanos);
@@ -112,7 +119,7 @@ final class EventReader extends Errand implements FencePort.Events {
         fetcher.onLoss(node);
     }
 
-    private void findStart() {
+    private void findStart(long nowNanos) {
         if (after != null) {
             Position start = after.position();
             after.foreignTo(reads.cluster)
@@ -120,7 +127,8 @@ final class EventReader extends Errand implements FencePort.Events {
         } else if (!fromNow) {
             startAt(Position.endOf(0));
         } else if (hasPassedBarrier()) {
-            startAt(Position.endOf(reads.barrier.floor()));
+            long backMicros = lateMicros == 0 ? 0 : lateMicros + NANOSECONDS.toMicros(nowNanos - arrivedNanos);
+            startAt(Position.endOf(Math.max(0, reads.barrier.floor() - backMicros)));
         }
     }
 
@@ -132,7 +140,7 @@ final class EventReader extends Errand implements FencePort.Events {
         }
     }
 
-    private boolean seeksOldest() {
+    boolean seeksOldest() {
         return after == null && !fromNow && !begun;
     }
 
@@ -170,6 +178,13 @@ final class EventReader extends Errand implements FencePort.Events {
         if (reply == null || (!begun && !queues.stream().allMatch(queue -> queue.confirmed))) {
             return;
         }
+        if (after == null && !begun) {
+            // It learns its place before its first event, so that it can store that before it acts on any.
+            long start =
+                    queues.stream().mapToLong(ShardQueue::emptyThrough).min().orElseThrow();
+            reply(reply, List.of(), Position.endOf(start), start, nowNanos);
+            return;
+        }
         ShardQueue last = queues.get(0);
         for (ShardQueue queue : queues) {
             last = queue.through < last.through ? queue : last;
@@ -185,6 +200,11 @@ final class EventReader extends Errand implements FencePort.Events {
         }
         Position reached =
                 within ? new Position(last.through + 1, last.shard, last.skip - 1) : Position.endOf(last.through);
+        reply(reply, runs, reached, last.through, nowNanos);
+    }
+
+    private void reply(
+            FencePort.EventsReply reply, List<EventRun> runs, Position reached, long progress, long nowNanos) {
         var cursors = new Cursors(reads.cluster, channel, position.snapshot() <= excusedThrough ? excusedThrough : 0);
         position = reached.compareTo(position) > 0 ? reached : position;
         begun = true;
@@ -192,8 +212,8 @@ final class EventReader extends Errand implements FencePort.Events {
         waiting = null;
         int bytes = runs.stream().mapToInt(EventRun::bytesLeft).sum();
         reads.sentBytes.accept(bytes);
-        boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), last.through, nowNanos);
-        reply.batch().done(new MergedEvents(runs, cursors, cursors.text(position), last.through, stale));
+        boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), progress, nowNanos);
+        reply.batch().done(new MergedEvents(runs, cursors, cursors.text(position), progress, stale));
     }
 
     private void end(Consumer<FencePort.EventsReply> how) {

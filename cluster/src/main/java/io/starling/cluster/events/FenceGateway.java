@@ -113,6 +113,7 @@ public final class FenceGateway implements FencePort {
             throw new BadInput("the space has been made since this call began; read its forwarders again");
         }
         Position position = Position.endOf(0);
+        long excusedThrough = 0;
         if (!forwarder.getCursor().isEmpty()) {
             Cursors.Parsed cursor = Cursors.parse(forwarder.getCursor(), own(forwarder.getChannel()));
             // A node that knows no cluster yet refuses the row.
@@ -121,6 +122,7 @@ public final class FenceGateway implements FencePort {
                         throw new BadInput(why);
                     });
             position = cursor.position();
+            excusedThrough = reads.env.level().current() >= Level.SIX ? cursor.excusedThrough() : 0;
         }
         var stored = ForwarderCursor.newBuilder()
                 .setName(own(forwarder.getName()))
@@ -129,7 +131,8 @@ public final class FenceGateway implements FencePort {
                 .setRetired(forwarder.getRetired())
                 .setSnapshot(position.snapshot())
                 .setShard(position.shard())
-                .setOrdinal(position.ordinal());
+                .setOrdinal(position.ordinal())
+                .setExcusedThrough(excusedThrough);
         log.offer(
                 List.of(CommonRow.newBuilder()
                         .setForwarder(stored)
@@ -164,7 +167,10 @@ public final class FenceGateway implements FencePort {
                 .setVersion(stored.getVersion())
                 .setRetired(stored.getRetired())
                 .setCursor(
-                        position.snapshot() == 0 ? "" : new Cursors(reads.cluster, stored.getChannel()).text(position))
+                        position.snapshot() == 0
+                                ? ""
+                                : new Cursors(reads.cluster, stored.getChannel(), stored.getExcusedThrough())
+                                        .text(position))
                 .build();
     }
 

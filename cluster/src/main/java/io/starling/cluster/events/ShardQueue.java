@@ -91,6 +91,11 @@ final class ShardQueue {
         expired = false;
     }
 
+    /** It has no event to pass on up to this snapshot. */
+    long emptyThrough() {
+        return runs.isEmpty() ? through : runs.element().snapshot - 1;
+    }
+
     /** Moves the events up to this snapshot to the list. */
     void takeThrough(long snapshot, List<EventRun> into) {
         while (!runs.isEmpty() && runs.element().snapshot <= snapshot) {

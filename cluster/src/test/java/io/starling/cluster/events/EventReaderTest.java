@@ -53,6 +53,7 @@ class EventReaderTest {
     private final List<FenceEvent> read = new ArrayList<>();
     private final List<String> cursors = new ArrayList<>();
     private final List<String> endings = new ArrayList<>();
+    private final List<Integer> readByFrame = new ArrayList<>();
     private SplittableRandom random = new SplittableRandom(1);
     private long goneThrough;
     private long silenceOfCNanos;
@@ -124,6 +125,24 @@ class EventReaderTest {
     }
 
     @Test
+    void aReaderWithoutACursorGetsOneBeforeItsFirstEvent() {
+        makeEvents();
+
+        follow("", 1);
+
+        assertThat(readByFrame.get(0)).isZero();
+    }
+
+    @Test
+    void aReaderThatAsksForNowLateGetsWhatHasHappenedSince() {
+        makeEvents();
+
+        follow("now-60", Integer.MAX_VALUE);
+
+        assertThat(read).isEqualTo(all);
+    }
+
+    @Test
     void aDamagedCursorOrAnotherChannelsIsBadInput() {
         String cursor = new Cursors(CLUSTER, "tolls").text(new Position(5, 3, 2));
         assertThat(Cursors.parse(cursor, "tolls").position()).isEqualTo(new Position(5, 3, 2));
@@ -153,7 +172,9 @@ class EventReaderTest {
     private void follow(String after, int enough) {
         Env env = env();
         var timeline = new Timeline(env, new Accounts());
-        var reads = new FenceReads(env, timeline, new ReadBarrier(env), 1 << 18);
+        var barrier = new ReadBarrier(env);
+        barrier.onCut(Cut.newBuilder().setFloor(NEWEST).setAskedNanos(nanos + 1).build());
+        var reads = new FenceReads(env, timeline, barrier, 1 << 18);
         View view = View.newBuilder()
                 .setCluster(CLUSTER)
                 .addAllShards(Collections.nCopies(
@@ -238,6 +259,7 @@ class EventReaderTest {
                 throw new UncheckedIOException(broken);
             }
             asked = false;
+            readByFrame.add(read.size());
             progress = batch.progress();
             frameCursor = batch.cursor();
             assertThat(all.subList(read.size(), all.size())).noneMatch(event -> event.getSnapshot() <= progress);

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.events;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventsAsk;
@@ -17,6 +19,9 @@ import java.util.function.Predicate;
 /** Reads events for gateways, and for peers that lack some. It never passes over a gap without saying so. */
 public final class EventServer {
     private static final int MOST_ANSWER_BYTES = 4 << 20;
+
+    /** A copy that is further behind may be new or have been away, and then knows nothing of the gaps that follow it. */
+    private static final long MOST_BEHIND_MICROS = SECONDS.toMicros(2);
 
     private final EventStore store;
     private final EventCopy.All copies;
@@ -37,17 +42,29 @@ public final class EventServer {
         };
         for (EventsFrom from : ask.getShardsList()) {
             EventCopy copy = copies.get(from.getShard());
-            if (copy != null) {
+            if (copy != null && (!ask.getSeeksOldest() || ask.getWaitFor() - copy.snapshot() <= MOST_BEHIND_MICROS)) {
                 open[0]++;
                 int mostBytes = Math.min(ask.getMostBytes(), MOST_ANSWER_BYTES) / ask.getShardsCount();
                 var reader = new ChannelReader(ask.getChannel(), from, mostBytes);
-                read(from.getShard(), copy, from.getAfter(), reader, keptAfter -> {
+                LongConsumer then = keptAfter -> {
                     result.addShards(reader.result(copy)
                             .setKeptAfter(keptAfter)
                             .setGoneThrough(keptAfter == 0 ? 0 : store.floor())
                             .setUnexpired(keptAfter > expiredThrough.applyAsLong(from.getShard())));
                     onPart.run();
-                });
+                };
+                long unbrokenAfter = ask.getSeeksOldest()
+                        ? endOfOldGaps(
+                                store.log(from.getShard()),
+                                copy,
+                                from.getAfter(),
+                                expiredThrough.applyAsLong(from.getShard()))
+                        : from.getAfter();
+                if (unbrokenAfter > from.getAfter()) {
+                    then.accept(unbrokenAfter);
+                } else {
+                    read(from.getShard(), copy, from.getAfter(), reader, then);
+                }
             }
         }
         onPart.run();
@@ -68,6 +85,15 @@ public final class EventServer {
                 ask.getAfter(),
                 reader,
                 keptAfter -> reply.accept(chunk.setKeptAfter(keptAfter).build()));
+    }
+
+    /** A node that was away keeps old events for a while, though those that followed may have expired everywhere. */
+    private static long endOfOldGaps(EventLog log, EventCopy copy, long after, long expiredThrough) {
+        long end = after;
+        for (long gap = log.firstGap(end); gap < Math.min(expiredThrough, copy.lastEvent()); gap = log.firstGap(end)) {
+            end = log.endOfGap(gap, copy.lastEvent());
+        }
+        return end;
     }
 
     /** The task gets the end of the gap that the snapshot lies in, or else 0. */

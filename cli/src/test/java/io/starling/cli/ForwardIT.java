@@ -1,0 +1,102 @@
+package io.starling.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.starling.api.v1.Forwarder;
+import io.starling.client.ClientOptions;
+import io.starling.client.StarlingClient;
+import io.starling.client.Writes;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Where forwarders begin, and which place each keeps. */
+class ForwardIT extends EndToEnd {
+    private final Semaphore posts = new Semaphore(0);
+    private volatile int status = 200;
+    private HttpServer hook;
+    private StarlingClient client;
+    private String forward;
+
+    @BeforeEach
+    void startANodeAndAWebhook() throws Exception {
+        String server = "127.0.0.1:" + starling.port;
+        starling.run("up --nodes 1 --dir cluster --port " + starling.port);
+        Files.writeString(folder.resolve("zones"), """
+                {"type":"FeatureCollection","features":[
+                {"type":"Feature","id":"rank","geometry":{"coordinates":[10,50],"type":"Point"}}]}
+                """);
+        starling.run("fences load zones --channel taxis --meters 50 --timeout 60 --server " + server);
+        client = StarlingClient.connect(ClientOptions.servers(server).timeout(Duration.ofMinutes(1)));
+        hook = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        hook.createContext("/", post -> {
+            post.getRequestBody().readAllBytes();
+            post.sendResponseHeaders(status, -1);
+            post.close();
+            posts.release();
+        });
+        hook.start();
+        forward = "forward --channel taxis --timeout 60 --server %s --webhook http://127.0.0.1:%d"
+                .formatted(server, hook.getAddress().getPort());
+    }
+
+    @AfterEach
+    void stopThem() {
+        client.close();
+        hook.stop(0);
+    }
+
+    @Test
+    void itsPlaceIsSavedBeforeItsFirstPost() throws Exception {
+        arrive("first");
+        status = 503;
+        Process running = starling.start(forward);
+        posts.acquire();
+        running.destroyForcibly().waitFor();
+
+        assertThat(client.fences().forwarders().join())
+                .extracting(Forwarder::getCursor)
+                .hasSize(1)
+                .doesNotContain("");
+        status = 200;
+        assertThat(starling.run(forward + " --until-caught-up")).contains("Delivered 1 events");
+    }
+
+    @Test
+    void oneThatBeganNowAndWasKilledAtOnceGoesOnFromThere() throws Exception {
+        arrive("earlier");
+        status = 503;
+        Process running = starling.start(forward + " --from now");
+        while (!starling.output().contains("Forwarding as")) {
+            assertThat(running.isAlive()).as(starling.output()).isTrue();
+            Thread.sleep(1);
+        }
+        running.destroyForcibly().waitFor();
+        arrive("later");
+        status = 200;
+
+        assertThat(starling.run(forward + " --until-caught-up")).contains("Delivered 1 events");
+    }
+
+    @Test
+    void twoAccountsAtOneAddressEachGetEverything() throws Exception {
+        arrive("first");
+
+        for (String key : List.of("Aa", "BB")) {
+            assertThat(starling.run(forward + " --until-caught-up --header X-Key:" + key))
+                    .contains("Delivered 1 events");
+        }
+        assertThat(posts.availablePermits()).isEqualTo(2);
+    }
+
+    private void arrive(String id) {
+        client.write(Writes.update(id, 1, 10, 50).build()).join();
+    }
+}

@@ -1,0 +1,64 @@
+package io.starling.cli.fences;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.starling.api.v1.FenceEvent;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class WebhookTest {
+    private static final List<FenceEvent> EVENTS =
+            List.of(FenceEvent.newBuilder().setId("car").build());
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Transfer-Encoding: chunked", "Content-Length: 2"})
+    void a204CountsThoughItAnnouncesABody(String header) throws Exception {
+        assertThat(post("", "204 No Content\r\n" + header)).contains("POST /in HTTP/1.1");
+    }
+
+    @Test
+    void thePasswordInItsUrlIsSent() throws Exception {
+        assertThat(post("Aladdin:open%20sesame@", "204 No Content"))
+                .contains("Authorization: Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {302, 401, 503})
+    void noOtherStatusCounts(int status) {
+        assertThatThrownBy(() -> post("", status + " Not here\r\nLocation: /login\r\nContent-Length: 0"))
+                .hasMessageContaining("status " + status);
+    }
+
+    /** Returns the head of the request. */
+    private static List<String> post(String login, String answer) throws Exception {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var head = new FutureTask<>(() -> {
+                try (Socket socket = server.accept()) {
+                    List<String> lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))
+                            .lines()
+                            .takeWhile(line -> !line.startsWith("{"))
+                            .toList();
+                    socket.getOutputStream().write(("HTTP/1.1 " + answer + "\r\n\r\n").getBytes(UTF_8));
+                    return lines;
+                }
+            });
+            new Thread(head).start();
+            new Webhook(URI.create("http://" + login + "127.0.0.1:" + server.getLocalPort() + "/in"), List.of())
+                    .deliver(EVENTS);
+            return head.get();
+        }
+    }
+}
