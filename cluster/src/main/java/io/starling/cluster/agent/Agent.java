@@ -56,6 +56,7 @@ public final class Agent implements Actor {
     private final NodeRecord record;
     private final Reports reports = new Reports();
     private final VotersFile votersFile;
+    private final SourcesFile sourcesFile;
     private final Leadership leadership;
     private final Affiliation affiliation;
     private final Founding founding;
@@ -97,6 +98,7 @@ public final class Agent implements Actor {
                 .setMayKeepCopies(settings.roles().contains(NodeSettings.Role.LEDGER))
                 .build();
         votersFile = new VotersFile(env);
+        sourcesFile = new SourcesFile(env);
         leadership = new Leadership(env, settings.seeds(), votersFile.voters());
         check(
                 log.get() != Consensus.Log.DAMAGED || leadership.knowsOthers(),
@@ -221,6 +223,7 @@ public final class Agent implements Actor {
         admin.onPoll(next);
         if (border.cluster() != 0) {
             votersFile.save(next.getVotersList());
+            sourcesFile.save(next.getSources());
         }
         urgent = true;
         if (next.getTime() != 0) {
@@ -284,6 +287,7 @@ public final class Agent implements Actor {
                 .setWallMicros(env.wallMicros())
                 .setTime(time.micros(now))
                 .setView(view.get().getVersion())
+                .setSources(sourcesFile.names().hash())
                 .addAllUnreachable(some(platform.unreachable()))
                 .addAllSeekers(some(leadership.seekers()));
         beat.getVitalsBuilder()
@@ -309,6 +313,7 @@ public final class Agent implements Actor {
                 .setNode(record)
                 .addAllVoters(leadership.known().toList())
                 .addAllMembers(members)
+                .setSources(sourcesFile.names().all())
                 .setLed(leadership.seesCuts() && !view.get().getOutage().startsWith(Configuration.LACKS_SHARDS))
                 .setTime(time.micros(env.nanos()))
                 .setWallMicros(env.wallMicros());

@@ -69,7 +69,9 @@ final class Salvage {
                         .setIds(copy.table.ids());
             }
         }
-        remains.setCatalogStep(fences.store.catalog.step()).setCatalogFloor(fences.store.catalog.editions.floor());
+        remains.setCatalogStep(fences.store.catalog.step())
+                .setCatalogFloor(fences.store.catalog.editions.floor())
+                .setLastSpace(fences.store.catalog.spaces.lastNumber());
         var answer =
                 RescueMessage.newBuilder().setQuestion(message.getQuestion()).setLedger(remains);
         env.send(

@@ -8,12 +8,14 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.manager.members.Witnesses;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.SourceNames;
 import io.starling.cluster.wire.AdminAnswer;
 import io.starling.cluster.wire.AdminCall;
 import io.starling.cluster.wire.Advice;
@@ -67,6 +69,7 @@ final class Term {
     private final Set<Caller> drainsProposed = new LinkedHashSet<>();
 
     private CutNews news;
+    private SourceNames sources;
     private List<String> witnesses;
     private OptionalLong majorityNanos = OptionalLong.empty();
     private boolean changing;
@@ -100,6 +103,7 @@ final class Term {
         long now = env.nanos();
         configuration = Configuration.of(elected.getConfiguration(), elected.getVersion());
         news = elected.getNews();
+        sources = SourceNames.of(news);
         roll = new Roll(configuration, env.random(), id, now);
         roll.onReconfigured(now);
         witnesses = Witnesses.among(configuration.members());
@@ -121,6 +125,7 @@ final class Term {
 
     void onNews(CutNews next) {
         news = next;
+        sources = SourceNames.of(news);
         time.onNews(next);
         if (next.hasChange()) {
             configuration.apply(next.getChange());
@@ -363,6 +368,10 @@ final class Term {
                 .setTime(news.hasTimeOffsetMicros() ? time.micros(env.nanos()) : 0)
                 .addAllVoters(news.getVotersList());
         spaces.onlyDefault().ifPresent(poll::setOnlyDefault);
+        roll.of(node)
+                .filter(contact ->
+                        poll.getLevel() >= Level.SIX && contact.beat().getSources() != sources.hash())
+                .ifPresent(contact -> poll.setSources(sources.all()));
         roll.of(node).filter(contact -> lacksView(node, contact)).ifPresent(contact -> addView(poll, node, contact));
         NodeRecord member = configuration.member(node);
         if (member != null && Configuration.isGateway(member)) {

@@ -5,16 +5,21 @@ import io.starling.cluster.cuts.Snapshots;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.SourceRegistry;
 import io.starling.cluster.wire.CopyRemains;
 import io.starling.cluster.wire.LedgerRemains;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.NodeRemains;
 import io.starling.cluster.wire.RaftIdentity;
 import io.starling.cluster.wire.Reconfiguration;
+import io.starling.cluster.wire.RegisteredSources;
+import io.starling.cluster.wire.SourceRecord;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
 import io.starling.cluster.wire.Succession;
 import io.starling.model.ClusterId;
+import io.starling.model.SpacePrefix;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,13 +87,29 @@ final class Successions {
                         .clearWriters()
                         .setStored(step)
                         .setKept(step))
-                .addAllSources(survey.state.sources().whole())
+                .addAllSources(sources())
                 .setReconfiguration(configuration(cluster));
         return StateImage.newBuilder()
                 .setEntry(entry)
                 .setVersion(1)
                 .addDowntimes(
                         Downtime.newBuilder().setFrom(survey.lastSnapshot()).setTo(snapshot));
+    }
+
+    /** The log may be older than what some survivor was told. A space that is lost leaves its number to the next one. */
+    private List<SourceRecord> sources() {
+        SourceRegistry registry = survey.state.sources().copy();
+        survey.survivors.stream()
+                .map(node -> node.agent().getSources())
+                .filter(told -> told.getSnapshot() > survey.state.snapshot())
+                .max(Comparator.comparingLong(RegisteredSources::getSnapshot))
+                .ifPresent(registry::registerOnly);
+        int lastSpace = survey.cataloguer()
+                .map(node -> node.ledger().hasLastSpace() ? node.ledger().getLastSpace() : SpacePrefix.LAST_NUMBER)
+                .orElse(SpacePrefix.DEFAULT);
+        return registry.whole().stream()
+                .filter(source -> SpacePrefix.spaceOf(source.getName()) <= lastSpace)
+                .toList();
     }
 
     /** The lost nodes may have made snapshots until now, and the new ones must come after those. */

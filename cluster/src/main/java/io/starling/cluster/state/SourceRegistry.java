@@ -1,5 +1,6 @@
 package io.starling.cluster.state;
 
+import io.starling.cluster.wire.RegisteredSources;
 import io.starling.cluster.wire.SourceRecord;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,6 +36,20 @@ public final class SourceRegistry {
                             .putAllBookmarksSeen(before.getBookmarksSeenMap())
                             .putAllBookmarksSeen(next.getBookmarksSeenMap())
                             .build());
+        }
+    }
+
+    /** Retires all others. Each keeps its bookmarks. */
+    public void registerOnly(RegisteredSources told) {
+        records.replaceAll((name, each) -> each.toBuilder()
+                .setPhase(SourceRecord.Phase.RETIRED)
+                .clearParts()
+                .build());
+        for (SourceRecord each : told.getSourcesList()) {
+            apply(each.toBuilder()
+                    .setPhase(SourceRecord.Phase.REGISTERED)
+                    .setSince(told.getSnapshot())
+                    .build());
         }
     }
 

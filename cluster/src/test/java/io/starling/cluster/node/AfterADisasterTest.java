@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.Space;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.SpacePort;
 import io.starling.cluster.sim.SimNode;
 import java.nio.ByteBuffer;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What must still be there once all nodes have restarted, or most are lost. */
@@ -45,14 +51,12 @@ class AfterADisasterTest {
                 .contains(true);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "late-6: recover drops every source if no voter survives",
-            withExceptions = AssertionError.class)
-    void aSourceStillCountsAfterARecoveryWithoutAVoter() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceStillCountsAfterARecoveryWithoutAVoter(boolean restarts) {
         var cluster = new Disaster(1, 4);
         WholeNodes nodes = cluster.nodes;
-        vouch(nodes, vouch(nodes, 0));
+        vouch(nodes, nodes.ports("a"), vouch(nodes, nodes.ports("a"), 0));
         ClusterStatus before = cluster.awaitWhole("a", 4);
         checkState(before.getSourcesCount() == 1);
         String survivor = before.getNodesList().stream()
@@ -62,15 +66,49 @@ class AfterADisasterTest {
                 .getName();
 
         cluster.leaveOnly(survivor);
+        if (restarts) {
+            cluster.world.node(survivor).powerLoss();
+            cluster.start(survivor);
+        }
         cluster.recover(survivor);
 
         assertThat(nodes.status(survivor).orElseThrow().getSourcesList()).hasSize(1);
     }
 
-    private static long vouch(WholeNodes nodes, long snapshot) {
+    @Test
+    void theSourceOfASpaceThatARecoveryLosesDoesNotPassToTheNext() {
+        var cluster = new Disaster(1, 3);
+        WholeNodes nodes = cluster.nodes;
+        cluster.move("a", 10);
+        cluster.world
+                .network()
+                .tap((from, to, message) -> to.node().equals("c") && message.hasLedger() ? null : message);
+        cluster.world.runFor(millis(2_000));
+        Ports lost = makeSpace(nodes, "a", "lost");
+        vouch(nodes, lost, vouch(nodes, lost, 0));
+        cluster.leaveOnly("c");
+        cluster.world.network().tap((from, to, message) -> message);
+        cluster.recover("c");
+        checkState(nodes.ports("c").spaces().find("lost").isEmpty());
+
+        makeSpace(nodes, "c", "next");
+
+        assertThat(nodes.status("c").orElseThrow().getSourcesList()).isEmpty();
+    }
+
+    private static Ports makeSpace(WholeNodes nodes, String gateway, String name) {
+        SpacePort spaces = nodes.ports(gateway).spaces();
+        Space space = Space.newBuilder().setName(name).build();
+        checkState(nodes.<Space>ask(reply -> spaces.put(space, reply, Assertions::fail))
+                .isPresent());
+        nodes.world.runFor(millis(1_000));
+        return spaces.find(name).orElseThrow();
+    }
+
+    private static long vouch(WholeNodes nodes, Ports space, long snapshot) {
         var request = VouchRequest.newBuilder();
         request.addWatermarksBuilder().setSource("fixes").setSnapshot(snapshot);
-        return nodes.<VouchReply>ask(reply -> nodes.ports("a").writes().vouch(request.build(), reply))
+        return nodes.<VouchReply>ask(reply -> space.writes().vouch(request.build(), reply))
                 .orElseThrow()
                 .getSnapshot();
     }

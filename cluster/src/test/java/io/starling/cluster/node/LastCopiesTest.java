@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.Forwarder;
+import io.starling.api.v1.ForwarderList;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.ledger.DeletionCheck;
+import io.starling.cluster.port.FencePort;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.LedgerMessage;
 import java.util.ArrayList;
@@ -102,6 +105,24 @@ class LastCopiesTest {
                 .isEqualTo(Map.of("ENTER depot", left, "LEAVE depot", left));
         assertThat(cluster.events("a", cursors.get(cursors.size() - 1), cursor -> {}))
                 .isEmpty();
+
+        FencePort fences = cluster.nodes.ports("a").fences();
+        fences.save(
+                Forwarder.newBuilder()
+                        .setName("tolls")
+                        .setChannel("all")
+                        .setVersion(1)
+                        .setCursor(onwards)
+                        .build(),
+                result -> {});
+        world.runFor(millis(1_000));
+        assertThat(cluster.nodes
+                        .<ForwarderList>ask(fences::forwarders)
+                        .orElseThrow()
+                        .getForwarders(0)
+                        .getCursor())
+                .as("a forwarder's place keeps the gap that was accepted")
+                .isEqualTo(onwards);
     }
 
     @Test
