@@ -167,7 +167,7 @@ public final class FenceGateway implements FencePort {
                 .setVersion(stored.getVersion())
                 .setRetired(stored.getRetired())
                 .setCursor(
-                        position.snapshot() == 0
+                        position.snapshot() == 0 && stored.getExcusedThrough() == 0
                                 ? ""
                                 : new Cursors(reads.cluster, stored.getChannel(), stored.getExcusedThrough())
                                         .text(position))
