@@ -249,7 +249,10 @@ paths:
       summary: Streams a channel's events. A cursor that is too old, or another cluster's, gets 410. Needs the role read.
       parameters:
         - {name: channel, in: query, required: true, schema: {$ref: "#/components/schemas/Tag"}}
-        - {name: after, in: query, schema: {type: string}, description: "A cursor, or `now`. Without it, from the oldest."}
+        - name: after
+          in: query
+          schema: {type: string}
+          description: A cursor, `now`, or `now-1500` for 1,500 ms ago. Without it, from the oldest.
       responses:
         "200":
           description: Events, and a progress at least every 100 ms.

@@ -13,7 +13,7 @@ public record Destination(String text) {
     private static final String LABEL = " into:";
     private static final Pattern NAMED = Pattern.compile(LABEL + "(\\S+)");
 
-    /** @param name the space's name, or empty for that of the token */
+    /** An empty name stands for the token's space. */
     public static Destination of(ClusterStatus status, String name) {
         String usual = status.getSpacesCount() == 1 ? status.getSpaces(0).getName() : SpaceRules.DEFAULT;
         String space = name.isEmpty() ? usual : name;
