@@ -4,6 +4,7 @@ import io.starling.bench.BenchCommand;
 import io.starling.bench.MergeCommand;
 import io.starling.cli.demo.DemoCommand;
 import io.starling.cli.remote.BackupCommand;
+import io.starling.cli.remote.Decimals;
 import io.starling.cli.remote.DrainCommand;
 import io.starling.cli.remote.FencesCommand;
 import io.starling.cli.remote.ForgetCommand;
@@ -60,13 +61,17 @@ public final class Main {
                 System.exit(CommandLine.ExitCode.USAGE);
             }
         }
-        CommandLine line = new CommandLine(new Main());
         // Reading every command's options would be a large part of a node's start.
         boolean node = args.length > 0 && args[0].equals("node");
-        (node ? List.<Class<?>>of(NodeCommand.class) : commands()).forEach(line::addSubcommand);
+        System.exit(parser(node ? List.of(NodeCommand.class) : commands()).execute(args));
+    }
+
+    static CommandLine parser(List<Class<?>> commands) {
+        CommandLine line = new CommandLine(new Main());
+        commands.forEach(line::addSubcommand);
         line.setExpandAtFiles(false); // An id or a tag may start with @, which picocli would take for a file's name.
-        line.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
-        System.exit(line.execute(args));
+        line.registerConverter(double.class, Decimals::parse).registerConverter(Double.class, Decimals::parse);
+        return line.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Main::explain);
     }
 
     /** In the order of the help text. */

@@ -22,15 +22,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks a whole file of fences: JSON Lines of operations, or GeoJSON with a fence for each feature. */
 public final class FenceFile {
+    /** Shapes are cut out of the content by their offsets, which only UTF-8 has. */
+    private static final JsonFactory JSON =
+            JsonFactory.builder().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+
+    private static final int MOST_NAMED = 20;
+
     private final byte[] content;
     private final Fence template;
     private final @Nullable String nameProperty;
     private final List<FenceOp> ops = new ArrayList<>();
     private final Set<String> names = new HashSet<>();
+    private final List<Integer> shapeless = new ArrayList<>();
     private int features;
 
     /** @param template what the features' fences share. With a circle, points become circles of its radius */
@@ -42,7 +50,7 @@ public final class FenceFile {
 
     /** Whether the first object of the file has an {@code op}. */
     public static boolean hasOperations(byte[] content) throws IOException {
-        try (JsonParser json = new JsonFactory().createParser(content)) {
+        try (JsonParser json = JSON.createParser(content)) {
             json.nextToken();
             for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
                 if (field.equals("op") || field.equals("type")) {
@@ -74,16 +82,25 @@ public final class FenceFile {
         return ops;
     }
 
-    /** A feature without a shape gives no fence. */
-    public static List<FenceOp> features(byte[] content, Fence template, @Nullable String nameProperty)
-            throws IOException {
+    /** The notes tell of features without a shape, which give no fence, and of a radius that no point took. */
+    public static List<FenceOp> features(
+            byte[] content, Fence template, @Nullable String nameProperty, Consumer<String> notes) throws IOException {
         var file = new FenceFile(content, template, nameProperty);
-        try (JsonParser json = new JsonFactory().createParser(content)) {
+        try (JsonParser json = JSON.createParser(content)) {
             while (json.nextToken() != null) {
                 file.read(json);
             }
         } catch (JsonProcessingException broken) {
             throw notJson(broken);
+        }
+        if (!file.shapeless.isEmpty()) {
+            notes.accept("Features without a shape give no fence. Left out " + file.shapeless.size()
+                    + ", such as the file's numbers "
+                    + file.shapeless.stream().limit(MOST_NAMED).toList());
+        }
+        if (template.hasCircle()
+                && file.ops.stream().noneMatch(op -> op.getPut().hasCircle())) {
+            notes.accept("--meters had no effect, since the file has no points. It does not widen polygons");
         }
         return file.ops;
     }
@@ -102,10 +119,13 @@ public final class FenceFile {
         String id = null;
         byte[] geometry = null;
         boolean known = false;
+        boolean isCollection = false;
+        String wrapper = null;
         for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
             JsonToken value = json.nextToken();
             known |= field.equals("features") || field.equals("geometry");
             if (field.equals("features") && value == JsonToken.START_ARRAY) {
+                isCollection = true;
                 while (json.nextToken() != JsonToken.END_ARRAY) {
                     read(json);
                 }
@@ -119,21 +139,38 @@ public final class FenceFile {
                 int start = (int) json.currentTokenLocation().getByteOffset();
                 geometry = Arrays.copyOfRange(content, start, (int)
                         json.skipChildren().currentLocation().getByteOffset());
+            } else if (field.equals("crs") && value == JsonToken.START_OBJECT) {
+                Datums.check(json);
             } else {
+                wrapper = field.equals("data") || field.startsWith("geograph") ? field : wrapper;
                 id = field.equals("id") ? json.getValueAsString() : id;
                 json.skipChildren();
             }
         }
         if (!known) {
-            throw notFeatures(json);
+            throw wrapper == null
+                    ? notFeatures(json)
+                    : BadInput.of(
+                            "the file is no GeoJSON, but has a wrapper %s, as GBFS and MDS files do. Load only the FeatureCollection inside",
+                            BadInput.quote(wrapper));
         }
+        if (!isCollection || geometry != null) {
+            feature(id, properties, geometry);
+        }
+    }
+
+    private void feature(@Nullable String id, Map<String, String> properties, byte @Nullable [] geometry) {
         features++;
+        int before = ops.size();
         try {
             if (geometry != null) {
                 add(name(id, properties), geometry);
             }
         } catch (BadInput bad) {
             throw BadInput.of("feature %d: %s", features, bad.getMessage());
+        }
+        if (ops.size() == before) {
+            shapeless.add(features);
         }
     }
 
@@ -151,7 +188,10 @@ public final class FenceFile {
             throw BadInput.of(
                     "%s. Choose a property that tells the features apart with --name-property; it has %s",
                     name.isEmpty() ? "it has no name" : "an earlier one is also called " + BadInput.quote(name),
-                    properties.keySet().stream().limit(20).map(BadInput::quote).toList());
+                    properties.keySet().stream()
+                            .limit(MOST_NAMED)
+                            .map(BadInput::quote)
+                            .toList());
         }
         return name;
     }

@@ -1,10 +1,12 @@
 package io.starling.cli.remote;
 
+import com.google.common.collect.Lists;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
 import io.starling.cli.fences.FenceFile;
 import io.starling.cli.fences.FenceLoad;
+import io.starling.cli.fences.Namesakes;
 import io.starling.cli.trace.InputFile;
 import io.starling.client.StarlingClient;
 import io.starling.model.BadInput;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -63,6 +66,11 @@ public final class FencesCommand {
         @Option(names = "--cross", description = "Tell when an object passes through between two fixes.")
         boolean cross;
 
+        @Option(
+                names = "--replace",
+                description = "Also replace fences of other channels, and numbered ones with other shapes.")
+        boolean replace;
+
         Fence template() {
             var fence = Fence.newBuilder()
                     .setChannel(channel)
@@ -95,15 +103,19 @@ public final class FencesCommand {
         }
         List<FenceOp> ops = given == null
                 ? FenceFile.operations(content)
-                : FenceFile.features(content, given.template(), given.nameProperty);
+                : FenceFile.features(content, given.template(), given.nameProperty, System.err::println);
         if (ops.isEmpty()) {
             throw new BadInput("the file has no fences");
         }
         if (check) {
-            print(ops.stream().filter(FenceOp::hasPut).map(FenceOp::getPut).toList());
+            print(ops);
             return 0;
         }
         try (var client = server.connect()) {
+            if (given != null && !given.replace) {
+                var namesakes = new Namesakes(ops);
+                forEachPage(client, page -> page.forEach(namesakes::check));
+            }
             if (given != null && given.version == null) {
                 long now = ServerOptions.await(client.status()).getSnapshot();
                 ops.replaceAll(op -> FenceOp.newBuilder()
@@ -117,12 +129,19 @@ public final class FencesCommand {
     @Command(name = "list", description = "Prints all fences as JSON Lines, which load takes.")
     int list(@Mixin ServerOptions server) throws IOException {
         try (var client = server.connect()) {
-            for (List<Fence> page = client.fences().list("").join(); !page.isEmpty(); ) {
-                print(page);
-                page = client.fences().list(page.get(page.size() - 1).getName()).join();
-            }
+            forEachPage(
+                    client,
+                    page -> print(Lists.transform(
+                            page, fence -> FenceOp.newBuilder().setPut(fence).build())));
         }
         return 0;
+    }
+
+    private static void forEachPage(StarlingClient client, IOConsumer<List<Fence>> action) throws IOException {
+        for (List<Fence> page = client.fences().list("").join(); !page.isEmpty(); ) {
+            action.accept(page);
+            page = client.fences().list(page.get(page.size() - 1).getName()).join();
+        }
     }
 
     @Command(name = "delete", description = "Deletes fences. Each of their members gets a leave.")
@@ -150,11 +169,11 @@ public final class FencesCommand {
         return load.superseded().isEmpty() ? 0 : 1;
     }
 
-    private static void print(List<Fence> fences) throws IOException {
+    private static void print(List<FenceOp> ops) throws IOException {
         var out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out));
         var line = new ByteBuilder();
-        for (Fence fence : fences) {
-            FenceJson.fence(fence, line.clear());
+        for (FenceOp op : ops) {
+            FenceJson.operation(op, line.clear());
             out.write(line.array(), 0, line.size());
         }
         out.flush();

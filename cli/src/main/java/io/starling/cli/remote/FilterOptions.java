@@ -1,6 +1,5 @@
 package io.starling.cli.remote;
 
-import com.google.common.primitives.Doubles;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Range;
 import io.starling.model.BadInput;
@@ -43,7 +42,7 @@ class FilterOptions {
                 || text.endsWith("=")
                 || text.contains("...")
                 || text.matches(".*[<>!]=[^=]*")
-                || Stream.of(bounds).anyMatch(bound -> !bound.isEmpty() && Doubles.tryParse(bound) == null)) {
+                || Stream.of(bounds).anyMatch(bound -> !bound.isEmpty() && Decimals.tryParse(bound) == null)) {
             throw BadInput.of(
                     "--where takes FIELD=MIN..MAX, FIELD=MIN.., FIELD=..MAX or FIELD=VALUE, not %s",
                     BadInput.quote(text));

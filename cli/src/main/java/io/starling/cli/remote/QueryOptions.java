@@ -124,9 +124,8 @@ final class QueryOptions {
     }
 
     private static double[] numbers(String text, String form, int count) {
-        List<Double> numbers = Arrays.stream(text.split(",", -1))
-                .map(number -> Doubles.tryParse(number.strip()))
-                .toList();
+        List<Double> numbers =
+                Arrays.stream(text.split(",", -1)).map(Decimals::tryParse).toList();
         if (numbers.size() != count || numbers.stream().anyMatch(Objects::isNull)) {
             throw BadInput.of("%s takes %d numbers with commas between, not %s", form, count, BadInput.quote(text));
         }

@@ -1,6 +1,5 @@
 package io.starling.cli.remote;
 
-import com.google.common.primitives.Doubles;
 import io.starling.cli.trace.CsvOptions;
 import io.starling.cli.trace.Player;
 import io.starling.cli.trace.Schedule;
@@ -15,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "replay",
@@ -48,15 +49,19 @@ public final class ReplayCommand implements Callable<Integer> {
     @ArgGroup(validate = false, heading = "For a CSV file:%n")
     CsvOptions csv = new CsvOptions();
 
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Double factor = speed.equals("max") ? Double.valueOf(Double.POSITIVE_INFINITY) : Doubles.tryParse(speed);
+        Double factor = speed.equals("max") ? Double.valueOf(Double.POSITIVE_INFINITY) : Decimals.tryParse(speed);
         if (factor == null || !(factor > 0)) {
             throw BadInput.of("--speed takes a number above 0, or max, not %s", BadInput.quote(speed));
         }
         if (maxGapSeconds != null && !(maxGapSeconds >= 0)) {
             throw BadInput.of("--max-gap takes seconds from 0, not %s", maxGapSeconds);
         }
+        csv.noteGiven(spec.commandLine().getParseResult());
         boolean live = factor <= 1;
         List<Step> steps = Traces.read(file, csv, skipBadLines, live && !dryRun, System.err::println);
         var schedule = new Schedule(steps, factor, maxGapSeconds);

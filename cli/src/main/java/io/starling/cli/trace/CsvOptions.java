@@ -1,5 +1,6 @@
 package io.starling.cli.trace;
 
+import java.lang.reflect.Field;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -8,7 +9,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 
 /** What a CSV file cannot say of itself. */
 public final class CsvOptions {
@@ -67,4 +70,15 @@ public final class CsvOptions {
 
     @Option(names = "--ttl", paramLabel = "SECONDS", description = "Each report's expiry. Default: none.")
     double ttlSeconds = Double.NaN;
+
+    /** The names of those that the user gave. */
+    List<String> given = List.of();
+
+    public void noteGiven(ParseResult parsed) {
+        given = parsed.matchedOptionsSet().stream()
+                .filter(option ->
+                        option.userObject() instanceof Field field && field.getDeclaringClass() == CsvOptions.class)
+                .map(OptionSpec::longestName)
+                .toList();
+    }
 }

@@ -51,10 +51,13 @@ final class CsvTrace {
         var rows = new CsvRows(file, header, options);
         var times = new Times(options);
         var fields = new FieldColumns(header, options);
+        var widths = new RowWidths(header, options);
         var hemispheres = new UnnamedHemispheres(header);
         rows.forEach((row, line) -> {
             times.survey(header.cell(row, Column.DATE), header.cell(row, Column.TIME), line);
             hemispheres.survey(row);
+            widths.survey(row);
+            fields.survey(row);
             lastLine = line;
         });
         times.conclude();
@@ -64,7 +67,7 @@ final class CsvTrace {
         Map<String, String> ids = new HashMap<>();
         rows.forEach((row, line) -> {
             try {
-                checkWidth(header, row);
+                widths.check(row);
                 checkNotCut(header, row, line == lastLine && !file.endsLine());
                 fixes.add(fix(header, row, line, times, unit, ids, fields.read(row)));
                 room.take((long) Room.STEP_BYTES + fields.bytesPerRow());
@@ -75,23 +78,6 @@ final class CsvTrace {
         });
         notes.accept("Read " + fixes.size() + " fixes of " + ids.size() + " objects, with " + header.describe(unit));
         return inOrder(fixes);
-    }
-
-    /** Nothing shows which value a short row lacks, and those after it would be read as other columns. */
-    private void checkWidth(Header header, CSVRecord row) {
-        if (row.size() < header.width() && !options.shortRows) {
-            throw BadInput.of(
-                    "it has %d values, but the header has %d. Give every column a value, if only an empty one, or"
-                            + " --short-rows if the file leaves out only the empty values at a row's end",
-                    row.size(), header.width());
-        }
-        if (!row.stream().skip(header.names().size()).allMatch(String::isBlank)) {
-            throw BadInput.of(
-                    "it has %d values, but the header has %d. Put quotes round a value with %s in it",
-                    row.size(),
-                    header.names().size(),
-                    BadInput.quote(header.format().getDelimiterString()));
-        }
     }
 
     /**

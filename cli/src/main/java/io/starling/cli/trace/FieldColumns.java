@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The columns of a CSV file that become fields. */
 final class FieldColumns {
-    /** A comma here may be the decimal sign, or separate thousands. So may a point, in a row with decimal commas. */
+    /** The sign here may separate thousands, unless it is the file's decimal sign. */
     private static final Pattern AMBIGUOUS = Pattern.compile("[-+\u2212]?[1-9]\\d{0,2}[,.]\\d{3}");
 
     private final Header header;
@@ -23,6 +23,8 @@ final class FieldColumns {
 
     /** By the field's name. */
     private final Map<String, Integer> places = new LinkedHashMap<>();
+
+    private String decimalSign = ".";
 
     FieldColumns(Header header, CsvOptions options) {
         this.header = header;
@@ -46,6 +48,16 @@ final class FieldColumns {
                 .allMatch(place -> Column.plain(cell(other, place)).equals(Column.plain(columns.get(place))));
     }
 
+    /** Takes every row before any is read. The coordinates show the file's decimal sign. */
+    void survey(CSVRecord row) {
+        for (Column column : List.of(Column.LAT, Column.LON)) {
+            String text = header.cell(row, column);
+            if (text.contains(",") && Cells.isNumber(text)) {
+                decimalSign = ",";
+            }
+        }
+    }
+
     /** Null if there are no such columns. An empty cell leaves its field out. */
     @Nullable
     FieldValues read(CSVRecord row) {
@@ -55,7 +67,7 @@ final class FieldColumns {
         var fields = FieldValues.newBuilder();
         places.forEach((field, place) -> {
             String text = cell(row, place);
-            if (isAmbiguous(text, row)) {
+            if (AMBIGUOUS.matcher(text).matches() && !text.contains(decimalSign)) {
                 throw BadInput.of(
                         "%s is %s, which may have three decimals or separate thousands. Add a fourth decimal, or leave out the separator",
                         BadInput.quote(columns.get(place)), BadInput.quote(text));
@@ -73,11 +85,6 @@ final class FieldColumns {
     /** What one row's fields take in memory. */
     int bytesPerRow() {
         return places.isEmpty() ? 0 : Room.NAME_BYTES + 80 * places.size();
-    }
-
-    private boolean isAmbiguous(String text, CSVRecord row) {
-        return AMBIGUOUS.matcher(text).matches()
-                && (text.contains(",") || header.cell(row, Column.LAT).contains(","));
     }
 
     private int placeOf(String column) {

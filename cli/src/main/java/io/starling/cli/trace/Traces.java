@@ -35,9 +35,14 @@ public final class Traces {
             throws IOException {
         InputFile file = InputFile.read(path, room);
         var badLines = new BadLines(skipBadLines, notes);
-        List<Step> steps = isJson(file)
-                ? jsonLines(file, live, badLines, room)
-                : new CsvTrace(csv, badLines, room, notes).read(file);
+        boolean json = isJson(file);
+        if (json && !csv.given.isEmpty()) {
+            throw BadInput.of(
+                    "%s is JSON Lines, whose lines take nothing from %s. That is for CSV files",
+                    path, String.join(" or ", csv.given));
+        }
+        List<Step> steps =
+                json ? jsonLines(file, live, badLines, room) : new CsvTrace(csv, badLines, room, notes).read(file);
         badLines.summarize();
         if (steps.isEmpty()) {
             throw BadInput.of("%s holds nothing to play", path);
@@ -77,6 +82,7 @@ public final class Traces {
             room.check();
         }
         steps.sort(Comparator.comparingDouble(Step::atMs));
+        Ties.order(steps);
         return steps;
     }
 

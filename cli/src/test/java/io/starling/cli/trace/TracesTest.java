@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
 
 class TracesTest {
     private static final String HEADER = "id,time,lat,lon\n";
@@ -422,6 +423,57 @@ class TracesTest {
         assertThatThrownBy(() -> read(start + "52,5;13,4;12.345\n", false))
                 .hasMessageContainingAll("Line 2", "km", "thousands");
         assertThat(dryRun(start + "52.5;13.4;12.345\n", StandardCharsets.UTF_8)).contains("\"km\":12.345");
+    }
+
+    @Test
+    void aCommaIsTheDecimalSignOfFieldsBesideDecimalCommas() throws IOException {
+        options.fields = List.of("volts");
+        String csv = "id;time;lat;lon;volts\na;1711036805;52;13;12,612\na;1711036806;52;13,4;12\n";
+
+        assertThat(dryRun(csv, StandardCharsets.UTF_8)).contains("\"volts\":12.612");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,time,km,lat,lon,fault~a,1711036805,999,52.5,13.4,~a,1711036806,1,002,52.5,13.4,~",
+                "id,time,km,lat,lon,fault~~a,1711036806,1,002,52.5,13.4,~",
+                "id,time,km,lat,lon,~a,1711036805,999,52.5,13.4~a,1711036806,1,002,52.5,13.4~",
+                "id,time,lat,lon,tags,fault~~a,1711036806,52.5,13.4,free,van,~"
+            })
+    void refusesAShiftedRowWhoseLastColumnIsEmpty(String csv) {
+        assertThatThrownBy(() -> read(csv.replace('~', '\n'), false)).hasMessageContainingAll("Line 3", "Put quotes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "id,time,lat,lon,note~a,1711036805,52.5,13.4,x,~",
+                "id,time,km,lat,lon,~a,1711036805,9,52.5,13.4,~"
+            })
+    void readsSpareSeparatorsThatCanHideNoShift(String csv) throws IOException {
+        assertThat(dryRun(csv.replace('~', '\n'), StandardCharsets.UTF_8)).contains("\"lon\":13.4,\"lat\":52.5");
+    }
+
+    @Test
+    void playsOneObjectsLinesOfOneTimeByTheirVersions() throws IOException {
+        String lines = """
+                {"at":5,"op":"update","id":"Aa","epoch":1,"seq":1,"lon":1,"lat":1}
+                {"at":5,"op":"update","id":"BB","seq":9,"lon":1,"lat":1}
+                {"at":5,"op":"remove","id":"Aa","seq":3}
+                {"at":5,"op":"update","id":"Aa","seq":2,"lon":1,"lat":1}
+                {"at":0,"op":"update","id":"Aa","seq":7,"lon":1,"lat":1}
+                """;
+
+        assertThat(read(lines, false)).map(Step::line).containsExactly(5L, 4L, 2L, 3L, 1L);
+    }
+
+    @Test
+    void refusesOptionsOfCsvForJsonLines() {
+        options.noteGiven(new CommandLine(options).parseArgs("--ttl", "60"));
+
+        assertThatThrownBy(() -> read("{\"at\":0,\"op\":\"remove\",\"id\":\"a\",\"seq\":3}", false))
+                .hasMessageContainingAll("JSON Lines", "--ttl");
     }
 
     private List<String> tagsOf(String cell) throws IOException {

@@ -7,6 +7,7 @@ import io.starling.api.v1.Area;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceMember;
+import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Polygon;
@@ -108,6 +109,17 @@ public final class FenceJson {
         MemberJson.write(new MemberFields().read(bytes, 0, bytes.length), false, snapshot, out);
         out.cut(out.size() - 1);
         out.add(ENTERED).whole(member.getEntered()).add('}');
+    }
+
+    public static void operation(FenceOp op, ByteBuilder out) {
+        if (op.hasPut()) {
+            fence(op.getPut(), out);
+        } else {
+            out.add(ascii("{\"op\":\"delete\""))
+                    .add(FENCE)
+                    .quoted(op.getDelete().getName());
+            out.add(key("version")).whole(op.getDelete().getVersion()).add(ascii("}\n"));
+        }
     }
 
     /** Writes the line that would put it. */
