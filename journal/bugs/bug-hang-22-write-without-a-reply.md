@@ -15,4 +15,4 @@ Over HTTP a last line says after which line nothing applied. Over gRPC the strea
 
 **Tests.** `OutlivedWritesTest.aWriteThatWaitsForTheNextBeatAsTheOthersFreezeGetsItsOutcome`, and two cases of `PartingsTest`. All three fail without the fix.
 
-**Left.** The independent test of this fix, run by a model, found that a clean stop still hangs up on open writes (hang-31). `ApiServer.close` does not ask `OpenWrites`.
+The independent test of this fix, run by a model, found [the same at a clean stop](bug-hang-31-no-reply-at-a-clean-stop.md).

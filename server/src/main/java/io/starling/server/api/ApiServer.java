@@ -13,6 +13,7 @@ import io.starling.model.Limits;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Workers;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Loops;
@@ -21,6 +22,7 @@ import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.net.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
@@ -31,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 /** Serves HTTP and gRPC on one port. */
 public final class ApiServer implements AutoCloseable {
     private static final int WINDOW_BYTES = 4 << 20;
+
+    /** A node that stands by holds few buffers, and may keep one part in so many of their limit as copies of writes. */
+    private static final int KEPT_PARTS = 4;
+
+    private static final Duration ANSWERING = Duration.ofMillis(500);
 
     /** Held here, since the JDK forgets a logger's filter unless something refers to the logger. */
     private static final Logger GRPC_LOG = Logger.getLogger("io.grpc.netty.NettyServerHandler");
@@ -101,7 +108,13 @@ public final class ApiServer implements AutoCloseable {
         HttpApi http =
                 new HttpApi(ports, setup.access(), memory, workers, owners, setup.metricsText(), grpc::overHttp1);
         Standby standby = new Standby(
-                ports.admin(), () -> setup.access().grants().upTo(mostConnections), toNodes, workers, loops);
+                ports.admin(),
+                () -> setup.access().grants().upTo(mostConnections),
+                toNodes,
+                workers,
+                loops,
+                new LiveWriters(ports, setup.access()),
+                bufferBytes / KEPT_PARTS);
         SharedPort port = new SharedPort(
                 tls, mostConnections, http::install, standby, new Partings(ports), loops::nanos, setup.access(), () -> {
                     grpc.followReadiness();
@@ -139,9 +152,15 @@ public final class ApiServer implements AutoCloseable {
         return loops;
     }
 
-    /** Frees the port and hangs up on every caller. Must not be called on an event loop. */
+    /** Answers the open writes, frees the port and hangs up on every caller. Must not be called on an event loop. */
     @Override
     public void close() {
+        close(Duration.ZERO);
+    }
+
+    /** The same, with more time for open writes, which need it only while the cluster does not answer. */
+    public void close(Duration spare) {
+        port.answerOpenWrites(spare.isNegative() ? ANSWERING : ANSWERING.plus(spare));
         server.shutdownNow();
         port.hangUp();
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);

@@ -1,11 +1,13 @@
 package io.starling.server.api;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 import io.starling.cluster.port.Ports;
 import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.http.HttpApi;
 import io.starling.server.api.intake.Connection;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,6 +53,22 @@ final class Partings {
     /** A link has no way of being told, and its end would cut off the responses that are on their way. */
     static void onLinked(Connection connection) {
         connection.attr(SERVED).set(new Served(true));
+    }
+
+    /** Returns once all open writes have their replies, and the last has had one more look's time to leave. */
+    static void answerBeforeStop(Iterable<Channel> connections, Duration within) {
+        boolean wasAnswering = false;
+        for (long look = 0; look < Math.min(within.toMillis(), 1000L * MOST_SECONDS) / LOOK_MS; look++) {
+            boolean answering = false;
+            for (Channel connection : connections) {
+                answering |= OpenWrites.of(connection).stop("this node is stopping. Try another node.");
+            }
+            if (!answering && !wasAnswering) {
+                return;
+            }
+            wasAnswering = answering;
+            Uninterruptibles.sleepUninterruptibly(LOOK_MS, TimeUnit.MILLISECONDS);
+        }
     }
 
     boolean isOn() {

@@ -13,6 +13,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.starling.server.api.grpc.GrpcService;
 import io.starling.server.api.grpc.Http2Load;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.http.Goodbye;
 import io.starling.server.api.intake.Connection;
@@ -22,6 +23,7 @@ import io.starling.server.api.standby.StampedBytes;
 import io.starling.server.api.standby.Standby;
 import io.starling.server.net.Tls;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -39,6 +41,8 @@ final class SharedPort {
     /** How the preface of HTTP/2 starts. No method of HTTP/1.1 has this name. */
     private static final int PRI = 0x50524920;
 
+    private static final String WRITE = "POST " + LiveWriters.HTTP_PATH;
+    private static final int SURPLUS_SECONDS = 1;
     private static final int TICK_MS = 100;
     private static final int SILENT_SECONDS = 30;
 
@@ -124,6 +128,11 @@ final class SharedPort {
         return access.isOpen() ? connections.size() <= mostConnections : places.enter(connection);
     }
 
+    /** Blocks, and must not be called on an event loop. */
+    void answerOpenWrites(Duration within) {
+        Partings.answerBeforeStop(connections, within);
+    }
+
     void hangUp() {
         connections.close();
     }
@@ -159,8 +168,8 @@ final class SharedPort {
                 context.pipeline().addBefore(context.name(), null, new Goodbye());
                 context.pipeline().addBefore(context.name(), null, new TlsChoice(tls, () -> mayBeNode = true));
             }
-            timeout =
-                    context.executor().schedule(() -> context.close(), surplus ? 1 : SILENT_SECONDS, TimeUnit.SECONDS);
+            timeout = context.executor()
+                    .schedule(() -> context.close(), surplus ? SURPLUS_SECONDS : SILENT_SECONDS, TimeUnit.SECONDS);
             if (!surplus && !passedHere && standby.isOn()) {
                 connection.config().setAutoRead(false);
                 standby.findWay(connection, this::onWay);
@@ -238,7 +247,7 @@ final class SharedPort {
             } else if (way == null) {
                 serve(opening == PRI);
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
-                if (standby.passes(start(in)) && way.take(connection)) {
+                if (standby.passes(start(in)) && way.take(connection, opening == PRI)) {
                     context.pipeline().addAfter(context.name(), null, new StreamOpenings(way.gateway()));
                     way = null;
                     connection.endPacing();
@@ -254,12 +263,18 @@ final class SharedPort {
             if (in.readableBytes() < Standby.FIRST_BYTES && !refused) {
                 return;
             }
+            boolean isGrpc = !refused && in.getInt(in.readerIndex()) == PRI;
             if (!refused && start(in).equals("GET /metrics") && scrapers.tryAcquire()) {
                 connection.closeFuture().addListener(unused -> scrapers.release());
                 connection.abortAfter(SCRAPE_SECONDS);
                 serve(false);
+            } else if (!refused && (isGrpc || WRITE.startsWith(start(in)))) {
+                // Its calls are refused one by one, so that its live writes are accounted for.
+                Places.deny(connection, mostConnections);
+                connection.abortAfter(SURPLUS_SECONDS);
+                serve(isGrpc);
             } else {
-                refuse(context, in.getInt(in.readerIndex()) == PRI);
+                refuse(context);
                 in.skipBytes(in.readableBytes());
             }
         }
@@ -319,22 +334,14 @@ final class SharedPort {
         }
 
         /** Leaves the close to the caller or the timeout, since a close with unread input would lose the answer. */
-        private void refuse(ChannelHandlerContext context, boolean isGrpc) {
+        private void refuse(ChannelHandlerContext context) {
             if (refused) {
                 return;
             }
             refused = true;
             String reason = Places.refusal(mostConnections);
-            context.writeAndFlush(isGrpc ? goAway(reason) : unavailable(reason));
+            context.writeAndFlush(unavailable(reason));
         }
-    }
-
-    /** An empty SETTINGS frame, which must come first, and a GOAWAY frame with the code REFUSED_STREAM. */
-    private static ByteBuf goAway(String reason) {
-        ByteBuf frames = Unpooled.buffer();
-        frames.writeMedium(0).writeByte(4).writeByte(0).writeInt(0);
-        frames.writeMedium(8 + reason.length()).writeByte(7).writeByte(0).writeInt(0);
-        return frames.writeInt(0).writeInt(7).writeBytes(reason.getBytes(StandardCharsets.US_ASCII));
     }
 
     private static ByteBuf unavailable(String reason) {

@@ -24,7 +24,7 @@ final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
 
     /** What the rest of a stop may take. */
-    private static final Duration CLOSING = Duration.ofSeconds(2);
+    static final Duration CLOSING = Duration.ofSeconds(2);
 
     /** A cluster that is silent for this long, or for a quarter of the node's time, has stopped too. */
     private static final long SILENCE_NANOS = TimeUnit.MINUTES.toNanos(1);

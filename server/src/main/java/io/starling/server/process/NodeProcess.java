@@ -91,8 +91,10 @@ public final class NodeProcess {
 
     /** Hands the node's work to the others if they can take it, and stops. */
     public void stop(Duration within) throws IOException {
+        long startNanos = System.nanoTime();
         LOG.info("Stopping: {}.", new Handover(node.admin(), settings.name(), System::nanoTime).run(within));
-        publicPorts.ifPresent(PublicPorts::close);
+        Duration spare = within.minus(Handover.CLOSING).minusNanos(System.nanoTime() - startNanos);
+        publicPorts.ifPresent(ports -> ports.close(spare));
         leaveTheVoters();
         platform.close();
         folder.close();
@@ -101,7 +103,7 @@ public final class NodeProcess {
     /** Returns only if a recovery needs the node started again, and has stopped it by then. */
     public void awaitRestart() throws IOException, InterruptedException {
         restart.await();
-        publicPorts.ifPresent(PublicPorts::close);
+        publicPorts.ifPresent(ports -> ports.close(Duration.ZERO));
         platform.close();
         platform.awaitLanes();
         heapWatch.shutdown();

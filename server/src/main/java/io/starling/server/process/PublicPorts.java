@@ -17,6 +17,7 @@ import io.starling.server.runtime.Watchdog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -91,12 +92,13 @@ final class PublicPorts {
         }
     }
 
-    void close() {
+    /** Takes the time that the node can spare for open writes. */
+    void close(Duration spare) {
         if (tokenWatch != null) {
             tokenWatch.shutdown();
         }
         if (api != null) {
-            api.close();
+            api.close(spare);
         }
         if (metricsLoop != null) {
             metricsLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);

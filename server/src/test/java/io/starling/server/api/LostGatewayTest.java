@@ -13,9 +13,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A node that stands by loses its gateway. Only a write that reaches some node's own port can make results stale. */
+/** A node that stands by loses its gateway. */
 @Timeout(Served.PATIENCE_SECONDS)
 class LostGatewayTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":1,\"lat\":1}\n";
@@ -24,10 +23,7 @@ class LostGatewayTest {
     private final ScriptedPorts far = new ScriptedPorts();
 
     @Test
-    @ExpectedToFail(
-            value = "late-4: a node that stands by drops a write without a trace when its gateway falls silent",
-            withExceptions = AssertionError.class)
-    void theNodeItselfRefusesAWriteThatAFrozenGatewayNeverTook() throws Exception {
+    void theNodeItselfAccountsForAWriteThatAFrozenGatewayNeverTook() throws Exception {
         try (var node = new Served(near.ports());
                 var gateway = new Served(far.ports());
                 var cable = new Cable(gateway.port)) {
@@ -49,9 +45,9 @@ class LostGatewayTest {
                 near.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
                 boolean hungUp = caller.getInputStream().read() < 0;
 
-                assertThat(near.refusals)
-                        .as("refusals, once it has %s", hungUp ? "hung up" : "replied")
-                        .isNotEmpty();
+                assertThat(near.nextEndOfTicket())
+                        .as("once it has %s", hungUp ? "hung up" : "replied")
+                        .isEqualTo("default 1");
             } finally {
                 thawed.countDown();
             }

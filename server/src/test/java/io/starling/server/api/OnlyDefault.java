@@ -16,8 +16,10 @@ import java.util.function.Consumer;
 /** The spaces of a made-up gateway, which has none but {@code default}. */
 final class OnlyDefault implements SpacePort {
     private final Ports ports;
+    private final ScriptedPorts cluster;
 
     private OnlyDefault(ScriptedPorts cluster, FencePort fences) {
+        this.cluster = cluster;
         ports = new Ports(cluster, cluster, cluster, fences, this);
     }
 
@@ -32,7 +34,7 @@ final class OnlyDefault implements SpacePort {
 
     @Override
     public boolean isCurrent() {
-        return true;
+        return cluster.knowsSpaces;
     }
 
     @Override

@@ -17,7 +17,6 @@ import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PartingsTest {
     private static final String UPDATE = "{\"op\":\"update\",\"id\":\"a\",\"seq\":1,\"lon\":1,\"lat\":2}";
@@ -95,7 +94,6 @@ class PartingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "hang-31: a clean stop hangs up on open writes", withExceptions = AssertionError.class)
     void aCleanStopAnswersTheWritesThatItHasTaken() throws Exception {
         var passedOn = new LinkedBlockingQueue<Long>();
         ports.onWrite = (seq, arrival) -> passedOn.add(seq);

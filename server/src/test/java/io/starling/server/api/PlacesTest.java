@@ -10,7 +10,6 @@ import io.grpc.stub.MetadataUtils;
 import io.starling.api.v1.StarlingGrpc;
 import io.starling.api.v1.StatusRequest;
 import io.starling.cluster.port.AdminPort.Duty;
-import io.starling.cluster.port.Arrival;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -18,8 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -81,9 +78,6 @@ class PlacesTest {
     @Test
     void liveWritesThatFindNoPlaceCountAsRefused() throws Exception {
         var cluster = new ScriptedPorts();
-        cluster.writeRefusal = Optional.of("refused");
-        List<Arrival> arrivals = new CopyOnWriteArrayList<>();
-        cluster.onArrival = arrivals::add;
         Served node = serve(cluster, MOST);
         hold(node, GREEDY, MOST);
         String report = "{\"op\":\"update\",\"id\":\"car\",\"seq\":1,\"lon\":13,\"lat\":52}";
@@ -94,9 +88,7 @@ class PlacesTest {
         }
         assertThat(node.raw(Served.rawPost("/v1/write", report))).contains("401");
 
-        assertThat(arrivals)
-                .singleElement()
-                .matches(arrival -> arrival.isAwaited() && arrival.refusal().isPresent());
+        assertThat(cluster.tickets).containsExactly("default opened", "default 1");
     }
 
     @Test

@@ -22,6 +22,7 @@ import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
@@ -33,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -46,6 +48,11 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
     final BlockingQueue<String> refusals = new LinkedBlockingQueue<>();
     final BlockingQueue<Reply<RecoverReply>> recoveries = new LinkedBlockingQueue<>();
+
+    /** What has become of each ticket, after its space's name: "opened", "closed", "unread" or its writes' numbers. */
+    final BlockingQueue<String> tickets = new LinkedBlockingQueue<>();
+
+    volatile boolean knowsSpaces = true;
     final CountDownLatch streamClosed = new CountDownLatch(1);
     final AtomicLong nowNanos = new AtomicLong();
     volatile LongSupplier clock = nowNanos::get;
@@ -98,6 +105,43 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     @Override
     public Optional<String> end() {
         return spaceEnd;
+    }
+
+    @Override
+    public Tickets tickets() {
+        return (space, triedNanos) -> {
+            tickets.add(space + " opened");
+            return new Tickets.Ticket() {
+                @Override
+                public void close() {
+                    tickets.add(space + " closed");
+                }
+
+                @Override
+                public void fail() {
+                    tickets.add(space + " unread");
+                }
+
+                @Override
+                public void fail(Writes lost) {
+                    var text = new StringBuilder(space);
+                    var write = new WriteFields();
+                    lost.forEach((index, bytes, from, to) ->
+                            text.append(' ').append(write.read(bytes, from, to).getSeq()));
+                    tickets.add(text.toString());
+                }
+            };
+        };
+    }
+
+    /** Null if nothing more happens. */
+    String nextOfTickets() throws InterruptedException {
+        return tickets.poll(20, TimeUnit.SECONDS);
+    }
+
+    String nextEndOfTicket() throws InterruptedException {
+        String next = nextOfTickets();
+        return next != null && next.endsWith(" opened") ? nextEndOfTicket() : next;
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.starling.server.api.intake.Connection;
 import io.starling.server.api.json.ByteBuilder;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries a request's body from its event loop to its lane, and knows how long live writes have waited in it. */
@@ -130,8 +131,9 @@ final class BodyQueue implements Backlog {
         return true;
     }
 
-    /** Nothing more will be taken. */
-    synchronized void abandon() {
+    /** Nothing more will be taken. Each chunk that waits is handed over before its time stops counting. */
+    synchronized void abandon(Consumer<Chunk> onDropped) {
+        chunks.forEach(onDropped);
         chunks.clear();
         unhanded.clear();
         if (full) {

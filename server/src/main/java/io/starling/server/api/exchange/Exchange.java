@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Ports;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ public final class Exchange implements Budget.Holder {
     private final CompletableFuture<@Nullable Void> over = new CompletableFuture<>();
     private volatile Runnable onRoom = () -> run(NOTHING);
     private volatile @Nullable Consumer<String> onEvicted;
+    private volatile @Nullable LongConsumer onDropped;
     private volatile long bodyAwaitedSince = Budget.NOT_WAITING;
     private volatile long lineAwaitedSince = Budget.NOT_WAITING;
     private volatile long frameAwaitedSince = Budget.NOT_WAITING;
@@ -110,7 +113,7 @@ public final class Exchange implements Budget.Holder {
             guarded(task);
             guarded(this::feed);
             if (response.isEnded()) {
-                chunks.abandon(); // Or they would hold the time back until the caller has read the response.
+                chunks.abandon(this::drop); // Or they would hold the time back until the caller has read the response.
             }
         });
     }
@@ -207,6 +210,26 @@ public final class Exchange implements Budget.Holder {
         read(reader);
     }
 
+    /** Takes what hears of the first part of the body that is thrown away, and of when that arrived. */
+    public void whenDropped(LongConsumer listener) {
+        onDropped = listener;
+    }
+
+    /** A part of the body is thrown away unread. */
+    public void onDropped(@Nullable Arrival arrival) {
+        LongConsumer listener = onDropped;
+        onDropped = null;
+        if (listener != null) {
+            listener.accept(arrival == null ? memory.nanos() : arrival.earliestNanos());
+        }
+    }
+
+    private void drop(BodyQueue.Chunk chunk) {
+        if (chunk.bytes().length > 0) {
+            onDropped(chunk.arrival());
+        }
+    }
+
     public boolean hasUnreadBody() {
         return !chunks.isEmpty();
     }
@@ -271,6 +294,9 @@ public final class Exchange implements Budget.Holder {
     }
 
     private void refuse(Refusal refusal) throws IOException {
+        if (body == null && refusal.status.codeClass() == HttpStatusClass.CLIENT_ERROR) {
+            onDropped = null; // Nobody misses the body of an invalid request.
+        }
         if (!response.isStarted()) {
             body = null; // The client may go on sending for long, and what was gathered is no longer counted.
         }
@@ -299,6 +325,8 @@ public final class Exchange implements Budget.Holder {
             while ((body == null || body.hungry()) && !isDone() && (chunk = chunks.take()) != null) {
                 if (body != null && !stopped) {
                     pass(chunk, body);
+                } else {
+                    drop(chunk);
                 }
             }
             if (body != null && !response.isEnded()) {
@@ -344,6 +372,9 @@ public final class Exchange implements Budget.Holder {
             writer.onWhole();
         }
         if (!admitted || response.isEnded()) {
+            if (bytes.isReadable()) {
+                onDropped(arrival());
+            }
             return;
         }
         if (bytes.isReadable()) {
@@ -384,7 +415,7 @@ public final class Exchange implements Budget.Holder {
         if (writer != null) {
             writer.close();
         }
-        chunks.abandon();
+        chunks.abandon(this::drop);
         memory.close();
         over.complete(null);
     }

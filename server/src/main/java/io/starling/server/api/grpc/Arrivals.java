@@ -126,6 +126,10 @@ final class Arrivals extends ServerStreamTracer implements Budget.Holder {
         begunNanos = Budget.NOT_WAITING;
     }
 
+    boolean hasBegunMessage() {
+        return heldBytes > 0;
+    }
+
     @Override
     public long waitingSince() {
         return begunNanos;

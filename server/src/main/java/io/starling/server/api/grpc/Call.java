@@ -69,6 +69,9 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
     /** Handles one message from the client, on a worker if it is large. {@link BadInput} fails the call. */
     abstract void take(T message);
 
+    /** Gets a message that has come too late to be taken. */
+    void drop(Guarded.Incoming<T> incoming) {}
+
     /** Called on the event loop once the client's last message has been taken. */
     void tookAll() {}
 
@@ -191,6 +194,8 @@ abstract class Call<T> extends ServerCall.Listener<Guarded.Incoming<T>> implemen
         Runnable taking = () -> {
             if (!closed) {
                 checked(() -> take(incoming.message().get()));
+            } else {
+                drop(incoming);
             }
         };
         int bytes = incoming.bytes();

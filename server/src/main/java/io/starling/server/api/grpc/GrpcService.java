@@ -44,6 +44,7 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.Drains;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.MeantCluster;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.guard.Retirements;
@@ -69,6 +70,7 @@ public final class GrpcService {
 
     private final Ports ports;
     private final Authority authority;
+    private final LiveWriters writers;
     private final Budget memory;
     private final Workers workers;
     private final HealthStatusManager health = new HealthStatusManager();
@@ -80,6 +82,7 @@ public final class GrpcService {
     public GrpcService(Ports ports, Authority authority, Budget memory, Workers workers) {
         this.ports = ports;
         this.authority = authority;
+        writers = new LiveWriters(ports, authority);
         this.memory = memory;
         this.workers = workers;
         // Health and reflection need no token, since they show no more than /readyz and the published files.
@@ -139,7 +142,8 @@ public final class GrpcService {
                         start -> new WriteCall(
                                 start,
                                 start.ports().writes(),
-                                start.scope().caller.roles())),
+                                start.scope().caller.roles(),
+                                writers)),
                 method(
                         StarlingGrpc.getQueryMethod(),
                         Role.READ,
@@ -309,15 +313,18 @@ public final class GrpcService {
             Optional<String> stranger = MeantCluster.refusal(
                     headers.get(CallHeaders.CLUSTER), ports.admin().cluster());
             if (stranger.isPresent()) {
-                return refuse(call, Status.UNAVAILABLE.withDescription(stranger.get()));
+                return turnAway(call, headers, stranger.get(), () -> {});
             }
             Connection connection = connectionOf(call);
             Optional<String> full = Places.take(connection, () -> authority.holderOf(connection));
             if (full.isPresent()) {
-                connection.post(() -> {
-                    var unused = connection.close();
-                });
-                return refuse(call, Status.UNAVAILABLE.withDescription(full.get()));
+                return turnAway(
+                        call,
+                        headers,
+                        full.get(),
+                        () -> connection.post(() -> {
+                            var unused = connection.close();
+                        }));
             }
             connection.onAdmitted();
             Call<T> started;
@@ -328,7 +335,9 @@ public final class GrpcService {
                 if (role == Role.STATUS) {
                     nameCluster(call::sendHeaders);
                 }
-                return refuse(call, refused.grpc.toStatus().withDescription(refused.reason));
+                return refused.grpc == Status.Code.UNAVAILABLE
+                        ? turnAway(call, headers, refused.reason, () -> {})
+                        : refuse(call, refused.grpc.toStatus().withDescription(refused.reason));
             } catch (BadInput bad) {
                 return refuse(call, Status.INVALID_ARGUMENT.withDescription(bad.getMessage()));
             }
@@ -351,6 +360,27 @@ public final class GrpcService {
 
     static Connection connectionOf(ServerCall<?, ?> call) {
         return Objects.requireNonNull(call.getAttributes().get(CONNECTION));
+    }
+
+    /** Refuses a call that another node may serve. */
+    private <T> ServerCall.Listener<Guarded.Incoming<T>> turnAway(
+            ServerCall<?, ?> call, Metadata headers, String reason, Runnable afterwards) {
+        Runnable refusal = () -> {
+            call.close(Status.UNAVAILABLE.withDescription(reason), new Metadata());
+            afterwards.run();
+        };
+        Optional<String> space =
+                LiveWriters.GRPC_PATH.endsWith(call.getMethodDescriptor().getFullMethodName())
+                        ? writers.spaceOfCall(
+                                name -> headers.get(Metadata.Key.of(name, Metadata.ASCII_STRING_MARSHALLER)),
+                                connectionOf(call))
+                        : Optional.empty();
+        if (space.isPresent()) {
+            connectionOf(call).onAdmitted();
+            return new TurnedAwayCall<>(call, writers, space.get(), refusal);
+        }
+        refusal.run();
+        return new ServerCall.Listener<>() {};
     }
 
     private static <T> ServerCall.Listener<T> refuse(ServerCall<?, ?> call, Status status) {

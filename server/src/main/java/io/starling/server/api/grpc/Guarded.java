@@ -18,6 +18,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 
@@ -44,6 +45,17 @@ final class Guarded<T> implements MethodDescriptor.Marshaller<Guarded.Incoming<T
      * @param sizeUpTo gives its unpacked size, or any number over its argument if it is larger than that
      */
     record Incoming<T>(Supplier<T> message, int bytes, boolean packed, IntUnaryOperator sizeUpTo) {
+        /** For a request that gets no reply, and so no error either. */
+        void ifValid(Consumer<T> use) {
+            T valid;
+            try {
+                valid = message.get();
+            } catch (BadInput | StatusRuntimeException invalid) {
+                return;
+            }
+            use.accept(valid);
+        }
+
         static <T> Incoming<T> atOnce(Supplier<T> message) {
             return new Incoming<>(message, 0, false, most -> 0);
         }

@@ -35,7 +35,7 @@ abstract class RepliedCall<T> extends Call<T> {
 
     /** Why it must start on no further message, and end once the earlier ones have their replies. */
     Optional<String> stopped() {
-        return Optional.empty();
+        return scope.ports.writes().end();
     }
 
     /** Returns where the one reply to a request of this weight goes. */
@@ -46,16 +46,10 @@ abstract class RepliedCall<T> extends Call<T> {
 
     @Override
     final void take(T message) {
-        synchronized (this) {
-            if (stopped().isPresent()) {
-                finishIfAnswered();
-                return;
-            }
-            starting = true;
-        }
-        Optional<String> end = scope.ports.writes().end();
-        if (end.isPresent()) {
-            fail(Status.UNAVAILABLE, end.get());
+        if (!begins()) {
+            drop(Guarded.Incoming.atOnce(() -> message));
+            requestNext();
+            finishIfAnswered();
             return;
         }
         start(message);
@@ -69,6 +63,16 @@ abstract class RepliedCall<T> extends Call<T> {
             }
         }
         requestNext();
+    }
+
+    private synchronized boolean begins() {
+        starting = stopped().isEmpty();
+        return starting;
+    }
+
+    /** Whether messages may be waiting unread in gRPC's buffers. */
+    final synchronized boolean isPaused() {
+        return paused;
     }
 
     /** Why the message that is being started has waited in gRPC's buffers. */

@@ -14,6 +14,7 @@ import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Authority;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Role;
 import io.starling.server.api.intake.Writer;
@@ -44,13 +45,15 @@ final class WriteCall extends RepliedCall<Writes> {
     private final WritePort writes;
     private final Set<Role> roles;
     private final Writer writer;
+    private final LiveWriters writers;
     private final Copies copies;
     private final OpenWrites open;
 
-    WriteCall(Start start, WritePort writes, Set<Role> roles) {
+    WriteCall(Start start, WritePort writes, Set<Role> roles, LiveWriters writers) {
         super(start, MOST_UNANSWERED);
         this.writes = writes;
         this.roles = roles;
+        this.writers = writers;
         copies = copies();
         writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
         open = answerBeforeHangUp(this::finishIfAnswered);
@@ -58,7 +61,18 @@ final class WriteCall extends RepliedCall<Writes> {
 
     @Override
     Optional<String> stopped() {
-        return open.stopped();
+        return open.stopped().or(super::stopped);
+    }
+
+    @Override
+    void drop(Guarded.Incoming<Writes> incoming) {
+        if (isAwaited()) {
+            incoming.ifValid(request -> writers.onLost(scope.space, connection().earliestNanos(), request));
+        }
+    }
+
+    private boolean isAwaited() {
+        return writer.isLive() && writes.end().isEmpty();
     }
 
     private static boolean isLive(Metadata headers) {
@@ -105,6 +119,9 @@ final class WriteCall extends RepliedCall<Writes> {
 
     @Override
     void release() {
+        if (isPaused() && isAwaited()) {
+            writers.open(scope.space, connection().earliestNanos()).fail();
+        }
         writer.close();
     }
 

@@ -12,6 +12,7 @@ public final class OpenWrites {
     private static final AttributeKey<OpenWrites> KEY = AttributeKey.valueOf("openWrites");
 
     private final Set<Runnable> calls = new HashSet<>(0);
+    private final Set<OpenWrites> carried = new HashSet<>(0);
     private volatile Optional<String> stopped = Optional.empty();
 
     private OpenWrites() {}
@@ -33,6 +34,16 @@ public final class OpenWrites {
         calls.remove(wake);
     }
 
+    /** For a link from a node that stands by, whose end would cut this connection off. */
+    public synchronized void carry(Channel passed) {
+        carried.add(of(passed));
+        var unused = passed.closeFuture().addListener(closed -> drop(passed));
+    }
+
+    private synchronized void drop(Channel passed) {
+        carried.remove(of(passed));
+    }
+
     /** Why calls must take no further write, answer those that they have taken, and end. */
     public Optional<String> stopped() {
         return stopped;
@@ -42,10 +53,16 @@ public final class OpenWrites {
     public boolean stop(String reason) {
         stopped = Optional.of(reason);
         List<Runnable> open;
+        List<OpenWrites> others;
         synchronized (this) {
             open = List.copyOf(calls);
+            others = List.copyOf(carried);
         }
         open.forEach(Runnable::run);
-        return !open.isEmpty();
+        boolean answering = !open.isEmpty();
+        for (OpenWrites other : others) {
+            answering |= other.stop(reason);
+        }
+        return answering;
     }
 }

@@ -26,6 +26,8 @@ public final class Places {
     /** A passed connection needs a place of both nodes. */
     private static final AttributeKey<Queue<Guest>> UNPLACED = AttributeKey.valueOf("unplaced");
 
+    private static final AttributeKey<String> DENIAL = AttributeKey.valueOf("denial");
+
     private final int most;
     private final int spare;
     private final NavigableSet<Guest> strangers = newGroup();
@@ -83,8 +85,16 @@ public final class Places {
         }
     }
 
+    /** For one beyond the limit of a node without tokens, which shares nothing out. */
+    public static void deny(Connection connection, int most) {
+        connection.attr(DENIAL).set(refusal(most));
+    }
+
     /** For a connection that has shown a role. Returns why it has no place, or empty. It keeps its first holder. */
     public static Optional<String> take(Connection connection, Supplier<String> holder) {
+        if (connection.hasAttr(DENIAL)) {
+            return Optional.of(connection.attr(DENIAL).get());
+        }
         Queue<Guest> unplaced = connection.attr(UNPLACED).get();
         for (; unplaced != null && !unplaced.isEmpty(); unplaced.remove()) {
             Places host = unplaced.element().host();

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
+import io.starling.cluster.port.Tickets;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.guard.Budget;
@@ -20,6 +21,7 @@ import io.starling.server.api.guard.Workers;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.WebSocket;
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -39,6 +41,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     /** What was read of later requests. Reading stops while it holds any. */
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
+
+    /** Of those among them that bring live writes, until their exchanges have what was read. */
+    private final IdentityHashMap<HttpRequest, Tickets.Ticket> tickets = new IdentityHashMap<>(0);
 
     private final @Nullable Goodbye goodbye;
     private @Nullable Exchange exchange;
@@ -74,7 +79,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             context.pipeline().replace(this, null, taker.get());
             context.fireChannelRead(message);
         } else if (message instanceof HttpObject part) {
-            pipelines |= exchange != null && part instanceof HttpRequest;
+            if (exchange != null && part instanceof HttpRequest later) {
+                pipelines = true;
+                routes.onQueued(later, channel).ifPresent(ticket -> tickets.put(later, ticket));
+            }
             ahead.add(part);
             aheadBytes += RequestDecoder.bytesOf(part);
             advance(context);
@@ -97,6 +105,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     public void channelInactive(ChannelHandlerContext context) {
         ahead.forEach(ReferenceCountUtil::release);
         ahead.clear();
+        tickets.values().forEach(Tickets.Ticket::fail);
+        tickets.clear();
         if (exchange != null) {
             exchange.close();
         }
@@ -136,6 +146,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             } finally {
                 ReferenceCountUtil.release(part);
             }
+            if (exchange != null && (exchange.isReceived() || ahead.isEmpty())) {
+                closeTicket(exchange);
+            }
         }
         channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
         if (goodbye != null && goodbye.isHolding()) {
@@ -148,6 +161,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             context.close();
         } else if (!exchange.isReceived()) {
             refuseBody(exchange, "the body is cut off");
+        }
+    }
+
+    /** The tasks before these hand its writes to the gateway. */
+    private void closeTicket(Exchange taken) {
+        Tickets.Ticket ticket = tickets.remove(taken.request);
+        if (ticket != null) {
+            taken.run(ticket::close);
+            taken.whenOver(ticket::close);
         }
     }
 

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Ports;
+import io.starling.cluster.port.Tickets;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Exchange;
@@ -16,13 +17,16 @@ import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.intake.Connection;
 import io.starling.server.api.standby.Readiness;
 import io.starling.server.api.watch.StreamOwners;
 import io.starling.server.api.watch.WatchBody;
 import io.starling.server.api.watch.WatchStream;
 import io.starling.server.api.watch.WebSocket;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -38,6 +42,7 @@ final class Routes {
 
     private final Ports ports;
     private final RequestChecks checks;
+    private final LiveWriters writers;
     private final ReadCalls reads;
     private final OperatorCalls operator;
 
@@ -49,6 +54,7 @@ final class Routes {
     Routes(Ports ports, Authority authority, StreamOwners owners, Supplier<String> metricsText) {
         this.ports = ports;
         checks = new RequestChecks(ports, authority);
+        writers = new LiveWriters(ports, authority);
         reads = new ReadCalls(ports, owners);
         operator = new OperatorCalls(ports);
 
@@ -75,10 +81,21 @@ final class Routes {
             Exchange.Use<Exchange> handler = check(exchange);
             return () -> handler.accept(exchange);
         } catch (IOException | RuntimeException failure) {
+            if (failure instanceof Refusal refusal && refusal.status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
+                Optional<String> space = writers.spaceOf(exchange.request, exchange.channel);
+                if (space.isPresent()) {
+                    return turnAway(exchange, space.get(), refusal);
+                }
+            }
             return () -> {
                 throw failure;
             };
         }
+    }
+
+    /** Opens a ticket if this request, which has to wait for an earlier one, brings live writes. */
+    Optional<Tickets.Ticket> onQueued(HttpRequest request, Connection connection) {
+        return writers.spaceOf(request, connection).map(space -> writers.open(space, connection.earliestNanos()));
     }
 
     private Exchange.Use<Exchange> check(Exchange exchange) throws IOException {
@@ -105,17 +122,13 @@ final class Routes {
             checks.checkSite(exchange);
             checks.checkCluster(exchange); // Before the role, so that another cluster's tokens are no final error.
             checks.checkSpace(exchange, checks.checkRole(exchange, route.role(), path.equals(METRICS)), route.role());
-            try {
-                checks.checkPlace(exchange, path.equals(METRICS));
-            } catch (Refusal full) {
-                return turnAway(exchange, path, full);
-            }
+            checks.checkPlace(exchange, path.equals(METRICS));
             exchange.onAdmitted();
             if (path.startsWith("/v1/")) {
                 UrlParameters.check(request, route.parameters());
             }
             if (route.role() == Role.WRITE && path.equals(WriteBody.PATH)) {
-                exchange.expectWrites(WriteBody.isLive(request));
+                expectWrites(exchange);
             } else if (!isQuick(request)) {
                 exchange.leaveLoop();
             }
@@ -123,12 +136,22 @@ final class Routes {
         return route.handler();
     }
 
-    private Exchange.Use<Exchange> turnAway(Exchange exchange, String path, Refusal full) {
-        if (!path.equals(WriteBody.PATH) || !WriteBody.isLive(exchange.request)) {
-            throw full;
-        }
+    private void expectWrites(Exchange exchange) {
+        boolean live = WriteBody.isLive(exchange.request);
+        exchange.expectWrites(live);
+        exchange.whenDropped(arrivedNanos -> {
+            if (live && exchange.ports().writes().end().isEmpty()) {
+                writers.open(exchange.scope().space, arrivedNanos).fail();
+            }
+        });
+    }
+
+    private Exchange.Task turnAway(Exchange exchange, String space, Refusal refusal) {
+        long arrivedNanos = exchange.channel.earliestNanos();
         exchange.onAdmitted();
-        return writer -> writer.read(new TurnedAwayWrites(writer, writer.ports().writes(), full));
+        exchange.whenDropped(unused -> writers.open(space, arrivedNanos).fail());
+        return () -> exchange.read(
+                new TurnedAwayWrites(exchange, refusal, lost -> writers.onLost(space, arrivedNanos, lost)));
     }
 
     private Route find(String path, HttpMethod method) throws IOException {

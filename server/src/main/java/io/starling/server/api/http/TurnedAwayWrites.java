@@ -1,74 +1,59 @@
 package io.starling.server.api.http;
 
-import io.starling.cluster.port.Arrival;
-import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
-import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
-import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.json.ByteBuilder;
-import io.starling.server.api.json.Line;
-import io.starling.server.api.json.Lines;
-import io.starling.server.api.json.WriteDraft;
+import io.starling.server.api.json.WriteLines;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
- * Live writes on a connection that the node has no place for. It reads their first lines before it gives the 503, so that
- * results are stale unless those apply elsewhere.
+ * Live writes that get status 503, as when the node has no place for their connection or does not know their space. It reads
+ * them first, so that results are stale only until those apply elsewhere.
  */
-final class TurnedAwayWrites implements Body, Lines.Taker {
-    private final WritePort writes;
-    private final Refusal refusal;
-    private final Arrival arrival;
-    private final LineSplitter splitter;
-    private final ByteBuilder request = new ByteBuilder();
-    private boolean hasLine;
+final class TurnedAwayWrites implements Body {
+    private static final int MOST_BYTES = 1 << 20;
+    private static final int MOST_MS = 100;
 
-    TurnedAwayWrites(Exchange exchange, WritePort writes, Refusal refusal) {
-        this.writes = writes;
+    private final Exchange exchange;
+    private final Refusal refusal;
+    private final Consumer<Writes> onLost;
+    private final ByteBuilder lines = new ByteBuilder();
+
+    TurnedAwayWrites(Exchange exchange, Refusal refusal, Consumer<Writes> onLost) {
+        this.exchange = exchange;
         this.refusal = refusal;
-        arrival = new Arrival(writes.nanos(), Arrival.Kind.OVERDUE);
-        splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
+        this.onLost = onLost;
+        var timer =
+                exchange.channel.eventLoop().schedule(() -> exchange.run(this::end), MOST_MS, TimeUnit.MILLISECONDS);
+        exchange.whenOver(() -> {
+            timer.cancel(false);
+            account();
+        });
     }
 
     @Override
     public void chunk(byte[] bytes) {
-        splitter.chunk(bytes);
-        if (hasLine) {
-            refuse();
+        if (lines.add(bytes).size() > MOST_BYTES || !exchange.memory.add(2L * bytes.length)) {
+            end();
         }
     }
 
     @Override
     public void end() {
-        splitter.endLine();
-        refuse();
+        account();
+        throw refusal;
     }
 
     @Override
     public long begunBytes() {
-        return splitter.begunBytes();
+        return lines.size();
     }
 
-    @Override
-    public long begunNanos() {
-        return splitter.begunNanos();
-    }
-
-    @Override
-    public void take(WriteDraft write) {
-        hasLine = true;
-        write.addTo(request);
-    }
-
-    @Override
-    public void take(Line line) {
-        hasLine = true;
-    }
-
-    private void refuse() {
-        writes.write(new Writes(request.array(), request.size()), arrival, refused -> {});
-        throw refusal;
+    private void account() {
+        onLost.accept(WriteLines.encode(lines));
+        lines.clear(0);
     }
 }

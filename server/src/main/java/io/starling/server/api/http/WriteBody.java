@@ -20,6 +20,7 @@ import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Response;
 import io.starling.server.api.exchange.UrlParameters;
 import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;
 import io.starling.server.api.json.Lines;
@@ -33,9 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams {@code /v1/write}: lines go to the ledger in batches as they arrive, and are answered in their order. */
 final class WriteBody implements Body, Lines.Taker {
-    static final String PATH = "/v1/write";
+    static final String PATH = LiveWriters.HTTP_PATH;
 
-    static final String LIVE = "live";
+    static final String LIVE = LiveWriters.LIVE;
 
     /** From a proxy that, once a reply has begun, goes on with a body only while it never has to wait for this node. */
     private static final String HALF_DUPLEX = "starling-half-duplex";
@@ -161,6 +162,8 @@ final class WriteBody implements Body, Lines.Taker {
         stopped = spool == null ? null : spool.refusal();
         if (stopped == null) {
             splitter.chunk(bytes);
+        } else {
+            exchange.onDropped(arriving);
         }
     }
 
@@ -195,6 +198,7 @@ final class WriteBody implements Body, Lines.Taker {
         if (line instanceof Line.Bad bad && bad.noRoom()) {
             submit();
             takeTurn().fail();
+            exchange.onDropped(arriving);
         }
         lines().add(
                         line instanceof Line.Bad bad

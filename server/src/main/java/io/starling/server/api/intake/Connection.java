@@ -310,7 +310,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return stamps == null ? earliestNanos : Math.min(earliestNanos, stamps.earliestNanos());
     }
 
-    boolean isReading() {
+    public boolean isReading() {
         return reading;
     }
 

@@ -49,6 +49,9 @@ public final class GatewayLink {
     /** Longer than a network's usual pause, and short enough that a stream ends before it is 500 ms old. */
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(420);
 
+    /** After this silence the node accounts for the writes that it has passed on, in time for results to turn stale. */
+    private static final long DOUBT_NANOS = QUICK_NANOS + ASK_NANOS;
+
     /** The first answer may need a name, a handshake and cold code at both ends. */
     private static final long FIRST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -79,6 +82,7 @@ public final class GatewayLink {
     record Home(
             AdminPort admin,
             Supplier<Grants> grants,
+            Supplier<KeptWrites> newKept,
             EventExecutor loop,
             LongSupplier clock,
             Runnable pollAll,
@@ -104,6 +108,7 @@ public final class GatewayLink {
 
     final String address;
     final long id = new SecureRandom().nextLong();
+    final KeptWrites kept;
     private final Home home;
     private final Runnable onUp;
     private final Runnable onOver;
@@ -134,6 +139,7 @@ public final class GatewayLink {
     GatewayLink(String address, Home home, Runnable onUp, Runnable onOver) {
         this.address = address;
         this.home = home;
+        kept = home.newKept.get();
         this.onUp = onUp;
         this.onOver = onOver;
         heardNanos = nanos();
@@ -245,6 +251,7 @@ public final class GatewayLink {
             return;
         }
         heardNanos = nanos();
+        kept.onAlive(askedNanos);
         home.loop.schedule(() -> ask(gateway), ASK_NANOS - (heardNanos - askedNanos), TimeUnit.NANOSECONDS);
         boolean usable = heardNanos - askedNanos <= QUICK_NANOS;
         usableNanos = usable ? heardNanos : usableNanos;
@@ -274,6 +281,9 @@ public final class GatewayLink {
             end();
             return;
         }
+        if (nowNanos - heardNanos > DOUBT_NANOS) {
+            kept.onDoubt();
+        }
         if (toldAdvice != advice()) {
             toldAdvice = advice();
             carried.keySet().forEach(gateway -> gateway.writeAndFlush(Unpooled.EMPTY_BUFFER));
@@ -292,8 +302,9 @@ public final class GatewayLink {
         }
         if (!over) {
             over = true;
+            kept.onDoubt();
             carried.forEach((gateway, caller) -> {
-                caller.channel.close();
+                caller.channel.close().addListener(readNoMore -> kept.onDoubt());
                 gateway.close();
             });
             onOver.run();

@@ -10,6 +10,7 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.AttributeKey;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Grants;
+import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Places;
 import io.starling.server.api.intake.Connection;
 import java.util.Map;
@@ -63,6 +64,7 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
                 return false;
             }
             passed.attr(PASSED_BY).set(end);
+            OpenWrites.of(end.link).carry(passed);
             end.carried.put(number, passed);
             passed.closeFuture().addListener(unused -> end.carried.remove(number, passed));
             Places places = end.places;

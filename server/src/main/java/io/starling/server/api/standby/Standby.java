@@ -5,8 +5,10 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.AttributeKey;
 import io.starling.cluster.port.AdminPort;
+import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.api.guard.Holdings;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.intake.Connection;
 import io.starling.server.api.intake.Loops;
 import io.starling.server.net.Passage;
@@ -56,13 +58,14 @@ public final class Standby {
         }
 
         /** From now on the caller's pipeline ends in a passage. Returns false if the gateway has gone meanwhile. */
-        public boolean take(Connection caller) {
+        public boolean take(Connection caller, boolean isHttp2) {
             if (!gateway.isActive()) {
                 return false;
             }
             link.linger();
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
+            caller.pipeline().addLast(new WriteTap(caller, isHttp2, link.kept));
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
             Holdings.of(caller).ask(new Unsent(caller, gateway));
@@ -96,12 +99,28 @@ public final class Standby {
         }
     }
 
-    public Standby(AdminPort admin, Supplier<Grants> grants, @Nullable SslContext tls, Executor resolver, Loops loops) {
+    /** @param keptBytes for copies of the live writes that it passes on */
+    public Standby(
+            AdminPort admin,
+            Supplier<Grants> grants,
+            @Nullable SslContext tls,
+            Executor resolver,
+            Loops loops,
+            LiveWriters writers,
+            long keptBytes) {
         this.admin = admin;
         this.tls = tls;
         this.resolver = resolver;
         home = loops.acceptor();
-        ofLinks = new GatewayLink.Home(admin, grants, home, loops::nanos, loops::pollAll, tls == null ? 2 : 1);
+        var room = new Budget("copies of writes that were passed on", keptBytes);
+        ofLinks = new GatewayLink.Home(
+                admin,
+                grants,
+                () -> new KeptWrites(writers, room, loops::nanos, resolver),
+                home,
+                loops::nanos,
+                loops::pollAll,
+                tls == null ? 2 : 1);
     }
 
     public boolean isOn() {

@@ -11,6 +11,7 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import io.starling.model.Limits;
+import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.Grants;
 import io.starling.server.net.Mtu;
 import java.util.HashSet;
@@ -44,6 +45,7 @@ class GatewayLinkTest {
         var home = new GatewayLink.Home(
                 new Serving(),
                 () -> new Grants(null, Set.of()),
+                () -> new KeptWrites(null, new Budget("copies", 0), () -> 0, Runnable::run),
                 loop.eventLoop(),
                 () -> MILLISECONDS.toNanos(nowMs),
                 () -> polledMs = nowMs,

@@ -1,0 +1,23 @@
+# late-1: writes that the port turns away leave no trace
+
+**Found by** the independent test of freshness, run by a model.
+
+**How it showed.** At 10,000 connections, a node without tokens gave live writes a 503, and results stayed fresh without them. So they did without a write that was pipelined behind a batch of queries.
+
+**Cause.** Only what reached the gateway was accounted for. The port dropped writes before that in many places.
+
+**Fix.** `LiveWriters` tells from a request's head whether it brings live writes that its caller may make, and to which space. Each place that drops those now leaves a ticket of that space.
+
+| Place | Ticket |
+|---|---|
+| Any 503 or `UNAVAILABLE` before the body | With the writes of the first 100 ms or 1 MiB, so a retry ends it |
+| A request that waits behind another | Open until it is handed over |
+| The unread rest of a body, at a stop, a hang-up or a lack of buffers | Lapses in 10 s |
+| A gRPC request on a stream that has ended | With its writes |
+
+**Cost.** Beyond the limit, a gRPC connection is served for up to a second, and its calls get `UNAVAILABLE` in place of a `GOAWAY`. A body that a stopping node cuts short makes its space stale for 10 s.
+
+**Tests.** `UnhandedWritesTest`, which fails without the fix.
+
+**Left.** A pipelined write counts only once its head is read. While the node reads nothing more, because an earlier request on that connection waits, results stay fresh without it.
+To wait for unread bytes would let any slow reader of a node without tokens make all results stale.

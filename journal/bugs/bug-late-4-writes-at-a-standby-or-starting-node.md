@@ -1,0 +1,17 @@
+# late-4: a node that stands by or starts loses writes without a trace
+
+**Found by** the independent tests of freshness and of histories, each run by a model.
+
+**How it showed.** A write reached a node that stands by just as its gateway froze. The node hung up, and results stayed fresh until the retry. So they did after a 503 from a node that did not know the write's space.
+
+**Cause.** A node that stands by passed bytes on unread, so it knew of no write. And a failure could be noted only under a space's number.
+
+**Fix.** `WriteTap` decodes a copy of what each caller sends, over HTTP/1.1 or HTTP/2. `KeptWrites` holds the live writes until the gateway has answered a question that was asked 500 ms later.
+If the link is silent for 200 ms, or ends, they become tickets, which end once the ledger has them. Tickets go by a space's name, so a node that does not know the space leaves one too.
+
+**Cost.** The node decodes all requests, and keeps half a second of writes, in up to a quarter of its callers' buffers. Writes beyond that, compressed ones, and those to a space that it does not know cannot be checked, so their loss makes the space stale for 10 s.
+The end of a busy link makes results stale for a moment.
+
+**Tests.** `LostGatewayTest`, and two cases of `UnhandedWritesTest`. They fail without the fix.
+
+**Left.** The node trusts a gateway that answers its link. A write whose own connection stalls beside that counts only once it arrives. A new caller is not read while the node seeks a gateway, for up to 700 ms, so that mark can come 200 ms late.

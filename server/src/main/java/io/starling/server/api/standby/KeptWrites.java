@@ -1,0 +1,101 @@
+package io.starling.server.api.standby;
+
+import io.starling.api.Cursor;
+import io.starling.cluster.port.Stamp;
+import io.starling.cluster.port.Writes;
+import io.starling.server.api.guard.Budget;
+import io.starling.server.api.guard.LiveWriters;
+import io.starling.server.api.json.ByteBuilder;
+import io.starling.server.api.json.WriteLines;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/**
+ * The live writes that have gone to one gateway of late. One that answers for long enough after a write has applied it, or
+ * has told the cluster that it is missing. If it falls silent sooner, this node accounts for the write. Any thread may call.
+ */
+final class KeptWrites {
+    private static final int OVERHEAD_BYTES = 100;
+
+    enum Form {
+        LINES,
+        MESSAGE,
+        /** There was no room for them, or they cannot be read here. */
+        UNREAD
+    }
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Piece(String space, long arrivedNanos, long passedNanos, Form form, byte[] bytes) {}
+
+    final LiveWriters writers;
+    final Budget.Account memory;
+    private final LongSupplier clock;
+    private final Executor parser;
+    private final ArrayDeque<Piece> pieces = new ArrayDeque<>();
+
+    KeptWrites(LiveWriters writers, Budget budget, LongSupplier clock, Executor parser) {
+        this.writers = writers;
+        this.clock = clock;
+        this.parser = parser;
+        memory = budget.open();
+    }
+
+    /** Takes whole lines, or one gRPC message. */
+    synchronized void keep(String space, long arrivedNanos, Form form, byte[] bytes) {
+        if (memory.take((long) bytes.length + OVERHEAD_BYTES)) {
+            pieces.add(new Piece(space, arrivedNanos, clock.getAsLong(), form, bytes));
+        } else {
+            keepUnread(space, arrivedNanos);
+        }
+    }
+
+    synchronized void keepUnread(String space, long arrivedNanos) {
+        pieces.add(new Piece(space, arrivedNanos, clock.getAsLong(), Form.UNREAD, new byte[0]));
+    }
+
+    /** The gateway has answered a question of this time. */
+    synchronized void onAlive(long askedNanos) {
+        while (!pieces.isEmpty() && askedNanos - pieces.element().passedNanos > Stamp.LATE_NANOS) {
+            free(pieces.remove());
+        }
+    }
+
+    /** The gateway may be lost. If it is not, the ledger soon has the writes, which ends their tickets. */
+    synchronized void onDoubt() {
+        pieces.stream()
+                .collect(Collectors.groupingBy(piece -> List.of(piece.space, piece.form)))
+                .values()
+                .forEach(alike -> parser.execute(() -> account(alike)));
+        pieces.clear();
+    }
+
+    private void account(List<Piece> alike) {
+        String space = alike.get(0).space;
+        long arrivedNanos = alike.stream().mapToLong(Piece::arrivedNanos).min().orElseThrow();
+        alike.forEach(this::free);
+        switch (alike.get(0).form) {
+            case UNREAD -> writers.open(space, arrivedNanos).fail();
+            case MESSAGE -> alike.forEach(this::accountMessage);
+            case LINES -> {
+                var lines = new ByteBuilder();
+                alike.forEach(piece -> lines.add(piece.bytes).add('\n'));
+                writers.onLost(space, arrivedNanos, WriteLines.encode(lines));
+            }
+        }
+    }
+
+    private void accountMessage(Piece piece) {
+        try {
+            writers.onLost(piece.space, piece.arrivedNanos, new Writes(piece.bytes, piece.bytes.length));
+        } catch (Cursor.Broken invalid) {
+            // Invalid writes make nothing stale.
+        }
+    }
+
+    private void free(Piece piece) {
+        memory.give(piece.form == Form.UNREAD ? 0 : (long) piece.bytes.length + OVERHEAD_BYTES);
+    }
+}

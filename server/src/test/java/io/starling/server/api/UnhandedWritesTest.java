@@ -1,0 +1,261 @@
+package io.starling.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.stub.MetadataUtils;
+import io.grpc.stub.StreamObserver;
+import io.starling.api.CallHeaders;
+import io.starling.api.v1.StarlingGrpc;
+import io.starling.api.v1.StatusRequest;
+import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteReply;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.port.AdminPort.Duty;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Live writes that reach a node's port, but not its gateway, leave tickets. */
+@Timeout(Served.PATIENCE_SECONDS)
+class UnhandedWritesTest {
+    private static final String READER = "reader-0123456789";
+    private static final String WRITER = "writer-0123456789";
+    private static final String STATUS = "GET /v1/status HTTP/1.1\r\n\r\n";
+
+    private final ScriptedPorts ports = new ScriptedPorts();
+    private final ScriptedPorts far = new ScriptedPorts();
+    private final BlockingQueue<Runnable> held = new LinkedBlockingQueue<>();
+
+    /** Each reply of a gRPC call, and then its code. */
+    private final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void atTheLimitOfConnections() throws Exception {
+        try (var node = new Served(ports.ports(), Access.open(), null, 64 << 20, 1);
+                Socket idle = node.connect()) {
+            send(idle, STATUS);
+            assertThat(idle.getInputStream().read()).isPositive();
+
+            assertThat(node.raw(Served.rawPost("/v1/write", update(1) + update(2))))
+                    .contains("503", "limit of 1 connections");
+            assertThat(ports.nextEndOfTicket()).isEqualTo("default 1 2");
+            call(node, "default").onNext(request(3));
+            assertThat(heard.take()).isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(ports.nextEndOfTicket()).isEqualTo("default 3");
+        }
+    }
+
+    @Test
+    void inASpaceThatTheNodeDoesNotKnowYet() throws Exception {
+        ports.knowsSpaces = false;
+        try (var node = new Served(ports.ports())) {
+            assertThat(node.raw(Served.rawPost("/v1/write?space=paris", update(1))))
+                    .contains("503");
+            assertThat(ports.nextEndOfTicket()).isEqualTo("paris 1");
+            call(node, "rome").onNext(request(2));
+            assertThat(heard.take()).isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(ports.nextEndOfTicket()).isEqualTo("rome 2");
+            assertThat(ports.tickets).isEmpty();
+        }
+    }
+
+    @Test
+    void butNotWithoutTheRoleOrTheSpaceOrWhenTheyAreNotLiveOrForAnotherCluster() throws Exception {
+        Path tokens = Files.writeString(folder.resolve("tokens"), "read " + READER + "\nwrite " + WRITER + "\n");
+        ports.leader = held::add;
+        try (var node = new Served(ports.ports(), Access.fromFile(tokens), null, 64 << 20, 100);
+                Socket caller = node.connect()) {
+            String head = "POST /v1/write%s HTTP/1.1\r\nAuthorization: Bearer %s\r\n%sContent-Length: 0\r\n\r\n";
+            send(
+                    caller,
+                    "GET /v1/status HTTP/1.1\r\nAuthorization: Bearer " + READER + "\r\n\r\n"
+                            + head.formatted("", READER, "")
+                            + head.formatted("", "wrong", "")
+                            + head.formatted("?space=paris", WRITER, "")
+                            + head.formatted("?live=false", WRITER, "")
+                            + head.formatted("", WRITER, "Starling-Cluster: another\r\n")
+                            + head.formatted("", WRITER, "Connection: close\r\n"));
+            held.take().run();
+            caller.getInputStream().readAllBytes();
+
+            assertThat(ports.tickets)
+                    .filteredOn(each -> each.endsWith("opened"))
+                    .containsExactly("default opened");
+        }
+    }
+
+    @Test
+    void whileTheyWaitBehindAnotherRequest() throws Exception {
+        ports.leader = held::add;
+        ports.onWrite = (seq, arrival) -> ports.tickets.add("handed over");
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, STATUS + Served.rawPost("/v1/write", update(1)));
+            assertThat(ports.nextOfTickets()).isEqualTo("default opened");
+
+            held.take().run();
+            assertThat(ports.nextOfTickets()).isEqualTo("handed over");
+            assertThat(ports.nextOfTickets()).isEqualTo("default closed");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late-1: a write that waits unread behind two requests does not count yet",
+            withExceptions = AssertionError.class)
+    void whileTheyWaitUnread() throws Exception {
+        ports.leader = held::add;
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, STATUS + STATUS);
+            held.take();
+            send(caller, Served.rawPost("/v1/write", update(1)));
+
+            assertThat(ports.tickets.poll(500, TimeUnit.MILLISECONDS)).isEqualTo("default opened");
+        }
+    }
+
+    @Test
+    void inTheRestOfABodyThatAStoppingNodeThrowsAway() throws Exception {
+        ports.acknowledger = held::add;
+        var node = new Served(ports.ports());
+        var stop = new Thread(node::close);
+        try (Socket caller = node.connect()) {
+            send(caller, "POST /v1/write HTTP/1.1\r\nContent-Length: 1000000000\r\n\r\n" + update(1));
+            held.take();
+            stop.start();
+            while (ports.tickets.poll(5, TimeUnit.MILLISECONDS) == null) {
+                send(caller, update(2));
+            }
+            assertThat(ports.nextOfTickets()).isEqualTo("default unread");
+        } finally {
+            stop.join();
+        }
+    }
+
+    @Test
+    void atANodeThatStandsByWhoseGatewayFallsSilent() throws Exception {
+        far.acknowledger = held::add;
+        try (var node = new Served(ports.ports());
+                var gateway = new Served(far.ports());
+                var cable = new Cable(gateway.port);
+                Socket caller = standBy(node, cable.port()).connect()) {
+            send(
+                    caller,
+                    "POST /v1/write HTTP/1.1\r\nContent-Length: 1000\r\n\r\n" + update(1)
+                            + update(2).substring(0, 9));
+            held.take();
+            send(caller, update(2).substring(9));
+            held.take();
+            call(node, "default").onNext(request(3));
+            held.take();
+            assertThat(ports.tickets).isEmpty();
+
+            cable.lose();
+            cable.held.take();
+            ports.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(250));
+            assertThat(new String[] {ports.nextEndOfTicket(), ports.nextEndOfTicket()})
+                    .containsExactlyInAnyOrder("default 1 2", "default 3");
+        }
+    }
+
+    @Test
+    void aGatewayThatSendsItsCallersAwayKeepsALinkUntilItsWritesAreAnswered() throws Exception {
+        far.acknowledger = held::add;
+        try (var node = new Served(ports.ports());
+                var gateway = new Served(far.ports())) {
+            call(standBy(node, gateway.port), "default").onNext(request(1));
+            Runnable reply = held.take();
+            far.outage = Optional.of("no majority");
+            far.lasting = true;
+            try (Socket later = gateway.connect()) {
+                send(later, "POST /v1/write HTTP/1.1\r\nContent-Length: 1\r\n\r\n");
+                later.getInputStream().readAllBytes();
+            }
+            reply.run();
+
+            assertThat(heard.take()).isInstanceOf(WriteReply.class);
+        }
+    }
+
+    @Test
+    void aStreamWhoseSpaceIsDeletedAnswersItsOpenRequestsFirst() throws Exception {
+        ports.acknowledger = held::add;
+        try (var node = new Served(ports.ports())) {
+            var channel = node.grpc();
+            StreamObserver<WriteRequest> requests = call(StarlingGrpc.newStub(channel));
+            requests.onNext(request(1));
+            Runnable reply = held.take();
+            ports.spaceEnd = Optional.of("the space is deleted");
+            requests.onNext(request(2));
+            var unused = StarlingGrpc.newBlockingStub(channel).status(StatusRequest.getDefaultInstance());
+            reply.run();
+
+            assertThat(heard.take()).isInstanceOf(WriteReply.class);
+            assertThat(heard.take()).isEqualTo(Status.Code.UNAVAILABLE);
+            assertThat(ports.tickets).isEmpty();
+        }
+    }
+
+    private Served standBy(Served node, int gatewayPort) {
+        ports.outage = Optional.of("stands by");
+        ports.duty = new Duty(false, List.of("127.0.0.1:" + gatewayPort));
+        return node;
+    }
+
+    private StreamObserver<WriteRequest> call(Served node, String space) {
+        var headers = new Metadata();
+        headers.put(CallHeaders.SPACE, space);
+        return call(
+                StarlingGrpc.newStub(node.grpc()).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers)));
+    }
+
+    private StreamObserver<WriteRequest> call(StarlingGrpc.StarlingStub stub) {
+        return stub.write(new StreamObserver<>() {
+            @Override
+            public void onNext(WriteReply reply) {
+                heard.add(reply);
+            }
+
+            @Override
+            public void onError(Throwable failure) {
+                heard.add(Status.fromThrowable(failure).getCode());
+            }
+
+            @Override
+            public void onCompleted() {
+                heard.add(Status.Code.OK);
+            }
+        });
+    }
+
+    private static WriteRequest request(int seq) {
+        return WriteRequest.newBuilder()
+                .addWrites(Write.newBuilder().setId("car").setSeq(seq).setLon(1).setLat(1))
+                .build();
+    }
+
+    private static String update(int seq) {
+        return "{\"op\":\"update\",\"id\":\"car\",\"seq\":" + seq + ",\"lon\":1,\"lat\":1}\n";
+    }
+
+    private static void send(Socket socket, String text) throws IOException {
+        socket.getOutputStream().write(text.getBytes(UTF_8));
+    }
+}
