@@ -115,7 +115,7 @@ public final class WriteRules {
         return Math.abs(millis - nowMillis) <= TEN_YEARS_MILLIS;
     }
 
-    /** Whether it needs a key that no other mark of its object has. A release may share one, and a renewal needs none. */
+    /** Whether it needs a key that no other mark of its object has. A release may share its claim's, and a renewal needs none. */
     public static boolean needsKey(Mark mark) {
         return mark.getHolder().isEmpty()
                 || (mark.getAddCount() > 0 && !mark.getRenew())

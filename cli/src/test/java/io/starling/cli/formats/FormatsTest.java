@@ -155,6 +155,7 @@ class FormatsTest {
         Path file = folder.resolve(BACKUP);
         try (var old = new FixtureNode(folder.resolve("old"))) {
             for (String id : List.of("busy", "full")) {
+                old.client.write(Writes.update(id, 1, 1, 2).build()).join();
                 old.client
                         .write(Writes.mark(
                                 id,

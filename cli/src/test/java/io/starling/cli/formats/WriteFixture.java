@@ -235,6 +235,7 @@ public final class WriteFixture {
         String taxi = prefix + "-taxi";
         var claim = Mark.newBuilder().addAdd("claimed").setHolder("a");
         var release = Mark.newBuilder().addDrop("claimed").setHolder("a").setKey("2");
+        writes.add(Writes.update(taxi, 1, 1, 2).build());
         writes.add(Writes.mark(taxi, claim.setKey("1")));
         writes.add(Writes.mark(taxi, release));
         writes.add(Writes.mark(taxi, claim.setKey("3")));

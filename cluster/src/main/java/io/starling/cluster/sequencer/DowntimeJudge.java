@@ -26,27 +26,31 @@ final class DowntimeJudge {
     private long unable;
 
     private long plannedAt;
+    /** Until the gateways have found a new leader, their silence only puts the time in doubt. */
+    private boolean hasHeard;
 
     DowntimeJudge(ClusterState state, GatewayLogs logs) {
         this.state = state;
         this.logs = logs;
-        unable = state.snapshot();
+        unable = state.commit().getDownMicros() > 0 ? state.snapshot() : 0;
         plannedAt = state.snapshot();
     }
 
     /** Takes a commit whose logs are planned, and the snapshot that the clock gives. Returns the cut's snapshot. */
     long plan(Commit.Builder commit, long snapshot) {
         long previous = state.snapshot();
+        boolean reachable = logs.anyOpen((log, beat) -> !beat.getCutOff());
+        hasHeard |= reachable;
         if (snapshot - plannedAt > BREAK_MICROS
                 || snapshot - storedUntil(commit) > PATIENCE_MICROS
                 || !state.configuration().outage().isEmpty()
-                || !logs.anyOpen((log, beat) -> !beat.getCutOff())) {
+                || (!reachable && (hasHeard || snapshot - previous > BREAK_MICROS || unable > 0))) {
             unable = snapshot;
         } else if (state.hasJustWritten()) {
             unable = 0;
         }
         plannedAt = snapshot;
-        boolean idle = snapshot - unable >= PATIENCE_MICROS
+        boolean idle = reachable && snapshot - unable >= PATIENCE_MICROS
                 && !logs.anyOpen((log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
         boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
         long unserved = previous == 0 ? 0 : snapshot - previous;

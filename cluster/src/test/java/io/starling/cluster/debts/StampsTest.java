@@ -18,6 +18,7 @@ class StampsTest {
 
     @Test
     void aLateCopyOfARenewalIsRefusedAndMakesNothingStale() {
+        assertThat(outcome(stamped(report("car", 1), 1000))).isEqualTo(Outcome.APPLIED);
         Write claim = mark(Mark.newBuilder().addAdd("busy").setHolder("ride").setKey("claim"));
         Write renewal = mark(Mark.newBuilder().setHolder("ride").setRenew(true));
         assertThat(outcome(stamped(claim.toBuilder().setTtlSeconds(30).build(), 1000)))

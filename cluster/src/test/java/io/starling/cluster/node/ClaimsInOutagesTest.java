@@ -1,5 +1,9 @@
 package io.starling.cluster.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import java.util.SplittableRandom;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +75,45 @@ class ClaimsInOutagesTest {
             GetReply seen = lookUp();
             assertThat(seen.getObject().getMarksCount()).isEqualTo(seen.getSnapshot() < expires ? 1 : 0);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void amongRandomHandoversAndOutagesOnlyTheOutagesProlongAClaim(long seed) {
+        var random = new SplittableRandom(seed);
+        var claim = claim("ride", false).toBuilder().setTtlSeconds(900);
+        claim.getMarkBuilder().setKey("long").getConditionBuilder().addNone("long");
+        claim.getMarkBuilder().addAdd("long");
+        assertThat(nodes.write("a", claim.build())).isEqualTo(Outcome.APPLIED);
+
+        for (int round = 0; round < 8; round++) {
+            long before = lookUp().getObject().getMarkExpiresOrThrow("claimed");
+            long outageMillis = random.nextInt(3) == 0 ? random.nextLong(300, 5000) : 0;
+            if (outageMillis == 0) {
+                handOver();
+            } else {
+                NAMES.forEach(name -> world.node(name).pause());
+                world.runFor(millis(outageMillis));
+                NAMES.forEach(name -> world.node(name).resume());
+            }
+            world.runFor(millis(random.nextLong(8000, 9000)));
+
+            // A quiet cluster counts a second more, and may have an election first.
+            assertThat(lookUp().getObject().getMarkExpiresOrThrow("claimed") - before)
+                    .as("round %d", round)
+                    .isBetween(1000 * outageMillis, outageMillis == 0 ? 0 : 1000 * (outageMillis + 2000));
+            assertThat(nodes.write("a", claim.build())).isEqualTo(Outcome.APPLIED);
+        }
+    }
+
+    private void handOver() {
+        String leader = nodes.status("a").orElseThrow().getLeader();
+        String other = leader.equals("a") ? "b" : "a";
+        var drain = DrainRequest.newBuilder().setNode(leader);
+        nodes.<ClusterStatus>ask(reply -> nodes.ports(other).admin().drain(drain.build(), reply));
+        world.runFor(millis(3000));
+        assertThat(nodes.status(other).orElseThrow().getLeader()).isNotEqualTo(leader);
+        nodes.<ClusterStatus>ask(reply -> nodes.ports(other).admin().drain(drain.setUndo(true).build(), reply));
     }
 
     private List<String> marks() {

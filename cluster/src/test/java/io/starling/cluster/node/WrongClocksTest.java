@@ -127,6 +127,7 @@ class WrongClocksTest {
     @ParameterizedTest
     @CsvSource({"950,1", "900,5", "850,20", "850,80", "600,2", "400,1", "400,5", "400,50", "260,1", "150,1", "150,5"})
     void aClaimOutlivesShortStallsThatKeepItsHolderFromRenewing(long stalledMillis, long runningMillis) {
+        assertThat(nodes.place("a", 1)).isEqualTo(Outcome.APPLIED);
         var mark = Mark.newBuilder().addAdd("claimed").setHolder("ride-1");
         var write = Write.newBuilder().setOp(Write.Op.MARK).setId("car").setTtlSeconds(4);
         assertThat(nodes.write("a", write.setMark(mark.clone().setKey("1")).build()))

@@ -1,5 +1,6 @@
 package io.starling.cluster.simulation;
 
+import io.starling.cluster.env.Level;
 import io.starling.api.v1.Write;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.cluster.wire.Envelope;
@@ -49,7 +50,7 @@ final class StepTimes {
         return bySnapshot.headMap(snapshot, true).values();
     }
 
-    /** The same event with its fix time, and a mark's time to live, in snapshot time. */
+    /** The same event with its fix time, and a mark's time to live, in snapshot time, and with the condition that its level implies. */
     Timeline.Event inSnapshotTime(Timeline.Event event) {
         Write.Builder write = event.write().toBuilder();
         long snapshot = event.snapshot();
@@ -60,6 +61,10 @@ final class StepTimes {
         } else if (write.hasMark() && write.hasTtlSeconds()) {
             long expiry = snapshot + Math.round(write.getTtlSeconds() * SECOND);
             write.setTtlSeconds((prolonged(snapshot, expiry) - snapshot) / 1e6);
+        }
+        // A holder's mark needs presence as if it had a condition. In a run that began below level 6, it may not have yet.
+        if (!write.getMark().getHolder().isEmpty() && (!event.applied() || bySnapshot.firstEntry().getValue().getLevel() >= Level.SIX)) {
+            write.getMarkBuilder().getConditionBuilder();
         }
         return new Timeline.Event(write.build(), snapshot, event.applied());
     }

@@ -38,6 +38,12 @@ public enum RowRule {
     /** A restore moves the times of its backup into this cluster's snapshot time. */
     TRANSLATED_BACKUPS(5),
 
+    /** A holder's new mark needs a present object, even without a condition. */
+    CLAIMS_NEED_PRESENCE(6),
+
+    /** Only a claim and its holder's release may share a key, and the key of a renewal keeps its expiry. */
+    WHOLE_KEYS(6),
+
     /** A write whose version another has taken never changes anything, and is a duplicate only if all of it is equal. */
     FIRST_STAYS(6),
 

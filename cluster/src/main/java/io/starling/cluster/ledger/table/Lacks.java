@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.v1.Mark;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.Row;
 
@@ -57,9 +58,9 @@ public final class Lacks {
 
     /** A renewal needs no key. It leaves no trace to look for, and changes no result. */
     private static boolean lacksKey(Table table, Row row, byte[] bytes) {
-        byte[] name = MarkEffects.nameOfKey(row, bytes);
-        return name != null
-                && table.keys.find(name, table.snapshot) == null
-                && Growth.allowsKey(table, row, Growth.roomForKey(table, row, name));
+        KeyedMark keyed = KeyedMark.of(table, row, bytes, row.payload(bytes, Mark.parser()));
+        return keyed != null
+                && keyed.earlierUse() == null
+                && Growth.allowsKey(table, row, Growth.roomForKey(table, row, keyed.name));
     }
 }

@@ -39,69 +39,25 @@ final class MarkEffects {
 
     void mark(Table table, int found, Row row, byte[] bytes) {
         Mark mark = row.payload(bytes, Mark.parser());
-        boolean release = isKeyedRelease(row, mark);
-        long operation = operation(row, bytes);
-        byte[] name = nameOfKey(row, bytes, mark, operation);
-        if (name == null) {
+        KeyedMark keyed = KeyedMark.of(table, row, bytes, mark);
+        if (keyed == null) {
             answer(table, mark, markOnce(table, found, row, bytes, mark, null), table.snapshot);
             return;
         }
-        MarkKeys.FirstUse first = table.keys.find(name, table.snapshot);
+        MarkKeys.FirstUse first = keyed.earlierUse();
         if (first == null) {
-            Verdict verdict = markOnce(table, found, row, bytes, mark, name);
+            Verdict verdict = markOnce(table, found, row, bytes, mark, keyed.name);
             if (verdict.outcome != Outcome.REFUSED) {
-                Reason kept = row.follows(RowRule.KEYS_KEEP_REASONS) ? verdict.reason : Reason.NO_REASON;
-                table.keys.add(name, new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, operation));
-                if (release && mark.getRenew()) {
-                    table.keys.add(
-                            nameOfExpiry(row, bytes, operation),
-                            new MarkKeys.FirstUse(table.snapshot, verdict.outcome, kept, verdict.expires));
-                }
+                keyed.remember(verdict.outcome, verdict.reason, verdict.expires);
             }
             answer(table, mark, verdict, table.snapshot);
         } else if (first.operation() == MarkKeys.ANY_OPERATION && row.follows(RowRule.BARE_KEYS_ARE_UNKNOWN)) {
             exceptions.give(Outcome.UNKNOWN, 0);
-        } else if (first.operation() == operation || first.operation() == MarkKeys.ANY_OPERATION) {
-            long expires =
-                    mark.getAddCount() == 0 && !mark.getRenew() ? ObjectState.NEVER : expiry(row, first.snapshot());
-            MarkKeys.FirstUse renewal = release && mark.getRenew()
-                    ? table.keys.find(nameOfExpiry(row, bytes, operation), table.snapshot)
-                    : null;
-            expires = renewal == null ? expires : renewal.operation();
-            answer(table, mark, new Verdict(first.outcome(), first.reason(), expires), first.snapshot());
+        } else if (keyed.isRetryOf(first)) {
+            answer(table, mark, new Verdict(first.outcome(), first.reason(), keyed.expiryOf(first)), first.snapshot());
         } else {
             exceptions.invalid(RowResult.Fault.KEY_REUSED);
         }
-    }
-
-    /** The name under which a table remembers this mark once it has an outcome, or null if it has no key. */
-    static byte @Nullable [] nameOfKey(Row row, byte[] bytes) {
-        return nameOfKey(row, bytes, row.payload(bytes, Mark.parser()), operation(row, bytes));
-    }
-
-    private static byte @Nullable [] nameOfKey(Row row, byte[] bytes, Mark mark, long operation) {
-        if (isKeyedRelease(row, mark)) {
-            return MarkKeys.name(bytes, row.idOffset, row.idLength, keyOfRelease(operation));
-        }
-        return WriteRules.needsKey(mark) ? MarkKeys.name(bytes, row.idOffset, row.idLength, mark.getKeyBytes()) : null;
-    }
-
-    private static long operation(Row row, byte[] bytes) {
-        return IdBytes.longHash(bytes, row.payloadOffset, row.payloadLength, row.ttlMicros) | 1;
-    }
-
-    private static boolean isKeyedRelease(Row row, Mark mark) {
-        return row.follows(RowRule.KEYED_RELEASES) && WriteRules.isKeyedRelease(mark);
-    }
-
-    /** The hash covers the given key. So a release never meets the key of another mark, such as that of its claim. */
-    private static ByteString keyOfRelease(long operation) {
-        return ByteString.copyFromUtf8(HexFormat.of().toHexDigits(operation));
-    }
-
-    /** A renewal shortens nothing, so its row does not tell the expiry. A second key has that in place of an operation. */
-    private static byte[] nameOfExpiry(Row row, byte[] bytes, long operation) {
-        return MarkKeys.name(bytes, row.idOffset, row.idLength, keyOfRelease(~operation));
     }
 
     private void answer(Table table, Mark mark, Verdict verdict, long snapshot) {
@@ -173,7 +129,7 @@ final class MarkEffects {
         LabelSet after = labels.build();
         long fieldsWeight = table.fields.marked.weightOfChange(found, fields.values());
         // A release that frees a mark always has room for its key: there are no more of those than there were marks.
-        boolean allowed = isKeyedRelease(row, mark)
+        boolean allowed = name != null && WriteRules.isKeyedRelease(mark)
                 ? labels.markCount() < marksBefore
                         || (Growth.allows(table, found, row, after, 0) && Growth.allowsIdleRelease(table, row, keyRoom))
                 : Growth.allows(table, found, row, after, keyRoom + fieldsWeight)
@@ -210,7 +166,8 @@ final class MarkEffects {
         boolean claims = row.follows(RowRule.ABSENT_CLAIMS_RENEW)
                 ? !mark.getRenew() && !labels.hasMarks(mark.getAddList())
                 : mark.getAddCount() > 0;
-        if (claims && mark.hasCondition() && !present) {
+        boolean held = row.follows(RowRule.CLAIMS_NEED_PRESENCE) && !mark.getHolder().isEmpty();
+        if (claims && (held || mark.hasCondition()) && !present) {
             return Reason.ABSENT;
         } else if (!matches) {
             return Reason.FILTER;

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>They lie in pages in the order of their age, so that millions cost the collector nothing. A record is the snapshot
  * and the operation's hash in eight bytes each, the outcome and its reason in one, the name's length and the name.
+ * A note of eight bytes follows if the outcome's byte is negative.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Every page is allocated here.
 final class MarkKeys implements IdIndex.Names {
@@ -35,6 +36,7 @@ final class MarkKeys implements IdIndex.Names {
     private static final int NAME_LENGTH = 17;
     private static final int NAME = 18;
     private static final int REASON_SHIFT = 4;
+    private static final int HAS_NOTE = 0x80;
 
     /** A record's slot is its page's number and its offset. The numbers wrap around, so that slots fit an int. */
     private static final int PAGE_NUMBERS = Integer.MAX_VALUE / PAGE_BYTES;
@@ -50,7 +52,12 @@ final class MarkKeys implements IdIndex.Names {
     private int firstOffset;
     private long weight;
 
-    record FirstUse(long snapshot, Outcome outcome, WriteDetail.Reason reason, long operation) {}
+    /** The note is as in {@link MarkKey}. */
+    record FirstUse(long snapshot, Outcome outcome, WriteDetail.Reason reason, long operation, long note) {
+        FirstUse(long snapshot, Outcome outcome, WriteDetail.Reason reason, long operation) {
+            this(snapshot, outcome, reason, operation, 0);
+        }
+    }
 
     MarkKeys(long hashSeed) {
         index = new IdIndex(this, hashSeed);
@@ -75,8 +82,9 @@ final class MarkKeys implements IdIndex.Names {
         return new FirstUse(
                 page(slot).getLong(at),
                 Outcome.forNumber(outcomeIn(page(slot).get(at + OUTCOME))),
-                WriteDetail.Reason.forNumber(page(slot).get(at + OUTCOME) >> REASON_SHIFT),
-                page(slot).getLong(at + OPERATION));
+                WriteDetail.Reason.forNumber(reasonIn(page(slot).get(at + OUTCOME))),
+                page(slot).getLong(at + OPERATION),
+ noteBytes(slot) == 0 ? 0 : page(slot).getLong(at + NAME + idLength(slot)));
     }
 
     /** Takes the place of an expired claim with the same name. */
@@ -85,16 +93,20 @@ final class MarkKeys implements IdIndex.Names {
         if (expired != IdIndex.ABSENT) {
             index.remove(expired);
         }
-        if (pages.isEmpty() || pages.get(pages.size() - 1).remaining() < NAME + name.length) {
+        int length = name.length + (claim.note() == 0 ? 0 : Long.BYTES);
+        if (pages.isEmpty() || pages.get(pages.size() - 1).remaining() < NAME + length) {
             pages.add(ByteBuffer.allocate(PAGE_BYTES));
         }
         ByteBuffer page = pages.get(pages.size() - 1);
         int slot = (firstPageNumber + pages.size() - 1) % PAGE_NUMBERS * PAGE_BYTES + page.position();
-        weight += Growth.weightOfKey(name.length);
-        shares.add(name, 0, Growth.weightOfKey(name.length));
+        weight += Growth.weightOfKey(length);
+        shares.add(name, 0, Growth.weightOfKey(length));
         page.putLong(claim.snapshot()).putLong(claim.operation()).put((byte)
-                (claim.outcome().getNumber() | claim.reason().getNumber() << REASON_SHIFT));
+                (claim.outcome().getNumber() | claim.reason().getNumber() << REASON_SHIFT | (claim.note() == 0 ? 0 : HAS_NOTE)));
         page.put((byte) name.length).put(name);
+        if (claim.note() != 0) {
+            page.putLong(claim.note());
+        }
         index.add(slot);
     }
 
@@ -116,9 +128,10 @@ final class MarkKeys implements IdIndex.Names {
             if (index.find(idBytes(slot), idOffset(slot), idLength(slot)) == slot) {
                 index.remove(slot);
             }
-            weight -= Growth.weightOfKey(idLength(slot));
-            shares.add(idBytes(slot), idOffset(slot), -Growth.weightOfKey(idLength(slot)));
-            firstOffset += NAME + idLength(slot);
+            int length = idLength(slot) + noteBytes(slot);
+            weight -= Growth.weightOfKey(length);
+            shares.add(idBytes(slot), idOffset(slot), -Growth.weightOfKey(length));
+            firstOffset += NAME + length;
             if (firstOffset == pages.get(0).position()) {
                 pages.remove(0);
                 firstPageNumber = (firstPageNumber + 1) % PAGE_NUMBERS;
@@ -152,12 +165,14 @@ final class MarkKeys implements IdIndex.Names {
     static ImageClaims decode(ByteString run) {
         var claims = ImageClaims.newBuilder();
         for (ByteBuffer records = run.asReadOnlyByteBuffer(); records.hasRemaining(); ) {
+            byte packed = records.get(records.position() + OUTCOME);
             claims.addClaims(ClaimRecord.newBuilder()
                     .setSnapshot(records.getLong())
                     .setOperation(records.getLong())
-                    .setOutcomeValue(outcomeIn(records.get(records.position())))
-                    .setReasonValue(records.get() >> REASON_SHIFT)
-                    .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get()))));
+                    .setOutcomeValue(outcomeIn(packed))
+                    .setReasonValue(reasonIn(records.get()))
+                    .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get())))
+.setNote(packed < 0 ? records.getLong() : 0));
         }
         return claims.build();
     }
@@ -172,7 +187,7 @@ final class MarkKeys implements IdIndex.Names {
                 var key = MarkKey.newBuilder()
                         .setKeyBytes(name.substring(idEnd))
                         .setSnapshot(claim.getSnapshot())
-                        .setOperation(claim.getOperation())
+                        .setOperation(claim.getOperation()).setNote(claim.getNote())
                         .setOutcome(claim.getOutcome())
                         .setReason(claim.getReason());
                 byte[] id = name.substring(1, idEnd).toByteArray();
@@ -193,7 +208,7 @@ final class MarkKeys implements IdIndex.Names {
                 "a claim is out of range");
         add(
                 claim.getName().toByteArray(),
-                new FirstUse(claim.getSnapshot(), claim.getOutcome(), claim.getReason(), claim.getOperation()));
+                new FirstUse(claim.getSnapshot(), claim.getOutcome(), claim.getReason(), claim.getOperation(), claim.getNote()));
     }
 
     @Override
@@ -213,6 +228,14 @@ final class MarkKeys implements IdIndex.Names {
 
     private static int outcomeIn(byte packed) {
         return packed & ((1 << REASON_SHIFT) - 1);
+    }
+
+    private static int reasonIn(byte packed) {
+        return (packed & (HAS_NOTE - 1)) >> REASON_SHIFT;
+    }
+
+    private int noteBytes(int slot) {
+        return page(slot).get(slot % PAGE_BYTES + OUTCOME) < 0 ? Long.BYTES : 0;
     }
 
     private ByteBuffer page(int slot) {

@@ -187,8 +187,9 @@ final class RestoreEffects {
         if (known != null) {
             exceptions.give(Outcome.DUPLICATE, known.snapshot());
         } else if (Growth.allowsKey(table, row, Growth.weightOfKey(name.length))) {
+            long note = row.follows(RowRule.WHOLE_KEYS) ? key.getNote() : 0;
             table.keys.add(
-                    name, new MarkKeys.FirstUse(snapshot, key.getOutcome(), key.getReason(), key.getOperation()));
+                    name, new MarkKeys.FirstUse(snapshot, key.getOutcome(), key.getReason(), key.getOperation(), note));
         } else {
             exceptions.refuse();
         }

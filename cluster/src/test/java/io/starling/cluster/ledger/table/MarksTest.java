@@ -108,7 +108,7 @@ class MarksTest {
     @Test
     void theRetryOfARenewalThatAlsoDropsGetsTheFirstExpiry() {
         String both = MARK + "ttl_seconds:30 mark{drop:'%s' holder:'ride' renew:true key:'%1$s'}";
-        table.write(MARK + "ttl_seconds:600 mark{add:'claimed' add:'waiting' holder:'ride' key:'1'}");
+        table.write(REPORT + 1, MARK + "ttl_seconds:600 mark{add:'claimed' add:'waiting' holder:'ride' key:'1'}");
         for (String dropped : List.of("waiting", "claimed")) {
             List<Result> first = table.results(both.formatted(dropped));
             table.reload();
@@ -118,7 +118,7 @@ class MarksTest {
 
     @Test
     void aReleaseMayHaveTheKeyOfItsClaim() {
-        assertThat(table.write(HOLD.formatted("ride"), RELEASE.formatted("ride"), HOLD.formatted("ride")))
+        assertThat(table.write(REPORT + 1, HOLD.formatted("ride"), RELEASE.formatted("ride"), HOLD.formatted("ride")))
                 .containsOnly(APPLIED);
         assertThat(marks()).isEmpty();
     }
@@ -126,7 +126,7 @@ class MarksTest {
     @Test
     void aBackupKeepsTheKeyOfARelease() {
         var source = new TestTable();
-        source.write(HOLD.formatted("1"), RELEASE.formatted("2"), HOLD.formatted("3"));
+        source.write(REPORT + 1, HOLD.formatted("1"), RELEASE.formatted("2"), HOLD.formatted("3"));
         table.snapshot = source.snapshot;
         table.apply(source.backup().stream().map(TestTable::restoring).toList());
 

@@ -39,7 +39,7 @@ class OpenLimitsTest {
         String claim = MARK + "mark{add:'claimed' holder:'a' key:'%d'}";
         String release = MARK + "mark{drop:'claimed' holder:'a' key:'r'}";
 
-        table.write(claim.formatted(1), release, claim.formatted(2), release);
+        table.write(REPORT + 1, claim.formatted(1), release, claim.formatted(2), release);
 
         assertThat(table.object("car").getMarksList()).containsExactly("claimed");
         for (String keyless :

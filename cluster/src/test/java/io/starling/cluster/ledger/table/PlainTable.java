@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.common.collect.Maps;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
@@ -30,20 +31,23 @@ final class PlainTable {
     /** For each id and mark, the object as it was when that mark was last added or renewed. */
     private final Map<List<String>, StoredObject> lastMarked = new HashMap<>();
 
+    private long down;
+
+
     /** For each id, its stored report or removal, and the writes that would count but for another with their version. */
     private final Map<String, Write> newest = new HashMap<>();
 
     private final Map<String, NavigableSet<Write>> losers = new HashMap<>();
     private final Map<String, Write> lastRemoval = new HashMap<>();
 
-    private record Claim(Write write, Result result) {}
+    private record Claim(Write write, Result result, long served) {}
 
     static boolean isPresent(StoredObject object, long snapshot) {
         return object.getPlaced() && (object.getExpires() == 0 || object.getExpires() > snapshot);
     }
 
     void reach(long snapshot) {
-        claims.values().removeIf(claim -> claim.result.snapshot() < snapshot - 630 * TestTable.SECOND);
+        claims.values().removeIf(claim -> claim.served < snapshot - down - 630 * TestTable.SECOND);
         objects.replaceAll((id, object) -> {
             var left = object.toBuilder().clearMarks();
             for (String mark : object.getMarksList()) {
@@ -57,6 +61,14 @@ final class PlainTable {
         });
     }
 
+    /** The cluster does not serve for so long. */
+    void rest(long micros) {
+        down += micros;
+        objects.replaceAll((id, object) -> object.toBuilder()
+                .putAllMarkExpires(Maps.transformValues(object.getMarkExpiresMap(), expires -> expires + micros))
+                .build());
+    }
+
     /** An invalid result has no error text. */
     Result apply(Write write, long snapshot) {
         StoredObject before = objects.getOrDefault(
@@ -64,12 +76,7 @@ final class PlainTable {
         if (write.hasMark() && write.getMark().getKey().isEmpty()) {
             return mark(before, write, snapshot);
         } else if (write.hasMark()) {
-            boolean release =
-                    !write.getMark().getHolder().isEmpty() && write.getMark().getAddCount() == 0;
-            Claim first = claims.computeIfAbsent(
-                    List.of(write.getId(), release ? write : write.getMark().getKey()),
-                    name -> new Claim(write, mark(before, write, snapshot)));
-            return first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
+            return keyed(before, write, snapshot);
         }
         int order = compare(write, before);
         boolean removes = write.getOp() == Write.Op.REMOVE;
@@ -105,6 +112,19 @@ final class PlainTable {
         objects.put(write.getId(), after.build());
         return stored(Outcome.APPLIED, after.build());
     }
+
+    private Result keyed(StoredObject before, Write write, long snapshot) {
+        Mark mark = write.getMark();
+        boolean release = !mark.getHolder().isEmpty() && (mark.getAddCount() == 0 || mark.getRenew());
+        List<Object> name = List.of(write.getId(), mark.getKey(), release);
+        Claim other = claims.get(List.of(write.getId(), mark.getKey(), !release));
+        if (other == null || (release && other.write.getMark().getHolder().equals(mark.getHolder()))) {
+            claims.computeIfAbsent(name, unused -> new Claim(write, mark(before, write, snapshot), snapshot - down));
+        }
+        Claim first = claims.get(name);
+        return first != null && first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
+    }
+
 
     /** A tie that is over 62 below the newest stands for all versions up to it. */
     private static boolean hasLost(Write write, NavigableSet<Write> lost) {
@@ -203,7 +223,7 @@ final class PlainTable {
                 .toList();
         List<String> added = mark.getRenew() && mark.getAddCount() == 0 ? own : mark.getAddList();
         Filter filter = mark.getCondition();
-        if (mark.hasCondition()
+        if ((mark.hasCondition() || !holder.isEmpty())
                 && !mark.getRenew()
                 && !before.getMarksList().containsAll(added)
                 && !isPresent(before, snapshot)) {
