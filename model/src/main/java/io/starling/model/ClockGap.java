@@ -9,6 +9,9 @@ public final class ClockGap {
     /** A smaller gap is the usual disagreement of clocks, and counts as none. */
     public static final long LEAST_MICROS = 1_000_000;
 
+    /** Of two clocks that are further apart, one is wrong. */
+    public static final long AGREEING_MICROS = 10_000_000;
+
     private ClockGap() {}
 
     /** What turns a sender's time into snapshot time: the gap if that time is nearer to the clocks', and else 0. */

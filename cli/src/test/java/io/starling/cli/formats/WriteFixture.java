@@ -84,6 +84,7 @@ public final class WriteFixture {
                 failOn(client.fences().delete(prefix + "-closed", 2).join().getError());
                 saveForwarder(client, prefix);
                 if (!space.equals(SpaceRules.DEFAULT)) {
+                    write(client, List.of(Writes.update(Facts.CLAIMED, 1, 1, 2).build()));
                     write(
                             client,
                             List.of(Writes.mark(

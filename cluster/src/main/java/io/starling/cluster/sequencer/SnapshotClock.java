@@ -1,5 +1,6 @@
 package io.starling.cluster.sequencer;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
@@ -11,12 +12,15 @@ import java.util.OptionalLong;
 
 /**
  * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
- * jump of clocks expires anything while the cluster runs.
+ * jump of clocks expires anything while the cluster runs. Clocks that jump far may have gone wrong or been put right. So
+ * they are followed only once they have kept the new time for as long as the old, or for an hour.
  *
  * <p>Only the clocks can tell how long all nodes were down. If at the restart they show a time before the last snapshot,
  * they have not told yet, so snapshot time follows them at once when they first pass it.
  */
 final class SnapshotClock {
+    private static final long MOST_TRUSTED_MICROS = TimeUnit.HOURS.toMicros(1);
+
     private final ClusterState state;
 
     private OptionalLong offsetMicros = OptionalLong.empty();
@@ -59,18 +63,24 @@ final class SnapshotClock {
     long plan(Commit.Builder commit, long nowNanos) {
         long nowMicros = NANOSECONDS.toMicros(nowNanos);
         long offset = offsetMicros.orElseThrow();
-        long slew = (long) (NANOSECONDS.toMicros(nowNanos - steeredNanos) * Snapshots.MOST_SLEW);
+        long passed = NANOSECONDS.toMicros(nowNanos - steeredNanos);
+        boolean jumped = Math.abs(gapAt(offset)) > ClockGap.AGREEING_MICROS;
+        long trusted = startsFromClocks ? 0 : state.commit().getTrustedMicros() + (jumped ? -passed : passed);
+        long slew = jumped && trusted > 0 ? 0 : (long) (passed * Snapshots.MOST_SLEW);
         boolean awaited = state.commit().getAwaitsClocks();
         offset += Math.max(-slew, Math.min(awaited ? Long.MAX_VALUE : slew, wallOffsetMicros.orElse(offset) - offset));
         offset = Math.max(offset, state.snapshot() - nowMicros);
         offsetMicros = OptionalLong.of(offset);
         steeredNanos = nowNanos;
 
-        long gap = wallOffsetMicros.isPresent()
-                ? offset - wallOffsetMicros.getAsLong()
-                : state.commit().getClockGapMicros();
+        long gap = gapAt(offset);
         commit.setClockGapMicros(Math.abs(gap) < ClockGap.LEAST_MICROS ? 0 : gap)
+                .setTrustedMicros(Math.max(0, Math.min(MOST_TRUSTED_MICROS, trusted)))
                 .setAwaitsClocks((awaited || startsFromClocks) && gap >= ClockGap.LEAST_MICROS);
         return Snapshots.next(state.snapshot(), nowMicros + offset);
+    }
+
+    private long gapAt(long offset) {
+        return wallOffsetMicros.isPresent() ? offset - wallOffsetMicros.getAsLong() : state.commit().getClockGapMicros();
     }
 }

@@ -47,9 +47,6 @@ class ThreeVotersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-26: after the leader's crash, one slow clock shows reports that expired minutes ago",
-            withExceptions = AssertionError.class)
     void oneSlowClockRevivesNoExpiredReport() {
         String leader = nodes.status("a").orElseThrow().getLeader();
         String sound = allBut(leader).get(0);

@@ -1,5 +1,6 @@
 package io.starling.cluster.node;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -80,6 +81,43 @@ class WrongClocksTest {
 
         assertAgesAreRight(0, 45);
         assertThat(status().getClockGapMicros()).isCloseTo(-aheadSeconds * SECOND, within(SECOND));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3600, -3600})
+    void clocksThatAreWrongForAWhileChangeNoAge(long aheadSeconds) {
+        world.runFor(millis(60_000));
+        jumpClocks(aheadSeconds);
+        world.runFor(millis(20_000));
+        SimNode leader = world.node(status().getLeader());
+        leader.pause();
+        world.runFor(millis(3000));
+        leader.resume();
+        world.runFor(millis(20_000));
+
+        assertAgesAreRight(0, 45);
+        jumpClocks(-aheadSeconds);
+        world.runFor(millis(1000));
+        assertThat(status().getClockGapMicros()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "wrong-30: clocks that stay wrong look like clocks that were put right, so ages drift",
+            withExceptions = AssertionError.class)
+    void clocksThatStayWrongChangeNoAge() {
+        jumpClocks(3600);
+        world.runFor(millis(40_000));
+
+        assertAgesAreRight(0);
+    }
+
+    @Test
+    void clocksThatStayWhereTheyJumpedAreFollowedInTheEnd() {
+        jumpClocks(11);
+        world.runFor(millis(230_000));
+
+        assertThat(status().getClockGapMicros()).isZero();
     }
 
     @Test
