@@ -667,7 +667,7 @@ components:
           maxLength: 128
           description: >-
             The added marks belong to this holder, and anyone else who adds them gets conflict. With a holder, drop removes
-            only that holder's marks.
+            only that holder's marks, and an absent object gets no new mark.
         renew:
           type: boolean
           description: >-
@@ -835,6 +835,7 @@ components:
           description: >-
             An object that has moved out or expired, and is back within this time, never left. The leave comes when the time
             is up, and describes the first report outside. Until then the object is still among the members.
+            A removal, or a change of labels or of the fence, may bring the same leave sooner.
         dwellSeconds:
           type: number
           minimum: 0
@@ -875,7 +876,7 @@ components:
           format: int64
           description: >-
             The report's fixTime, or else the snapshot's time, in milliseconds since 1970. The order of events and all waits
-            go by snapshots, not by this.
+            go by snapshots, not by this. It is never less than entered.
         entered: {type: integer, format: int64, description: The time of the visit's enter.}
     EventProgress:
       type: object

@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.model.ClockGap;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -8,6 +7,7 @@ import io.starling.cluster.manager.members.Contact;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.CutNews;
+import io.starling.model.ClockGap;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
@@ -35,7 +35,8 @@ final class ClusterTime {
             int most = voters / 2 + 1;
             return sorted.length < most
                     ? Optional.empty()
-                    : Optional.of(new Readings(sorted[sorted.length - most], sorted[most - 1], sorted.length == voters));
+                    : Optional.of(
+                            new Readings(sorted[sorted.length - most], sorted[most - 1], sorted.length == voters));
         }
     }
 
@@ -111,9 +112,11 @@ final class ClusterTime {
         if (readings.isEmpty() || !advice.hasMajorityNanos()) {
             return;
         }
-        // Without a majority the absent decide: a start from a clock that is behind would make the next restart jump ahead.
+        // Without a majority the absent decide: a start from a clock that is behind would make the next restart jump
+        // ahead.
         Readings walls = readings.get();
-        if (walls.ofAll || (walls.latest - walls.earliest <= ClockGap.AGREEING_MICROS && nowNanos - startNanos > WAIT_NANOS)) {
+        if (walls.ofAll
+                || (walls.latest - walls.earliest <= ClockGap.AGREEING_MICROS && nowNanos - startNanos > WAIT_NANOS)) {
             // The earlier is taken, since only a clock that is ahead can expire anything.
             wallOffsetMicros = walls.earliest;
             advice.setStartOffsetMicros(wallOffsetMicros);

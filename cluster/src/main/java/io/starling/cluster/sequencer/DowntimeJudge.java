@@ -50,7 +50,8 @@ final class DowntimeJudge {
             unable = 0;
         }
         plannedAt = snapshot;
-        boolean idle = reachable && snapshot - unable >= PATIENCE_MICROS
+        boolean idle = reachable
+                && snapshot - unable >= PATIENCE_MICROS
                 && !logs.anyOpen((log, beat) -> beat.getWriter() == log.getId() && beat.getSent() > log.getLength());
         boolean wasDown = state.commit().getDownMicros() > 0 && !state.hasJustWritten();
         long unserved = previous == 0 ? 0 : snapshot - previous;

@@ -1,6 +1,5 @@
 package io.starling.cluster.sequencer;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
@@ -9,6 +8,7 @@ import io.starling.cluster.wire.Advice;
 import io.starling.cluster.wire.Commit;
 import io.starling.model.ClockGap;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Gives snapshots their times. They advance with monotonic time and steer towards the voters' median clock, so that no
@@ -81,6 +81,8 @@ final class SnapshotClock {
     }
 
     private long gapAt(long offset) {
-        return wallOffsetMicros.isPresent() ? offset - wallOffsetMicros.getAsLong() : state.commit().getClockGapMicros();
+        return wallOffsetMicros.isPresent()
+                ? offset - wallOffsetMicros.getAsLong()
+                : state.commit().getClockGapMicros();
     }
 }

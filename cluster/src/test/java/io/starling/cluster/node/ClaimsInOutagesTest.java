@@ -1,12 +1,10 @@
 package io.starling.cluster.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.DrainRequest;
-import java.util.SplittableRandom;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
@@ -15,10 +13,12 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.sim.World;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClaimsInOutagesTest {
     private static final List<String> NAMES = List.of("a", "b", "c");
@@ -113,7 +113,8 @@ class ClaimsInOutagesTest {
         nodes.<ClusterStatus>ask(reply -> nodes.ports(other).admin().drain(drain.build(), reply));
         world.runFor(millis(3000));
         assertThat(nodes.status(other).orElseThrow().getLeader()).isNotEqualTo(leader);
-        nodes.<ClusterStatus>ask(reply -> nodes.ports(other).admin().drain(drain.setUndo(true).build(), reply));
+        nodes.<ClusterStatus>ask(
+                reply -> nodes.ports(other).admin().drain(drain.setUndo(true).build(), reply));
     }
 
     private List<String> marks() {

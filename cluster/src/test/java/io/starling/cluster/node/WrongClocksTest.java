@@ -1,6 +1,5 @@
 package io.starling.cluster.node;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -24,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What outages and wrong clocks do to the ages of reports and the lives of claims. */
 class WrongClocksTest {

@@ -164,7 +164,10 @@ record State(
         List<String> wanted = now.granted(mark);
         List<String> lacking =
                 wanted.stream().filter(name -> !now.marks.containsKey(name)).toList();
-        if ((mark.hasCondition() || !mark.getHolder().isEmpty()) && !mark.getRenew() && !lacking.isEmpty() && !mustExistAt(snapshot)) {
+        if ((mark.hasCondition() || !mark.getHolder().isEmpty())
+                && !mark.getRenew()
+                && !lacking.isEmpty()
+                && !mustExistAt(snapshot)) {
             return Reason.ABSENT;
         }
         if (!now.matches(mark.getCondition())) {

@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.IdBytes;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail.Reason;
+import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.table.MarkKeys.FirstUse;

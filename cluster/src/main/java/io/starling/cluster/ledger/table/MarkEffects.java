@@ -1,13 +1,11 @@
 package io.starling.cluster.ledger.table;
 
-import com.google.protobuf.ByteString;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Filter;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail.Reason;
 import io.starling.cluster.feed.ShardWatcher;
-import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
@@ -16,7 +14,6 @@ import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.Ranges;
 import io.starling.model.WriteRules;
-import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +126,7 @@ final class MarkEffects {
         LabelSet after = labels.build();
         long fieldsWeight = table.fields.marked.weightOfChange(found, fields.values());
         // A release that frees a mark always has room for its key: there are no more of those than there were marks.
-        boolean allowed = name != null && WriteRules.isKeyedRelease(mark)
+        boolean allowed = (name != null && WriteRules.isKeyedRelease(mark))
                 ? labels.markCount() < marksBefore
                         || (Growth.allows(table, found, row, after, 0) && Growth.allowsIdleRelease(table, row, keyRoom))
                 : Growth.allows(table, found, row, after, keyRoom + fieldsWeight)
@@ -166,7 +163,8 @@ final class MarkEffects {
         boolean claims = row.follows(RowRule.ABSENT_CLAIMS_RENEW)
                 ? !mark.getRenew() && !labels.hasMarks(mark.getAddList())
                 : mark.getAddCount() > 0;
-        boolean held = row.follows(RowRule.CLAIMS_NEED_PRESENCE) && !mark.getHolder().isEmpty();
+        boolean held =
+                row.follows(RowRule.CLAIMS_NEED_PRESENCE) && !mark.getHolder().isEmpty();
         if (claims && (held || mark.hasCondition()) && !present) {
             return Reason.ABSENT;
         } else if (!matches) {

@@ -84,7 +84,7 @@ final class MarkKeys implements IdIndex.Names {
                 Outcome.forNumber(outcomeIn(page(slot).get(at + OUTCOME))),
                 WriteDetail.Reason.forNumber(reasonIn(page(slot).get(at + OUTCOME))),
                 page(slot).getLong(at + OPERATION),
- noteBytes(slot) == 0 ? 0 : page(slot).getLong(at + NAME + idLength(slot)));
+                noteBytes(slot) == 0 ? 0 : page(slot).getLong(at + NAME + idLength(slot)));
     }
 
     /** Takes the place of an expired claim with the same name. */
@@ -102,7 +102,9 @@ final class MarkKeys implements IdIndex.Names {
         weight += Growth.weightOfKey(length);
         shares.add(name, 0, Growth.weightOfKey(length));
         page.putLong(claim.snapshot()).putLong(claim.operation()).put((byte)
-                (claim.outcome().getNumber() | claim.reason().getNumber() << REASON_SHIFT | (claim.note() == 0 ? 0 : HAS_NOTE)));
+                (claim.outcome().getNumber()
+                        | claim.reason().getNumber() << REASON_SHIFT
+                        | (claim.note() == 0 ? 0 : HAS_NOTE)));
         page.put((byte) name.length).put(name);
         if (claim.note() != 0) {
             page.putLong(claim.note());
@@ -172,7 +174,7 @@ final class MarkKeys implements IdIndex.Names {
                     .setOutcomeValue(outcomeIn(packed))
                     .setReasonValue(reasonIn(records.get()))
                     .setName(ByteString.copyFrom(records, Byte.toUnsignedInt(records.get())))
-.setNote(packed < 0 ? records.getLong() : 0));
+                    .setNote(packed < 0 ? records.getLong() : 0));
         }
         return claims.build();
     }
@@ -187,7 +189,8 @@ final class MarkKeys implements IdIndex.Names {
                 var key = MarkKey.newBuilder()
                         .setKeyBytes(name.substring(idEnd))
                         .setSnapshot(claim.getSnapshot())
-                        .setOperation(claim.getOperation()).setNote(claim.getNote())
+                        .setOperation(claim.getOperation())
+                        .setNote(claim.getNote())
                         .setOutcome(claim.getOutcome())
                         .setReason(claim.getReason());
                 byte[] id = name.substring(1, idEnd).toByteArray();
@@ -208,7 +211,12 @@ final class MarkKeys implements IdIndex.Names {
                 "a claim is out of range");
         add(
                 claim.getName().toByteArray(),
-                new FirstUse(claim.getSnapshot(), claim.getOutcome(), claim.getReason(), claim.getOperation(), claim.getNote()));
+                new FirstUse(
+                        claim.getSnapshot(),
+                        claim.getOutcome(),
+                        claim.getReason(),
+                        claim.getOperation(),
+                        claim.getNote()));
     }
 
     @Override

@@ -40,7 +40,8 @@ class KeyedMarksTest {
         restored.apply(table.backup().stream().map(TestTable::restoring).toList());
 
         for (TestTable each : List.of(table, restored)) {
-            assertThat(each.write(RELEASE.formatted("other", 1), RELEASE.formatted("ride", 1), CLAIM.formatted("other", 2)))
+            assertThat(each.write(
+                            RELEASE.formatted("other", 1), RELEASE.formatted("ride", 1), CLAIM.formatted("other", 2)))
                     .containsExactly(INVALID, APPLIED, INVALID);
         }
     }
@@ -48,7 +49,8 @@ class KeyedMarksTest {
     @Test
     void theRetryOfARenewalWithFieldsIsToldTheFirstExpiry() {
         String renewal = MARK + "ttl_seconds:3 mark{renew:true holder:'ride' key:'2' set_fields{key:'eta' value:4}}";
-        Result first = table.results(REPORT + 1, CLAIM.formatted("ride", 1), renewal).get(2);
+        Result first =
+                table.results(REPORT + 1, CLAIM.formatted("ride", 1), renewal).get(2);
         table.reload();
 
         assertThat(table.results(renewal)).containsExactly(first);
@@ -60,7 +62,8 @@ class KeyedMarksTest {
         table.format = Level.FIVE;
         table.write(REPORT + 1, CLAIM.formatted("ride", 1));
         table.format = first;
-        Result released = table.results(RELEASE.formatted("ride", 1), CLAIM.formatted("ride", 2)).get(0);
+        Result released = table.results(RELEASE.formatted("ride", 1), CLAIM.formatted("ride", 2))
+                .get(0);
         table.format = again;
 
         assertThat(released.outcome()).isEqualTo(APPLIED);
@@ -106,7 +109,8 @@ class KeyedMarksTest {
         return switch (random.nextInt(7)) {
             case 0 -> MARK + "mark{drop:'claimed' key:'%d'}".formatted(key);
             case 1 -> MARK + "ttl_seconds:100 mark{renew:true holder:'%d'}".formatted(holder);
-            case 2 -> MARK + "ttl_seconds:100 mark{renew:true drop:'offered' holder:'%d' key:'%d'}".formatted(holder, key);
+            case 2 ->
+                MARK + "ttl_seconds:100 mark{renew:true drop:'offered' holder:'%d' key:'%d'}".formatted(holder, key);
             case 3, 4 -> RELEASE.formatted(holder, key);
             default -> CLAIM.formatted(holder, key);
         };

@@ -33,7 +33,6 @@ final class PlainTable {
 
     private long down;
 
-
     /** For each id, its stored report or removal, and the writes that would count but for another with their version. */
     private final Map<String, Write> newest = new HashMap<>();
 
@@ -124,7 +123,6 @@ final class PlainTable {
         Claim first = claims.get(name);
         return first != null && first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
     }
-
 
     /** A tie that is over 62 below the newest stands for all versions up to it. */
     private static boolean hasLost(Write write, NavigableSet<Write> lost) {
