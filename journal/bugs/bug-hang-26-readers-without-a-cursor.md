@@ -10,7 +10,8 @@ The JDK's `HttpClient` fails on a 204 that announces a body, before it shows the
 
 **Fix.** The gateway says that its reader seeks the oldest event. A copy then answers with the end of its last gap that reaches into expired time, and not at all if it is over 2 s behind.
 Webhooks use `HttpURLConnection`. That also sends a host with an underscore by its name. The user and password in a URL, which were dropped, are sent as Basic authentication.
+A forwarder that ran through `recover` took the new cluster's refusals for an outage. It now exits at them, and its next run goes on from its place.
 
 **Cost.** While all copies of a shard are over 2 s behind, a reader without a cursor gets 503 and must retry.
 
-**Tests.** `EventServerTest` and `WebhookTest`.
+**Tests.** `EventServerTest`, `WebhookTest` and `ForwardIT.itStopsWhenAnotherClusterHasTakenThePlaceOfItsOwn`.

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,19 @@ class ForwardIT extends EndToEnd {
                     .contains("Delivered 1 events");
         }
         assertThat(posts.availablePermits()).isEqualTo(2);
+    }
+
+    @Test
+    void itStopsWhenAnotherClusterHasTakenThePlaceOfItsOwn() throws Exception {
+        arrive("first");
+        Process running = starling.start(forward.replace("--timeout 60", "--timeout 10"));
+        posts.acquire();
+
+        starling.run("down --dir cluster");
+        starling.run("up --nodes 1 --dir other --port " + starling.port);
+
+        assertThat(running.waitFor(2, TimeUnit.MINUTES)).as(starling.output()).isTrue();
+        assertThat(running.exitValue()).isEqualTo(1);
     }
 
     private void arrive(String id) {

@@ -15,6 +15,7 @@ import io.starling.client.Fences;
 import io.starling.client.StarlingException;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
+import io.starling.server.api.guard.MeantCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -81,9 +82,14 @@ public final class Forwarding {
         long savedNanos = System.nanoTime() - SAVE_NANOS;
         boolean unsaved = false;
         try (EventStream events = fences.events(place.getChannel(), place.getCursor())) {
-            saveStart(events, stopped);
+            if (hasCursor()) {
+                saveStart(place.getCursor(), stopped);
+            }
             for (long progress = 0; progress < lastSnapshot && !stopped.getAsBoolean(); ) {
                 EventsFrame frame = next(events);
+                if (frame != null && !hasCursor()) {
+                    saveStart(frame.getStart(), stopped);
+                }
                 if (frame != null && deliver(sink, frame.getEventsList(), stopped)) {
                     delivered += frame.getEventsCount();
                     progress = frame.getProgress();
@@ -102,31 +108,43 @@ public final class Forwarding {
         return delivered;
     }
 
-    /** At the next run, "oldest" and "now" would be later places. Their first frame has a cursor, and no events. */
-    private void saveStart(EventStream events, BooleanSupplier stopped) throws InterruptedException {
-        while (!stopped.getAsBoolean()) {
-            if (Set.of(EventStream.OLDEST, EventStream.NOW).contains(place.getCursor())) {
-                EventsFrame first = next(events);
-                if (first != null && first.getEventsCount() > 0) {
-                    throw new IllegalStateException(
-                            "a new forwarder needs nodes of 0.7.0 or later. Upgrade them first");
-                }
-                place.setCursor(events.cursor());
-            } else if (save()) {
-                log.accept("Forwarding as " + place.getName() + ".");
-                return;
-            } else {
-                NANOSECONDS.sleep(SAVE_NANOS);
-            }
+    /** At the next run, "oldest" and "now" would be later places. */
+    private boolean hasCursor() {
+        return !Set.of(EventStream.OLDEST, EventStream.NOW).contains(place.getCursor());
+    }
+
+    private void saveStart(String cursor, BooleanSupplier stopped) throws InterruptedException {
+        if (cursor.isEmpty()) {
+            throw new IllegalStateException("a new forwarder needs nodes of 0.7.0 or later. Upgrade them first");
         }
+        place.setCursor(cursor);
+        while (!save() && !stopped.getAsBoolean()) {
+            NANOSECONDS.sleep(SAVE_NANOS);
+        }
+        log.accept("Forwarding as " + place.getName() + ".");
     }
 
     private @Nullable EventsFrame next(EventStream events) throws InterruptedException {
         EventsFrame frame = events.next(WAIT);
         if (frame == null) {
-            log.accept("No gateway gives events. Trying on.");
+            try {
+                fences.forwarders().join();
+                log.accept("No gateway gives events. Trying on.");
+            } catch (CompletionException failure) {
+                log.accept("No gateway gives events. Trying on: " + passing(failure));
+            }
         }
         return frame;
+    }
+
+    /** Returns the cause in words, or throws if it would last. A recovered cluster is another one, and takes only a new run. */
+    private static String passing(CompletionException failure) {
+        if (!(failure.getCause() instanceof StarlingException cause)
+                || LASTING.contains(cause.code())
+                || String.valueOf(cause.getMessage()).contains(MeantCluster.ANOTHER)) {
+            throw failure;
+        }
+        return String.valueOf(cause.getMessage());
     }
 
     /** Returns false if it was stopped first. */
@@ -162,10 +180,7 @@ public final class Forwarding {
             }
             error = result.getError();
         } catch (CompletionException failure) {
-            if (!(failure.getCause() instanceof StarlingException cause) || LASTING.contains(cause.code())) {
-                throw failure;
-            }
-            error = String.valueOf(cause.getMessage());
+            error = passing(failure);
         }
         log.accept("The cursor was not saved: " + error);
         return false;

@@ -178,13 +178,7 @@ final class EventReader extends Errand implements FencePort.Events {
         if (reply == null || (!begun && !queues.stream().allMatch(queue -> queue.confirmed))) {
             return;
         }
-        if (after == null && !begun) {
-            // It learns its place before its first event, so that it can store that before it acts on any.
-            long start =
-                    queues.stream().mapToLong(ShardQueue::emptyThrough).min().orElseThrow();
-            reply(reply, List.of(), Position.endOf(start), start, nowNanos);
-            return;
-        }
+        String start = after == null && !begun ? cursorBeforeAll() : "";
         ShardQueue last = queues.get(0);
         for (ShardQueue queue : queues) {
             last = queue.through < last.through ? queue : last;
@@ -200,11 +194,6 @@ final class EventReader extends Errand implements FencePort.Events {
         }
         Position reached =
                 within ? new Position(last.through + 1, last.shard, last.skip - 1) : Position.endOf(last.through);
-        reply(reply, runs, reached, last.through, nowNanos);
-    }
-
-    private void reply(
-            FencePort.EventsReply reply, List<EventRun> runs, Position reached, long progress, long nowNanos) {
         var cursors = new Cursors(reads.cluster, channel, position.snapshot() <= excusedThrough ? excusedThrough : 0);
         position = reached.compareTo(position) > 0 ? reached : position;
         begun = true;
@@ -212,8 +201,15 @@ final class EventReader extends Errand implements FencePort.Events {
         waiting = null;
         int bytes = runs.stream().mapToInt(EventRun::bytesLeft).sum();
         reads.sentBytes.accept(bytes);
-        boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), progress, nowNanos);
-        reply.batch().done(new MergedEvents(runs, cursors, cursors.text(position), progress, stale));
+        boolean stale = reads.timeline.isStale(SpacePrefix.spaceOf(channel), last.through, nowNanos);
+        reply.batch().done(new MergedEvents(runs, cursors, start, cursors.text(position), last.through, stale));
+    }
+
+    /** The latest such one, which the retention reaches last. */
+    private String cursorBeforeAll() {
+        long snapshot =
+                queues.stream().mapToLong(ShardQueue::emptyThrough).min().orElseThrow();
+        return new Cursors(reads.cluster, channel).text(Position.endOf(snapshot));
     }
 
     private void end(Consumer<FencePort.EventsReply> how) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 
 /** Runs whose place in the order is settled. Whoever sends them merges them, so a backlog costs the actor little. */
-record MergedEvents(List<EventRun> runs, Cursors cursors, String cursor, long progress, boolean stale)
+record MergedEvents(List<EventRun> runs, Cursors cursors, String start, String cursor, long progress, boolean stale)
         implements FencePort.EventBatch {
 
     @Override

@@ -65,6 +65,8 @@ public interface FencePort {
         /** Merges them on the caller's thread. Call it once. */
         void forEach(EventSink sink) throws IOException;
 
+        String start();
+
         String cursor();
 
         long progress();

@@ -53,7 +53,7 @@ class EventReaderTest {
     private final List<FenceEvent> read = new ArrayList<>();
     private final List<String> cursors = new ArrayList<>();
     private final List<String> endings = new ArrayList<>();
-    private final List<Integer> readByFrame = new ArrayList<>();
+    private final List<String> starts = new ArrayList<>();
     private SplittableRandom random = new SplittableRandom(1);
     private long goneThrough;
     private long silenceOfCNanos;
@@ -128,9 +128,12 @@ class EventReaderTest {
     void aReaderWithoutACursorGetsOneBeforeItsFirstEvent() {
         makeEvents();
 
+        all.removeIf(event -> event.getSnapshot() <= 3);
+
         follow("", 1);
 
-        assertThat(readByFrame.get(0)).isZero();
+        assertThat(Cursors.parse(starts.get(0), "tolls").position())
+                .isEqualTo(Position.endOf(all.get(0).getSnapshot() - 1));
     }
 
     @Test
@@ -259,7 +262,7 @@ class EventReaderTest {
                 throw new UncheckedIOException(broken);
             }
             asked = false;
-            readByFrame.add(read.size());
+            starts.add(batch.start());
             progress = batch.progress();
             frameCursor = batch.cursor();
             assertThat(all.subList(read.size(), all.size())).noneMatch(event -> event.getSnapshot() <= progress);

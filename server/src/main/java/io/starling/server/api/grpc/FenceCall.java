@@ -104,6 +104,9 @@ final class FenceCall<T> extends SingleCall<T> {
 
     private void sendFrames(FencePort.EventBatch batch) {
         var frame = new ByteBuilder();
+        if (!batch.start().isEmpty()) {
+            addCursor(EventsFrame.START_FIELD_NUMBER, ByteBuilder.ascii(batch.start()), frame);
+        }
         try {
             batch.forEach((bytes, from, to, cursor) -> {
                 frame.add(EventsFrame.EVENTS_FIELD_NUMBER << 3 | LENGTH_DELIMITED)

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a client from using another cluster that has come to run at one of its addresses. */
 public final class MeantCluster {
     public static final String HEADER = CallHeaders.CLUSTER.name();
+    public static final String ANOTHER = "The node is of another cluster";
 
     private MeantCluster() {}
 
@@ -18,7 +19,7 @@ public final class MeantCluster {
         return Optional.of(
                 own == 0
                         ? "The node has not joined its cluster yet. Try another node."
-                        : "The node is of another cluster (" + name(own)
+                        : ANOTHER + " (" + name(own)
                                 + ") than this client. If that one has replaced"
                                 + " the client's, restart the client with its id.");
     }
