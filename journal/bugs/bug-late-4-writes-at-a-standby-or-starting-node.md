@@ -8,10 +8,11 @@
 
 **Fix.** `WriteTap` decodes a copy of what each caller sends, over HTTP/1.1 or HTTP/2. `KeptWrites` holds the live writes until the gateway has answered a question that was asked 500 ms later.
 If the link is silent for 200 ms, or ends, they become tickets, which end once the ledger has them. Tickets go by a space's name, so a node that does not know the space leaves one too.
+That still left results fresh for 0.99 s while the node sought a gateway, so `WaitingCaller` reads the start of what a caller sends meanwhile.
 
 **Cost.** The node decodes all requests, and keeps half a second of writes, in up to a quarter of its callers' buffers. Writes beyond that, compressed ones, and those to a space that it does not know cannot be checked, so their loss makes the space stale for 10 s.
 The end of a busy link makes results stale for a moment.
 
-**Tests.** `LostGatewayTest`, and two cases of `UnhandedWritesTest`. They fail without the fix.
+**Tests.** `LostGatewayTest`, and three cases of `UnhandedWritesTest`. They fail without the fix.
 
-**Left.** The node trusts a gateway that answers its link. A write whose own connection stalls beside that counts only once it arrives. A new caller is not read while the node seeks a gateway, for up to 700 ms, so that mark can come 200 ms late.
+**Left.** The node trusts a gateway that answers its link. A write whose own connection stalls beside that counts only once it arrives.

@@ -247,7 +247,7 @@ final class SharedPort {
             } else if (way == null) {
                 serve(opening == PRI);
             } else if (in.readableBytes() >= Standby.FIRST_BYTES) {
-                if (standby.passes(start(in)) && way.take(connection, opening == PRI)) {
+                if (standby.passes(start(in)) && way.take(connection)) {
                     context.pipeline().addAfter(context.name(), null, new StreamOpenings(way.gateway()));
                     way = null;
                     connection.endPacing();

@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import java.net.ServerSocket;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -172,6 +173,17 @@ class UnhandedWritesTest {
             ports.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(250));
             assertThat(new String[] {ports.nextEndOfTicket(), ports.nextEndOfTicket()})
                     .containsExactlyInAnyOrder("default 1 2", "default 3");
+        }
+    }
+
+    @Test
+    void whileANodeThatStandsBySeeksAGateway() throws Exception {
+        try (var node = new Served(ports.ports());
+                var silent = new ServerSocket(0)) {
+            String reply = standBy(node, silent.getLocalPort()).raw(Served.rawPost("/v1/write", update(1)));
+
+            assertThat(reply).contains("refused");
+            assertThat(ports.nextEndOfTicket()).isEqualTo("default 1");
         }
     }
 

@@ -276,7 +276,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
             pace.earn(nowNanos);
         }
         if (!givingWay && !hasTurn && loop().isOverrun(!pace.isAhead())) {
-            int waitingBytes = javaChannel().socket().getInputStream().available();
+            int waitingBytes = unreadBytes();
             givingWay = true;
             clearReadPending();
             track(this);
@@ -308,6 +308,18 @@ public final class Connection extends NioSocketChannel implements Backlog {
     /** The earliest at which the bytes that were last read may have arrived. */
     public long earliestNanos() {
         return stamps == null ? earliestNanos : Math.min(earliestNanos, stamps.earliestNanos());
+    }
+
+    public boolean hasUnreadBytes() {
+        try {
+            return unreadBytes() > 0;
+        } catch (IOException closed) {
+            return false;
+        }
+    }
+
+    private int unreadBytes() throws IOException {
+        return javaChannel().socket().getInputStream().available();
     }
 
     public boolean isReading() {

@@ -58,14 +58,14 @@ public final class Standby {
         }
 
         /** From now on the caller's pipeline ends in a passage. Returns false if the gateway has gone meanwhile. */
-        public boolean take(Connection caller, boolean isHttp2) {
+        public boolean take(Connection caller) {
             if (!gateway.isActive()) {
                 return false;
             }
             link.linger();
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
-            caller.pipeline().addLast(new WriteTap(caller, isHttp2, link.kept));
+            caller.pipeline().addLast(new WriteTap(caller, link.kept));
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
             Holdings.of(caller).ask(new Unsent(caller, gateway));
@@ -152,10 +152,14 @@ public final class Standby {
         var found = new CompletableFuture<@Nullable Way>();
         var linked = new CompletableFuture<GatewayLink>();
         var timeout = caller.eventLoop().schedule(() -> found.complete(null), MOST_SEARCH_MS, TimeUnit.MILLISECONDS);
+        WaitingCaller unread = tls == null ? new WaitingCaller(caller, ofLinks.newKept().get()) : null;
         found.thenAccept(way -> {
             timeout.cancel(false);
             linked.cancel(false);
             then.accept(way);
+            if (unread != null) {
+                unread.end();
+            }
         });
         linked.thenAccept(up -> connect(caller.eventLoop(), up.address, gateway -> {
             if (gateway == null) {

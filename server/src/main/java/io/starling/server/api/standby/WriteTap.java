@@ -36,20 +36,14 @@ final class WriteTap extends ChannelInboundHandlerAdapter {
 
     private final Connection caller;
     private final KeptWrites kept;
-    private final EmbeddedChannel decoders;
+    private final EmbeddedChannel decoders = new EmbeddedChannel(new Choice());
 
     /** By stream, the longest silent first. Nothing here sees that the gateway has ended one. */
     private final Map<Integer, PassedBody> bodies = new LinkedHashMap<>(2, 1, true);
 
-    WriteTap(Connection caller, boolean isHttp2, KeptWrites kept) {
+    WriteTap(Connection caller, KeptWrites kept) {
         this.caller = caller;
         this.kept = kept;
-        var limits = new HttpDecoderConfig()
-                .setMaxInitialLineLength(Limits.HEADER_BYTES)
-                .setMaxHeaderSize(Limits.HEADER_BYTES);
-        decoders = isHttp2
-                ? new EmbeddedChannel(new Frames())
-                : new EmbeddedChannel(new HttpRequestDecoder(limits), new Requests());
     }
 
     @Override
@@ -92,6 +86,22 @@ final class WriteTap extends ChannelInboundHandlerAdapter {
         PassedBody body = bodies.remove(stream);
         if (body != null) {
             body.end();
+        }
+    }
+
+    private final class Choice extends ByteToMessageDecoder {
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < Integer.BYTES) {
+                return;
+            }
+            if (in.getInt(in.readerIndex()) == Http2CodecUtil.connectionPrefaceBuf().getInt(0)) {
+                context.pipeline().addLast(new Frames());
+            } else {
+                var limits = new HttpDecoderConfig().setMaxInitialLineLength(Limits.HEADER_BYTES).setMaxHeaderSize(Limits.HEADER_BYTES);
+                context.pipeline().addLast(new HttpRequestDecoder(limits), new Requests());
+            }
+            context.pipeline().remove(this);
         }
     }
 
