@@ -152,7 +152,8 @@ public final class Standby {
         var found = new CompletableFuture<@Nullable Way>();
         var linked = new CompletableFuture<GatewayLink>();
         var timeout = caller.eventLoop().schedule(() -> found.complete(null), MOST_SEARCH_MS, TimeUnit.MILLISECONDS);
-        WaitingCaller unread = tls == null ? new WaitingCaller(caller, ofLinks.newKept().get()) : null;
+        WaitingCaller unread =
+                tls == null ? new WaitingCaller(caller, ofLinks.newKept().get()) : null;
         found.thenAccept(way -> {
             timeout.cancel(false);
             linked.cancel(false);

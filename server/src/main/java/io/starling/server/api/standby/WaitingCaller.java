@@ -28,7 +28,8 @@ final class WaitingCaller extends ChannelInboundHandlerAdapter {
         this.caller = caller;
         this.kept = kept;
         tap = new WriteTap(caller, kept);
-        looks = caller.eventLoop().scheduleWithFixedDelay(this::look, Limits.STANDBY_WAIT_MS, LOOK_MS, TimeUnit.MILLISECONDS);
+        looks = caller.eventLoop()
+                .scheduleWithFixedDelay(this::look, Limits.STANDBY_WAIT_MS, LOOK_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Hands on what it has read. */

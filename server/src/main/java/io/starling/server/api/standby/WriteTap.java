@@ -95,10 +95,13 @@ final class WriteTap extends ChannelInboundHandlerAdapter {
             if (in.readableBytes() < Integer.BYTES) {
                 return;
             }
-            if (in.getInt(in.readerIndex()) == Http2CodecUtil.connectionPrefaceBuf().getInt(0)) {
+            if (in.getInt(in.readerIndex())
+                    == Http2CodecUtil.connectionPrefaceBuf().getInt(0)) {
                 context.pipeline().addLast(new Frames());
             } else {
-                var limits = new HttpDecoderConfig().setMaxInitialLineLength(Limits.HEADER_BYTES).setMaxHeaderSize(Limits.HEADER_BYTES);
+                var limits = new HttpDecoderConfig()
+                        .setMaxInitialLineLength(Limits.HEADER_BYTES)
+                        .setMaxHeaderSize(Limits.HEADER_BYTES);
                 context.pipeline().addLast(new HttpRequestDecoder(limits), new Requests());
             }
             context.pipeline().remove(this);
