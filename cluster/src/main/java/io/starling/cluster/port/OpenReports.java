@@ -24,13 +24,15 @@ public final class OpenReports {
         }
     }
 
-    /** Takes a hash of the report's id, and returns the earlier report that it must not overtake. */
+    /**
+     * Takes a hash of the report's id, and returns the earlier report that it must not overtake. A repeated or late one has
+     * that too, since it would win if those before it were refused.
+     */
     public @Nullable Report add(long print, Report report) {
         Report earlier = unanswered.getOrDefault(print, refused.get(print));
-        if (earlier != null && !report.isAfter(earlier)) {
-            return null;
+        if (earlier == null || report.isAfter(earlier)) {
+            unanswered.putAndMoveToLast(print, report);
         }
-        unanswered.putAndMoveToLast(print, report);
         return earlier;
     }
 

@@ -20,7 +20,7 @@ class SuccessionTest {
     @Test
     void aReportNamesItsObjectsNewestEarlierOneAcrossPiecesButNotAcrossRequests() {
         assertThat(link(Turn.first(), new LedgerRefusals(), "a1", "b1", "a5", "a3", "a5", "a7"))
-                .containsExactly(ABSENT, ABSENT, 1L, ABSENT, ABSENT, 5L);
+                .containsExactly(ABSENT, ABSENT, 1L, 5L, 5L, 5L);
         assertThat(link(Turn.first(), new LedgerRefusals(), "a8", "b2")).containsOnly(ABSENT);
     }
 

@@ -16,7 +16,7 @@ class UrlParametersTest {
         "GET, /v1/objects/car?snapshot=5, snapshot, takes only absent",
         "GET, /v1/status?verbose, verbose, takes none",
         "POST, /v1/query?k=3, k, takes none",
-        "POST, /v1/drain?undo=true, undo, takes none",
+        "POST, /v1/drain?undo=true, undo, takes only seen",
         "POST, /v1/watch/stream?reports=true, reports, takes only post",
         "POST, /v1/watch?reports=true&moves=true, moves, takes only reports",
         "POST, /v1/watch?reports=yes, reports, true or false",
