@@ -8,6 +8,7 @@ import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.model.geo.Polygons;
+import java.util.concurrent.TimeUnit;
 
 /** What makes a fence valid, whichever interface it came through. Each check throws {@link BadInput}. */
 public final class FenceRules {
@@ -45,6 +46,9 @@ public final class FenceRules {
 
     /** Open streams of events at one gateway. */
     public static final int READERS = 256;
+
+    /** For so long, a deletion keeps lower versions of its fence out. This is part of the disk format. */
+    public static final long DELETION_MICROS = TimeUnit.DAYS.toMicros(30);
 
     private FenceRules() {}
 

@@ -28,6 +28,26 @@ public final class SpaceRules {
         }
     }
 
+    public static boolean hasHadLimits(Space space) {
+        return space.getLimitsChanged() != 0
+                || space.hasMaxIds()
+                || space.hasWritesPerSecond()
+                || space.hasStandingQueries();
+    }
+
+    /** Only its name and its limits. */
+    public static Space limitsOf(Space space) {
+        return space.toBuilder()
+                .clearUse()
+                .clearMade()
+                .clearSeen()
+                .clearRequestId()
+                .clearLimitsChanged()
+                .clearLimitsRestored()
+                .clearRestoredFrom()
+                .build();
+    }
+
     public static boolean isName(String name) {
         return NAME.matcher(name).matches();
     }

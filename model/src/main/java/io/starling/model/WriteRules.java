@@ -191,6 +191,7 @@ public final class WriteRules {
         forbidOrder(write, "forget");
         forbidReport(write, "forget");
         forbidOthers(write, "forget");
+        checkLineage(write.getForget().getRestored());
         long seconds = write.getForget().getGoneSeconds();
         if (seconds < Limits.LEAST_GONE_SECONDS || seconds > Limits.TTL_SECONDS) {
             throw BadInput.of(
@@ -255,6 +256,12 @@ public final class WriteRules {
         stored.getMarkFieldsList()
                 .forEach(field -> checkVersion("stored.markFields.version", field.getVersion(), stored));
         FieldRules.checkStored(stored);
+        checkVersion("stored.lastRemoval", stored.getLastRemoval(), stored);
+        checkVersion("stored.ties.newest", stored.getTies().getNewest(), stored);
+        checkVersion("stored.ties.floor", stored.getTies().getFloor(), stored);
+        checkLabels("stored.endedMarks", stored.getEndedMarksList());
+        checkLabels("stored.endedFields", stored.getEndedFieldsList());
+        checkLineage(stored);
         if (stored.hasFields() || stored.hasFieldsVersion()) {
             require(stored.hasSeq(), "stored.seq");
             require(!stored.hasFieldsVersion() || stored.getFieldsVersion().hasSeq(), "stored.fieldsVersion.seq");
@@ -289,12 +296,18 @@ public final class WriteRules {
         });
     }
 
+    private static void checkLineage(StoredObject stored) {
+        checkRange("the number of stored.sources", stored.getSourcesCount(), 0, Restores.MOST_ANCESTORS);
+        checkRange("the number of stored.ancestors", stored.getAncestorsCount(), 0, Restores.MOST_ANCESTORS);
+        QueryRules.checkKnown("stored.backup", stored.getBackup());
+        stored.getSourcesList().forEach(backup -> QueryRules.checkKnown("stored.sources", backup));
+        stored.getAncestorsList().forEach(backup -> QueryRules.checkKnown("stored.ancestors", backup));
+    }
+
     private static void checkVersion(String field, StoredVersion version, StoredObject stored) {
         checkCount(field + ".seq", version.getSeq());
         checkCount(field + ".epoch", version.getEpoch());
-        if (version.getEpoch() != stored.getEpoch()
-                ? version.getEpoch() > stored.getEpoch()
-                : version.getSeq() > stored.getSeq()) {
+        if (Restores.isAbove(version, stored)) {
             throw BadInput.of("%s must not be above stored.epoch and stored.seq", field);
         }
     }

@@ -3,8 +3,10 @@ package io.starling.cli.backup;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.Exports;
 import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.SpaceOrigin;
 import io.starling.cli.trace.InputFile;
 import io.starling.model.BadInput;
 import java.io.BufferedInputStream;
@@ -49,6 +51,7 @@ public final class BackupFile {
     private long clockGapMicros;
     private long objects;
     private String space = "";
+    private List<SpaceOrigin> origins = List.of();
 
     /** Starts a backup on this stream. */
     BackupFile(OutputStream target) throws IOException {
@@ -68,14 +71,20 @@ public final class BackupFile {
         objects += part.getObjectsCount();
         if (Exports.isLast(part)) {
             space = part.getSpace();
+            origins = part.getOriginsList();
         } else {
             write(part);
         }
         return objects;
     }
 
-    static List<Fence> fences(ExportPart part) throws IOException {
-        return FenceList.parseFrom(part.getFences()).getFencesList();
+    /** Its deletions, and then its puts. */
+    static List<FenceOp> fences(ExportPart part) throws IOException {
+        FenceOps.Builder ops = FenceOps.parseFrom(part.getDeletedFences()).toBuilder();
+        FenceList.parseFrom(part.getFences())
+                .getFencesList()
+                .forEach(fence -> ops.addOpsBuilder().setPut(fence));
+        return ops.getOpsList();
     }
 
     Summary finish() throws IOException {
@@ -84,6 +93,7 @@ public final class BackupFile {
                 .setSnapshot(snapshot)
                 .setClockGapMicros(clockGapMicros)
                 .setSpace(space)
+                .addAllOrigins(origins)
                 .build());
         out.flush();
         return new Summary(cluster, snapshot, clockGapMicros, objects, space);
@@ -91,7 +101,11 @@ public final class BackupFile {
 
     /** Passes on each part once its checksum holds. Only a return shows that the file is whole. */
     public static Summary read(Path file, Consumer<ExportPart> parts) throws IOException {
-        return readRecords(file, (offset, encoded, part) -> parts.accept(part));
+        return readRecords(file, (offset, encoded, part) -> {
+            if (!Exports.isLast(part)) {
+                parts.accept(part);
+            }
+        });
     }
 
     static Summary readRecords(Path file, RecordReader records) throws IOException {
@@ -119,6 +133,7 @@ public final class BackupFile {
                     throw broken(file, "damaged", objects);
                 }
                 ExportPart part = ExportPart.parseFrom(encoded);
+                records.read(offset + Integer.BYTES, encoded, part);
                 if (Exports.isLast(part)) {
                     if (in.read() >= 0) {
                         throw broken(file, "longer than its end mark says", objects);
@@ -127,7 +142,6 @@ public final class BackupFile {
                             part.getCluster(), part.getSnapshot(), part.getClockGapMicros(), objects, part.getSpace());
                 }
                 objects += part.getObjectsCount();
-                records.read(offset + Integer.BYTES, encoded, part);
                 offset += Integer.BYTES + length + Integer.BYTES;
             }
         } catch (EOFException e) {

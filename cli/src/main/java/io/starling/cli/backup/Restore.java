@@ -1,7 +1,10 @@
 package io.starling.cli.backup;
 
+import com.google.common.collect.Iterables;
 import io.starling.api.v1.ExportPart;
+import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Forget;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
@@ -10,15 +13,24 @@ import io.starling.cli.fences.FenceLoad;
 import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResult;
+import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
+import io.starling.model.FenceRules;
 import io.starling.model.Limits;
+import io.starling.model.Restores;
+import io.starling.model.WriteRules;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Writes one space of a backup into a client's space, and tells what the cluster would not take. */
 public final class Restore {
@@ -33,7 +45,17 @@ public final class Restore {
         TOO_MANY_MARKS(
                 "Left out the marks of %s: it would have over " + Limits.TAGS + " marks, or over " + Limits.FIELDS
                         + " fields from marks",
-                "Where an object has no room for the file's marks, drop some and run it again.");
+                "Where an object has no room for the file's marks, drop some and run it again."),
+        REUSED(
+                "Left out %s: a later object has its id",
+                "To put back an object in place of a later one, remove that first."),
+        DISPUTED(
+                "Kept the marks of %s: the file has others from another cluster, which may be newer",
+                "Where two clusters have marked one object differently, check its marks and their fields."),
+        OLD_FENCE(
+                "Left out the fence %s: it may have been deleted after the backup, over 30 days ago",
+                "To put back fences that the cluster may have deleted, run it again with --add-forgotten."),
+        INVALID("Cannot restore %s", "All but the invalid entries of the file can be restored.");
 
         public final String remedy;
         private final String line;
@@ -44,9 +66,14 @@ public final class Restore {
         }
     }
 
-    public record LeftOut(Cause cause, String id) {
+    /** The error is empty unless it is invalid. */
+    public record LeftOut(Cause cause, String id, String error) {
+        public LeftOut(Cause cause, String id) {
+            this(cause, id, "");
+        }
+
         public String inWords() {
-            return cause.line.formatted(BadInput.quote(id));
+            return cause.line.formatted(BadInput.quote(id)) + (error.isEmpty() ? "" : ": " + error);
         }
     }
 
@@ -58,7 +85,14 @@ public final class Restore {
     private final Queue<LeftOut> leftOut = new ConcurrentLinkedQueue<>();
     private final Queue<StoredObject> toInsistOn = new ConcurrentLinkedQueue<>();
 
-    private Restore(StarlingClient client, Set<Cause> overruled) {
+    private final SavedSpace saved;
+    private final BackupFile.Summary backup;
+    private final Target target;
+
+    private Restore(StarlingClient client, SavedSpace saved, BackupFile.Summary backup, Set<Cause> overruled) {
+        this.saved = saved;
+        this.backup = backup;
+        target = new Target(client.status().join());
         this.client = client;
         this.overruled = overruled;
     }
@@ -75,43 +109,49 @@ public final class Restore {
             Set<Cause> overruled,
             Consumer<String> progress)
             throws IOException {
-        return new Restore(client, overruled).writeAll(saved, checked, progress);
+        return new Restore(client, saved, checked, overruled).writeAll(progress);
     }
 
-    private Report writeAll(SavedSpace saved, BackupFile.Summary checked, Consumer<String> progress)
-            throws IOException {
-        // Fences come first, so that the objects' visits find them.
-        var fences = new FenceLoad(client.fences());
-        for (ExportPart part : saved.fences) {
-            fences.send(
-                    BackupFile.fences(part).stream()
-                            .map(fence -> FenceOp.newBuilder().setPut(fence).build())
-                            .toList(),
-                    progress);
-        }
-        var objects = new Tally(client);
-        var others = new Tally(client);
-        saved.parts.read(part -> {
-            write(
-                    objects,
-                    part.getObjectsList().stream()
-                            .map(object -> dated(object, checked)
-                                    .setCluster(checked.cluster())
-                                    .setRevive(overruled.contains(Cause.FORGOTTEN))
-                                    .build())
-                            .toList());
-            if (part.getKeysCount() > 0) {
-                others.write(
-                        part.getKeysList().stream()
-                                .map(key -> restoring(dated(key, checked).build()))
-                                .toList(),
-                        i -> name(part.getKeys(i)));
+    /** The objects and keys of a part that no cluster would take. */
+    public static List<LeftOut> invalidIn(ExportPart part) {
+        List<LeftOut> invalid = new ArrayList<>();
+        validWrites(part.getObjectsList(), invalid::add);
+        validWrites(part.getKeysList(), invalid::add);
+        return invalid;
+    }
+
+    private static List<Write> validWrites(List<StoredObject> objects, Consumer<LeftOut> invalid) {
+        List<Write> valid = new ArrayList<>();
+        for (StoredObject object : objects) {
+            List<Write> writes = Restores.writesOf(Restores.mended(object));
+            try {
+                writes.forEach(WriteRules::check);
+                valid.addAll(writes);
+            } catch (BadInput e) {
+                invalid.accept(new LeftOut(Cause.INVALID, object.getId(), String.valueOf(e.getMessage())));
             }
+        }
+        return valid;
+    }
+
+    private Report writeAll(Consumer<String> progress) throws IOException {
+        // Fences come first, so that the objects' visits find them.
+        FenceLoad fences = writeFences(progress);
+        var objects = new Tally(client, false);
+        var others = new Tally(client, false);
+        saved.parts.read(part -> {
+            write(objects, part.getObjectsList().stream().map(this::withOrigin).toList());
+            write(
+                    others,
+                    part.getKeysList().stream().map(key -> dated(key).build()).toList());
             progress.accept("Restored " + objects.settled() + " of " + saved.objects + " objects");
         });
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
+        if (target.ordersBackups() && leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)) {
+            conclude();
+        }
         if (!toInsistOn.isEmpty()) {
             outcomes += ". Those in conflict then got the file's marks that do not expire, where they had room";
         }
@@ -119,30 +159,112 @@ public final class Restore {
         return new Report(
                 outcomes,
                 leftOut.stream()
+                        .distinct()
                         .sorted(Comparator.comparing(LeftOut::cause).thenComparing(LeftOut::id))
                         .toList());
     }
 
-    private static StoredObject.Builder dated(StoredObject stored, BackupFile.Summary backup) {
+    private FenceLoad writeFences(Consumer<String> progress) throws IOException {
+        var fences =
+                new FenceLoad(client.fences(), (name, error) -> leftOut.add(new LeftOut(Cause.INVALID, name, error)));
+        boolean mayBeDeleted = target.status.getSnapshot() - backup.snapshot() >= FenceRules.DELETION_MICROS
+                && (target.wrote(saved.id) || !target.isEmpty())
+                && !overruled.contains(Cause.FORGOTTEN);
+        Map<String, Long> present = mayBeDeleted ? versionsOfFences() : Map.of();
+        for (ExportPart part : saved.fences) {
+            List<FenceOp> ops = BackupFile.fences(part);
+            if (mayBeDeleted) {
+                ops.stream()
+                        .filter(FenceOp::hasPut)
+                        .map(FenceOp::getPut)
+                        .filter(fence -> present.getOrDefault(fence.getName(), -1L) < fence.getVersion())
+                        .forEach(fence -> leftOut.add(new LeftOut(Cause.OLD_FENCE, fence.getName())));
+            } else {
+                fences.send(ops, progress);
+            }
+        }
+        return fences;
+    }
+
+    private Map<String, Long> versionsOfFences() {
+        Map<String, Long> versions = new HashMap<>();
+        for (List<Fence> page = client.fences().list("").join();
+                !page.isEmpty();
+                page = client.fences().list(page.get(page.size() - 1).getName()).join()) {
+            page.forEach(fence -> versions.put(fence.getName(), fence.getVersion()));
+        }
+        return versions;
+    }
+
+    /** Tells every part of every shard that the backup is whole. */
+    private void conclude() {
+        StoredObject origin = withOrigin(StoredObject.getDefaultInstance());
+        List<Integer> shards = IntStream.range(0, Shards.COUNT).boxed().toList();
+        for (int part = 0; !shards.isEmpty(); part++) {
+            var forget = Forget.newBuilder()
+                    .setPart(part)
+                    .setGoneSeconds(Limits.TTL_SECONDS)
+                    .setRestored(origin);
+            List<Write> writes = shards.stream()
+                    .map(shard -> Write.newBuilder()
+                            .setOp(Write.Op.FORGET)
+                            .setForget(forget.setShard(shard))
+                            .build())
+                    .toList();
+            Queue<Integer> longer = new ConcurrentLinkedQueue<>();
+            var tally = new Tally(client);
+            send(tally, writes, (write, result) -> {
+                if (result.isApplied()) {
+                    longer.add(write.getForget().getShard());
+                }
+            });
+            tally.finish();
+            shards = List.copyOf(longer);
+        }
+    }
+
+    private StoredObject.Builder dated(StoredObject stored) {
         return stored.toBuilder().setExported(backup.snapshot()).setClockGapMicros(backup.clockGapMicros());
     }
 
+    private StoredObject withOrigin(StoredObject object) {
+        return dated(object)
+                .setCluster(backup.cluster())
+                .setBackup(saved.id)
+                .addAllAncestors(saved.ancestors)
+                .setTarget(target.id)
+                .setRevive(overruled.contains(Cause.FORGOTTEN))
+                .build();
+    }
+
     private void write(Tally tally, List<StoredObject> objects) {
-        if (objects.isEmpty()) {
-            return;
-        }
-        tally.write(objects.stream().map(Restore::restoring).toList(), index -> name(objects.get(index)), results -> {
-            for (int index = 0; index < results.size(); index++) {
-                if (results.outcome(index) == Outcome.CONFLICT) {
-                    onConflict(objects.get(index), results.get(index));
-                }
+        send(tally, validWrites(objects, leftOut::add), (write, result) -> {
+            if (result.outcome() == Outcome.CONFLICT) {
+                onConflict(write.getStored(), result);
+            } else if (result.outcome() == Outcome.INVALID) {
+                leftOut.add(new LeftOut(Cause.INVALID, write.getId(), result.error()));
             }
         });
     }
 
+    /** Sends a tenth of a second's worth at a time, so that no write waits long for the space's rate. */
+    private void send(Tally tally, List<Write> writes, BiConsumer<Write, WriteResult> settled) {
+        for (List<Write> some :
+                Iterables.partition(writes, (int) Math.max(1, Math.min(writes.size(), target.pace.getRate() / 10)))) {
+            target.pace.acquire(some.size());
+            tally.write(some, index -> name(some.get(index)), results -> {
+                for (int index = 0; index < results.size(); index++) {
+                    settled.accept(some.get(index), results.get(index));
+                }
+            });
+        }
+    }
+
     private void onConflict(StoredObject object, WriteResult result) {
         if (result.reason() == WriteDetail.Reason.FORGOTTEN) {
-            leftOut.add(new LeftOut(Cause.FORGOTTEN, object.getId()));
+            leftOut.add(new LeftOut(object.getRevive() ? Cause.REUSED : Cause.FORGOTTEN, object.getId()));
+        } else if (result.reason() == WriteDetail.Reason.DISPUTED) {
+            leftOut.add(new LeftOut(Cause.DISPUTED, object.getId()));
         } else if (object.getInsist()) {
             leftOut.add(new LeftOut(Cause.TOO_MANY_MARKS, object.getId()));
         } else if (overruled.contains(Cause.MARKS_IN_DOUBT)) {
@@ -152,8 +274,8 @@ public final class Restore {
         }
     }
 
-    private static String name(StoredObject stored) {
-        return "Object " + BadInput.quote(stored.getId());
+    private static String name(Write write) {
+        return write.hasForget() ? "The end of the restore" : "Object " + BadInput.quote(write.getId());
     }
 
     /** A mark that expires is left to the service that renews it. */

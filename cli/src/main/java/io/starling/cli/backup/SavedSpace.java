@@ -1,7 +1,10 @@
 package io.starling.cli.backup;
 
+import io.starling.api.Exports;
+import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Space;
+import io.starling.api.v1.SpaceOrigin;
 import io.starling.model.BadInput;
 import io.starling.model.SpaceRules;
 import java.io.IOException;
@@ -19,6 +22,8 @@ public final class SavedSpace {
     final EvenParts parts;
     final List<ExportPart> fences = new ArrayList<>();
     long objects;
+    BackupId id = BackupId.getDefaultInstance();
+    List<BackupId> ancestors = List.of();
 
     private SavedSpace(Path file, Space space) {
         this.space = space;
@@ -32,9 +37,14 @@ public final class SavedSpace {
                 SpaceRules.DEFAULT,
                 new SavedSpace(
                         file, Space.newBuilder().setName(SpaceRules.DEFAULT).build()));
-        BackupFile.readRecords(file, (offset, encoded, part) -> {
+        Map<String, SpaceOrigin> origins = new TreeMap<>();
+        BackupFile.Summary summary = BackupFile.readRecords(file, (offset, encoded, part) -> {
+            if (Exports.isLast(part)) {
+                part.getOriginsList().forEach(origin -> origins.put(orDefault(origin.getSpace()), origin));
+                return;
+            }
             part.getSpacesList().forEach(space -> all.put(space.getName(), new SavedSpace(file, space)));
-            SavedSpace owner = all.get(part.getSpace().isEmpty() ? SpaceRules.DEFAULT : part.getSpace());
+            SavedSpace owner = all.get(orDefault(part.getSpace()));
             if (owner == null) {
                 throw BadInput.of("%s has data of a space that it does not list. Use another backup", file);
             } else if (part.getFences().isEmpty()) {
@@ -44,10 +54,18 @@ public final class SavedSpace {
                 owner.fences.add(part);
             }
         });
+        all.forEach((name, saved) -> {
+            SpaceOrigin origin = origins.getOrDefault(name, SpaceOrigin.getDefaultInstance());
+            String trueName = summary.space().isEmpty() ? name : summary.space();
+            // Early backups name no cluster, so each stands only for itself.
+            long made = summary.cluster() == 0 ? summary.snapshot() : origin.getMade();
+            saved.id = Target.idOf(summary.cluster(), trueName, made, summary.snapshot());
+            saved.ancestors = origin.getAncestorsList();
+        });
         return all;
     }
 
-    public static boolean hasLimits(Space space) {
-        return space.hasMaxIds() || space.hasWritesPerSecond() || space.hasStandingQueries();
+    private static String orDefault(String space) {
+        return space.isEmpty() ? SpaceRules.DEFAULT : space;
     }
 }

@@ -12,18 +12,27 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Sends many changes of fences, and counts their outcomes. */
 public final class FenceLoad {
     private static final int MOST_NAMED = 20;
 
     private final Fences fences;
+    private final @Nullable BiConsumer<String, String> onInvalid;
     private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
     private final List<String> failures = new ArrayList<>();
 
     public FenceLoad(Fences fences) {
+        this(fences, null);
+    }
+
+    /** @param onInvalid takes the name and the error of an invalid one, which then stops nothing */
+    public FenceLoad(Fences fences, @Nullable BiConsumer<String, String> onInvalid) {
+        this.onInvalid = onInvalid;
         this.fences = fences;
     }
 
@@ -48,6 +57,8 @@ public final class FenceLoad {
             if (failures.size() < MOST_NAMED) {
                 failures.add(BadInput.quote(name) + " is unchanged: it needs a version above " + result.getVersion());
             }
+        } else if (result.getOutcome() == Outcome.INVALID && onInvalid != null) {
+            onInvalid.accept(name, result.getError());
         } else if (!isDone(result)) {
             throw new IllegalStateException("stopped at the fence " + BadInput.quote(name) + ", after " + outcomes()
                     + ". It is safe to run this again. " + result.getError());

@@ -3,13 +3,17 @@ package io.starling.cli.remote;
 import io.starling.api.v1.Space;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Restore;
+import io.starling.cli.backup.RestoredLimits;
 import io.starling.cli.backup.SavedSpace;
 import io.starling.model.BadInput;
+import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -41,7 +45,9 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(names = "--add-marks", description = "Also add marks that the cluster may have dropped since the backup.")
     boolean addMarks;
 
-    @Option(names = "--add-forgotten", description = "Also put back objects that it may have forgotten since.")
+    @Option(
+            names = "--add-forgotten",
+            description = "Also put back objects and fences that it may have forgotten since.")
     boolean addForgotten;
 
     @Override
@@ -50,15 +56,17 @@ public final class RestoreCommand implements Callable<Integer> {
             throw BadInput.of(
                     "%s is not an ordinary file, and a restore reads it more than once. Save it to one", file);
         }
-        BackupFile.Summary summary = BackupFile.read(file, part -> {});
+        List<Restore.LeftOut> invalid = new ArrayList<>();
+        BackupFile.Summary summary =
+                BackupFile.read(file, part -> invalid.addAll(checkOnly ? Restore.invalidIn(part) : List.of()));
         System.out.println(file + " is whole: " + summary.objects() + " objects at snapshot " + summary.snapshot());
         if (checkOnly) {
-            return 0;
+            return printLeftOut(invalid);
         }
 
         Map<String, SavedSpace> saved = SavedSpace.allIn(file);
         SavedSpace first = saved.values().iterator().next();
-        if (server.space.isEmpty() && (saved.size() > 1 || SavedSpace.hasLimits(first.space))) {
+        if (server.space.isEmpty() && (saved.size() > 1 || SpaceRules.hasHadLimits(first.space))) {
             return restoreAll(saved.values(), summary);
         }
         SavedSpace chosen = saved.size() == 1 ? first : saved.get(server.space);
@@ -68,23 +76,25 @@ public final class RestoreCommand implements Callable<Integer> {
         return restore(server.space.isEmpty() ? server.in(summary.space()) : server, "Restored: ", chosen, summary);
     }
 
-    /** The limits come last, so that they hold nothing up. A space that has limits keeps them. */
+    /** The limits come last, so that they hold nothing up, even in a repeat. */
     private int restoreAll(Collection<SavedSpace> saved, BackupFile.Summary summary) throws IOException {
         int exitCode = 0;
         try (var admin = server.connect()) {
-            Map<String, Space> present = ServerOptions.await(admin.spaces().list()).stream()
-                    .collect(Collectors.toMap(Space::getName, space -> space));
+            Set<String> present = ServerOptions.await(admin.spaces().list()).stream()
+                    .map(Space::getName)
+                    .collect(Collectors.toSet());
             for (SavedSpace each : saved) {
                 String name = each.space.getName();
-                Space known = present.get(name);
-                if (known == null) {
-                    known = ServerOptions.await(
+                if (!present.contains(name)) {
+                    ServerOptions.await(
                             admin.spaces().put(Space.newBuilder().setName(name).build()));
                 }
                 exitCode |= restore(server.in(name), "Restored " + name + ": ", each, summary);
-                if (!SavedSpace.hasLimits(known) && SavedSpace.hasLimits(each.space)) {
-                    ServerOptions.await(admin.spaces().put(each.space));
-                }
+            }
+            for (String name : RestoredLimits.put(admin, saved, summary)) {
+                System.err.println("Kept the limits of the space " + name
+                        + ": the file has others, which were set later in another cluster");
+                exitCode = 1;
             }
         }
         return exitCode;
@@ -95,8 +105,7 @@ public final class RestoreCommand implements Callable<Integer> {
         try (var client = target.connect(false)) {
             Restore.Report report = Restore.run(client, saved, summary, overruled(), Output.progress());
             System.out.println(heading + report.outcomes());
-            printLeftOut(report);
-            return report.leftOut().isEmpty() ? 0 : 1;
+            return printLeftOut(report.leftOut());
         }
     }
 
@@ -111,11 +120,10 @@ public final class RestoreCommand implements Callable<Integer> {
         return causes;
     }
 
-    private static void printLeftOut(Restore.Report report) {
-        report.leftOut().stream()
-                .map(object -> object.cause().remedy)
-                .distinct()
-                .forEach(System.err::println);
-        report.leftOut().forEach(object -> System.err.println(object.inWords()));
+    /** Returns the exit code. */
+    private static int printLeftOut(List<Restore.LeftOut> leftOut) {
+        leftOut.stream().map(object -> object.cause().remedy).distinct().forEach(System.err::println);
+        leftOut.forEach(object -> System.err.println(object.inWords()));
+        return leftOut.isEmpty() ? 0 : 1;
     }
 }

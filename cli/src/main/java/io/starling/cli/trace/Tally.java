@@ -20,12 +20,18 @@ public final class Tally {
     private static final int MAX_UNSETTLED = 50_000;
 
     private final StarlingClient client;
+    private final boolean endsAtInvalid;
     private final Semaphore room = new Semaphore(MAX_UNSETTLED);
     private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
     private @Nullable String failure;
 
     public Tally(StarlingClient client) {
+        this(client, true);
+    }
+
+    public Tally(StarlingClient client, boolean endsAtInvalid) {
         this.client = client;
+        this.endsAtInvalid = endsAtInvalid;
     }
 
     /** Sends writes. For a message, {@code origin} says where the one at an index came from. */
@@ -67,7 +73,9 @@ public final class Tally {
             Outcome outcome = results.outcome(index);
             counts.merge(outcome, 1L, Long::sum);
             if (failure == null
-                    && (outcome == Outcome.INVALID || outcome == Outcome.REFUSED || outcome == Outcome.UNKNOWN)) {
+                    && ((outcome == Outcome.INVALID && endsAtInvalid)
+                            || outcome == Outcome.REFUSED
+                            || outcome == Outcome.UNKNOWN)) {
                 fail(origin.apply(index) + " was " + word(outcome) + ": "
                         + results.get(index).error());
             }

@@ -2,6 +2,7 @@ package io.starling.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import io.grpc.Server;
 import io.grpc.Status;
@@ -32,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import picocli.CommandLine;
 
@@ -73,6 +75,19 @@ class BackupsTest {
         command.parseArgs("/dev/null");
 
         assertThatThrownBy(command.<RestoreCommand>getCommand()::call).hasMessageContaining("not an ordinary file");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 180", "50, 130", "200, 100"})
+    void aRestoreKeepsBelowItsSpacesRate(long used, double pace) {
+        var status = ClusterStatus.newBuilder().setClusterId("c");
+        status.addSpacesBuilder()
+                .setName("bikes")
+                .setWritesPerSecond(200)
+                .getUseBuilder()
+                .setWritesPerSecond(used);
+
+        assertThat(new Target(status.build()).pace.getRate()).isCloseTo(pace, within(0.01));
     }
 
     private static int shardOf(StoredObject object) {

@@ -9,6 +9,7 @@ import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
 import io.starling.client.EventStream;
 import io.starling.client.StarlingClient;
+import io.starling.model.SpaceRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,7 +36,7 @@ final class Facts {
         List<String> lines = new ArrayList<>();
         for (Space space : node.client.spaces().list().join()) {
             var facts = new Facts(space.getName());
-            facts.add("space", space.toBuilder().clearUse().clearMade());
+            facts.add("space", SpaceRules.limitsOf(space).toBuilder());
             try (StarlingClient client = node.connect(space.getName())) {
                 facts.addAll(client);
             }
@@ -67,7 +68,7 @@ final class Facts {
         for (StoredObject object : objects(client)) {
             add(
                     object.getId().equals(CLAIMED) ? "claim" : FormatsTest.isLasting(object) ? "object" : "gone",
-                    object.toBuilder().clearReported().clearMarkExpires());
+                    FormatsTest.withoutEnds(object).toBuilder().clearReported().clearMarkExpires());
         }
         client.fences().list("").join().forEach(fence -> add("fence", fence));
         events(client).forEach(event -> add("event", event));

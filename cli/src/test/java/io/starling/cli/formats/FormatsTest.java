@@ -92,7 +92,7 @@ class FormatsTest {
         unzip(release.resolve(DATA));
         List<StoredObject> objects = contents(release).getObjectsList();
         try (var node = new FixtureNode(data)) {
-            assertThat(node.export().getObjectsList()).containsExactlyInAnyOrderElementsOf(objects);
+            assertThat(withoutEnds(node.export())).containsExactlyInAnyOrderElementsOf(withoutEnds(contents(release)));
             assertThat(node.client
                             .query(Queries.nearest(0, 0, 1000).build())
                             .join()
@@ -235,10 +235,25 @@ class FormatsTest {
 
     /** What does not depend on today's date: a restore may forget what has long been gone, and dates nothing ahead. */
     private static List<StoredObject> timeless(ExportPart contents) {
-        return contents.getObjectsList().stream()
+        return withoutEnds(contents).stream()
                 .filter(FormatsTest::isLasting)
                 .map(object -> object.toBuilder().clearReported().build())
                 .toList();
+    }
+
+    private static List<StoredObject> withoutEnds(ExportPart contents) {
+        return contents.getObjectsList().stream().map(FormatsTest::withoutEnds).toList();
+    }
+
+    /** The object as releases before 0.7.0 exported it. */
+    static StoredObject withoutEnds(StoredObject object) {
+        return object.toBuilder()
+                .clearEndedMarks()
+                .clearEndedFields()
+                .clearLastRemoval()
+                .clearTies()
+                .clearSources()
+                .build();
     }
 
     static boolean isLasting(StoredObject object) {

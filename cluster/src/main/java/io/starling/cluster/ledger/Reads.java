@@ -1,7 +1,8 @@
 package io.starling.cluster.ledger;
 
-import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.GetReply;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -16,6 +17,7 @@ import io.starling.cluster.wire.ExportSlice.Stage;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Lookup;
 import io.starling.cluster.wire.LookupResult;
+import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -200,26 +202,34 @@ final class Reads {
         IntPredicate wanted = space -> !ask.hasSpace() || space == ask.getSpace();
         if (ask.getStage() == Stage.FENCES) {
             CatalogImage fences = Objects.requireNonNull(export.fences);
-            var found = take(
+            var puts = FenceList.newBuilder();
+            var deletions = FenceOps.newBuilder();
+            for (FenceOp op : take(
                     slice,
                     fences.slots(),
-                    slot ->
-                            fences
-                                    .fence(slot)
-                                    .filter(fence -> wanted.test(SpacePrefix.spaceOf(fence.getName())))
-                                    .stream()
-                                    .toList(),
-                    Fence::getSerializedSize);
-            slice.setFences(FenceList.newBuilder().addAllFences(found).build().toByteString());
+                    slot -> fences.lastOp(slot, snapshot).stream().toList(),
+                    FenceOp::getSerializedSize)) {
+                if (!wanted.test(SpacePrefix.spaceOf(FenceRules.name(op)))) {
+                    continue;
+                }
+                if (op.hasPut()) {
+                    puts.addFences(op.getPut());
+                } else {
+                    deletions.addOps(op);
+                }
+            }
+            slice.setFences(puts.build().toByteString())
+                    .setDeletedFences(deletions.build().toByteString());
         } else if (ask.getStage() == Stage.KEYS) {
             takeObjects(slice, image.keyRuns(), slot -> image.keys(slot, snapshot), wanted);
         } else {
+            slice.addAllAncestors(ask.getSlot() == 0 ? image.ancestors() : List.of());
             takeObjects(
                     slice,
                     image.slots(),
                     slot -> wanted.test(image.space(slot))
                             ? image
-                                    .stored(slot, snapshot)
+                                    .exported(slot, snapshot)
                                     .map(stored -> new Exported(image.space(slot), stored))
                                     .stream()
                                     .toList()

@@ -1,11 +1,20 @@
 package io.starling.cluster.reads;
 
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.Space;
+import io.starling.api.v1.SpaceOrigin;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.ExportSlice;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayDeque;
@@ -19,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the slices of one export into its parts, each of which is of one space. */
 final class ExportParts {
+    /** Not empty, since a part with nothing but deletions would pass for the last. */
+    private static final ByteString NO_FENCES =
+            FenceList.newBuilder().setSnapshot(1).build().toByteString();
+
     /** Empty for an export of all. */
     final OptionalInt space;
 
@@ -30,7 +43,13 @@ final class ExportParts {
 
     private boolean asked;
 
-    ExportParts(int only) {
+    private final Map<Integer, Long> made = new HashMap<>();
+
+    /** By space, how many shards have taken in each backup. */
+    private final Map<Integer, Multiset<BackupId>> ancestors = new HashMap<>();
+
+    ExportParts(int only, long madeAt) {
+        made.put(only, madeAt);
         space = OptionalInt.of(only);
         lister = reply -> {};
         names = Map.of(only, "");
@@ -66,7 +85,26 @@ final class ExportParts {
         return ready.isEmpty();
     }
 
+    /** The last part. It names only those ancestors that every shard has. */
+    ExportPart.Builder last() {
+        var last = ExportPart.newBuilder();
+        new TreeMap<>(Objects.requireNonNull(names)).forEach((number, name) -> {
+            var origin = SpaceOrigin.newBuilder().setSpace(name).setMade(made.getOrDefault(number, 0L));
+            ancestors.getOrDefault(number, ImmutableMultiset.of()).entrySet().stream()
+                    .filter(each -> each.getCount() == Shards.COUNT)
+                    .forEach(each -> origin.addAncestors(each.getElement()));
+            if (origin.getMade() != 0 || origin.getAncestorsCount() > 0) {
+                last.addOrigins(origin);
+            }
+        });
+        return last;
+    }
+
     void add(ExportSlice slice) {
+        slice.getAncestorsList()
+                .forEach(each -> ancestors
+                        .computeIfAbsent(each.getSpace(), number -> LinkedHashMultiset.create())
+                        .addAll(each.getBackupsList()));
         Map<Integer, ExportPart.Builder> parts = new TreeMap<>();
         for (int i = 0; i < slice.getObjectsCount(); i++) {
             ExportPart.Builder part = parts.computeIfAbsent(slice.getSpaces(i), number -> ExportPart.newBuilder());
@@ -84,6 +122,17 @@ final class ExportParts {
         }
         fences.forEach((number, list) ->
                 parts.put(number, ExportPart.newBuilder().setFences(list.build().toByteString())));
+        Map<Integer, FenceOps.Builder> deleted = new TreeMap<>();
+        for (FenceOp op :
+                Encodings.parse(FenceOps.parser(), slice.getDeletedFences()).getOpsList()) {
+            String name = op.getDelete().getName();
+            deleted.computeIfAbsent(SpacePrefix.spaceOf(name), number -> FenceOps.newBuilder())
+                    .addOpsBuilder()
+                    .setDelete(op.getDelete().toBuilder().setName(SpacePrefix.plain(name)));
+        }
+        deleted.forEach((number, ops) -> parts.computeIfAbsent(
+                        number, key -> ExportPart.newBuilder().setFences(NO_FENCES))
+                .setDeletedFences(ops.build().toByteString()));
         parts.forEach((number, part) -> {
             String name = Objects.requireNonNull(names).get(number);
             if (name != null) {
@@ -97,7 +146,8 @@ final class ExportParts {
         var first = ExportPart.newBuilder();
         spaces.forEach((number, each) -> {
             known.putIfAbsent(number, each.getName());
-            first.addSpaces(each);
+            made.put(number, each.getMade());
+            first.addSpaces(each.toBuilder().clearMade());
         });
         names = known;
         ready.add(first);

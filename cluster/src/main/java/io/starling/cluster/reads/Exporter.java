@@ -201,7 +201,7 @@ final class Exporter {
             reply.done(dated(next));
         } else if (shard == Shards.COUNT) {
             reader = null;
-            reply.done(dated(ExportPart.newBuilder()));
+            reply.done(dated(parts.last()));
         } else if (allHeld() && parts.knowsSpaces(this::serve, this::fail)) {
             shardsByNode.forEach((node, shards) -> {
                 if (shards.contains(shard)) {

@@ -54,8 +54,12 @@ public final class LedgerReads {
     }
 
     /** Any thread may call this and the next, and use the result. */
+    public WritePort.Export export(int space, long made) {
+        return export(new ExportParts(space, made));
+    }
+
     public WritePort.Export export(int space) {
-        return export(new ExportParts(space));
+        return export(space, 0);
     }
 
     /** Takes what gives every space by its number, as they are when it is called. */

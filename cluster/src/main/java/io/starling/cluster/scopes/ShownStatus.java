@@ -101,6 +101,7 @@ final class ShownStatus {
                 .setOneSpace(true)
                 .setClusterId(whole.getClusterId())
                 .setLeader(whole.getLeader())
+                .setLevel(whole.getLevel())
                 .setSnapshot(whole.getSnapshot())
                 .setClockGapMicros(whole.getClockGapMicros())
                 .addAllDowntimes(whole.getDowntimesList());

@@ -114,10 +114,7 @@ public final class SpaceGateway implements SpacePort {
                     accounts.all()
                             .forEach(account -> byNumber.put(
                                     account.number,
-                                    account.describe().toBuilder()
-                                            .clearUse()
-                                            .clearMade()
-                                            .build()));
+                                    account.describe().toBuilder().clearUse().build()));
                     return byNumber;
                 })));
     }

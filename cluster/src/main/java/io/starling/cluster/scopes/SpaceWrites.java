@@ -62,7 +62,7 @@ final class SpaceWrites implements WritePort {
 
     @Override
     public Export export() {
-        return router.reads().export(account.number);
+        return router.reads().export(account.number, account.made());
     }
 
     @Override

@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,6 @@ import org.jspecify.annotations.Nullable;
  * knows the last such step that it has passed. So a catalog that does not change needs no checkpoint and no repair.
  */
 public final class Catalog {
-    private static final long DELETION_MICROS = TimeUnit.DAYS.toMicros(30);
     private static final String DELETED_SPACE = "The space has been deleted.";
     /** The fences may weigh as much as so many tables may. */
     private static final int TABLES_OF_WEIGHT = Shards.COUNT / 2;
@@ -272,7 +270,7 @@ public final class Catalog {
     private void lapse() {
         for (Iterator<Edition> oldest = deletions.values().iterator(); oldest.hasNext(); ) {
             Edition deletion = oldest.next();
-            if (snapshot - deletion.snapshot < DELETION_MICROS) {
+            if (snapshot - deletion.snapshot < FenceRules.DELETION_MICROS) {
                 break;
             }
             oldest.remove();

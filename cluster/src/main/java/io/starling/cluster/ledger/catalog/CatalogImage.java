@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.catalog;
 
-import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceOp;
+import io.starling.model.FenceRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +21,14 @@ public final class CatalogImage {
         return editions.size();
     }
 
-    public Optional<Fence> fence(int slot) {
+    /** The put of a fence, or a deletion that still counts at this snapshot. */
+    public Optional<FenceOp> lastOp(int slot, long snapshot) {
         return Optional.ofNullable(editions.get(slot))
-                .filter(edition -> edition.holdsAt(count) && edition.shape != null)
-                .map(edition -> edition.stored().getRow().getPut());
+                .filter(edition -> edition.holdsAt(count))
+                .filter(edition -> edition.shape != null || snapshot - edition.snapshot < FenceRules.DELETION_MICROS)
+                .map(edition -> edition.stored().getRow())
+                .map(row -> row.hasPut()
+                        ? FenceOp.newBuilder().setPut(row.getPut()).build()
+                        : FenceOp.newBuilder().setDelete(row.getDelete()).build());
     }
 }

@@ -83,10 +83,16 @@ public final class Spaces {
         }
         long made = isNew ? snapshot : known == null ? 0 : known.getSpace().getMade();
         int number = isNew ? lastNumber + 1 : known == null ? SpacePrefix.DEFAULT : known.getNumber();
-        add(NumberedSpace.newBuilder()
-                .setNumber(number)
-                .setSpace(stored(space, made))
-                .build());
+        Space before =
+                known == null ? Space.newBuilder().setName(space.getName()).build() : known.getSpace();
+        Space.Builder after = SpaceRules.limitsOf(space).toBuilder().setMade(made);
+        // Only rows from level 6 have seen anything.
+        if (space.getSeen() != 0 && space.getRestoredFrom() != 0) {
+            after.setLimitsChanged(space.getRestoredFrom()).setLimitsRestored(true);
+        } else if (space.getSeen() != 0 && (SpaceRules.hasHadLimits(before) || SpaceRules.hasHadLimits(space))) {
+            after.setLimitsChanged(snapshot);
+        }
+        add(NumberedSpace.newBuilder().setNumber(number).setSpace(after).build());
         version = snapshot;
         return true;
     }
@@ -94,8 +100,7 @@ public final class Spaces {
     /** Whether the space is there, with these very limits. */
     boolean has(Space put) {
         NumberedSpace known = byName.get(put.getName());
-        return known != null
-                && known.getSpace().equals(stored(put, known.getSpace().getMade()));
+        return known != null && SpaceRules.limitsOf(known.getSpace()).equals(SpaceRules.limitsOf(put));
     }
 
     @Nullable
@@ -146,10 +151,6 @@ public final class Spaces {
             deletions.put(deleted.getNumber(), deleted.getStep());
             lastNumber = Math.max(lastNumber, deleted.getNumber());
         }
-    }
-
-    private static Space stored(Space put, long made) {
-        return put.toBuilder().setMade(made).clearSeen().clearRequestId().build();
     }
 
     private void add(NumberedSpace space) {

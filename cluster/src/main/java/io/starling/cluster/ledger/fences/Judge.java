@@ -55,6 +55,9 @@ final class Judge {
     /** The end of the last downtime, for steps below level 6. */
     long upSince;
 
+    /** The next writes of a restore bring the rest of the object's visits, so none begins now. */
+    boolean awaitsVisits;
+
     private final Fleet fleet;
     private final Hits found = new Hits();
     private final Hits candidates = new Hits();
@@ -416,7 +419,7 @@ final class Judge {
     }
 
     private void arrive(Edition edition, long millis) {
-        if (isPresent()) {
+        if (isPresent() && !awaitsVisits) {
             boolean wasThere = edition.filter != null
                     && wasPlaced
                     && before.expires > snapshot
@@ -481,6 +484,17 @@ final class Judge {
                 stored.getEntered(),
                 flags | flagsOf(edition));
         unarmed = true;
+    }
+
+    boolean isInside(Edition edition) {
+        return isPresent() && matches(edition) && contains(edition, state.lonE7, state.latE7);
+    }
+
+    /** Begins a visit from a backup with an event, if it holds and the object lacks it. */
+    void reenter(Edition edition, StoredVisit stored) {
+        if (visits.find(slot, edition.fence) == Visits.NONE && isInside(edition)) {
+            enter(edition, Reason.MOVED, stored.getEntered(), Visits.FOUND_INSIDE);
+        }
     }
 
     /** Sets the object's timers to when they are due. */

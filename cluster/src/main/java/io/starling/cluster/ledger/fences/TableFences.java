@@ -331,8 +331,12 @@ public final class TableFences {
         }
     }
 
-    /** In place of {@link #afterChange}. */
-    public void afterRestore(int slot, StoredObject stored) {
+    /**
+     * In place of {@link #afterChange}.
+     *
+     * @param wasHere whether this space may have told of the object's visits. Those that it lacks then begin with an event.
+     */
+    public void afterRestore(int slot, StoredObject stored, boolean wasHere) {
         if (active && slot >= 0) {
             arrears.noteMet(slot, judge.seen);
             boolean restored = judge.reread(slot);
@@ -345,8 +349,17 @@ public final class TableFences {
             }
             known.sort(Comparator.comparingLong(visit -> visit.getKey().fence));
             long exported = Math.max(stored.getExported(), stored.getReported());
-            known.forEach(visit -> judge.restore(visit.getKey(), visit.getValue(), restored, exported));
+            boolean continues = isBounded() && stored.getEarlierVisits() && !restored;
+            for (Map.Entry<Edition, StoredVisit> visit : known) {
+                if (restored && wasHere) {
+                    judge.reenter(visit.getKey(), visit.getValue());
+                }
+                boolean adds = continues ? judge.isInside(visit.getKey()) : restored && !wasHere;
+                judge.restore(visit.getKey(), visit.getValue(), adds, exported);
+            }
+            judge.awaitsVisits = isBounded() && stored.getLaterVisits() && (continues || !wasHere);
             judge.judge(false, judge.snapshot / 1000);
+            judge.awaitsVisits = false;
             judge.rearm();
         }
     }

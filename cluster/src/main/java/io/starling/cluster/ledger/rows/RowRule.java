@@ -50,6 +50,9 @@ public enum RowRule {
     /** The horizon is asked whatever the id holds now, and keeps the spaces apart. */
     HORIZON_OF_REUSED_IDS(6),
 
+    /** A restore brings what has ended too, and is ordered among the backups that came before it. */
+    BACKUPS_JOIN(6),
+
     /** A report is refused once its space is deleted, even if its object has yet to be cleared away. */
     DELETED_AT_ONCE(6);
 

@@ -5,7 +5,6 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.fences.Traits;
-import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -63,12 +62,10 @@ final class Effects {
             }
             table.fences.beforeChange(slot);
             change(table, slot, row, bytes);
-            if (table.fences.isActive()) {
-                judge(
-                        table,
+            if (table.fences.isActive() && row.op != Write.Op.RESTORE_VALUE) {
+                table.fences.afterChange(
                         slot != IdIndex.ABSENT ? slot : table.index.find(bytes, row.idOffset, row.idLength),
-                        row,
-                        bytes);
+                        row.sentFixTime);
             }
         } catch (Malformed e) {
             exceptions.invalid(RowResult.Fault.UNREADABLE);
@@ -81,21 +78,8 @@ final class Effects {
             case Write.Op.REMOVE_VALUE -> reports.remove(table, slot, row, bytes);
             case Write.Op.MARK_VALUE -> marks.mark(table, slot, row, bytes);
             case Write.Op.RESTORE_VALUE -> restores.restore(table, slot, row, bytes);
-            case Write.Op.FORGET_VALUE ->
-                forget(
-                        table,
-                        row,
-                        SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength),
-                        row.payload(bytes, Forget.parser()));
+            case Write.Op.FORGET_VALUE -> forget(table, row, bytes, row.payload(bytes, Forget.parser()));
             default -> throw new Malformed("the op is unknown");
-        }
-    }
-
-    private static void judge(Table table, int slot, Row row, byte[] bytes) {
-        if (row.op == Write.Op.RESTORE_VALUE) {
-            table.fences.afterRestore(slot, BackupTimes.translate(EarlierRows.stored(row, bytes), table));
-        } else {
-            table.fences.afterChange(slot, row.sentFixTime);
         }
     }
 
@@ -113,7 +97,12 @@ final class Effects {
         table.fences.afterChange(slot, Row.NO_FIX_TIME);
     }
 
-    private void forget(Table table, Row row, int space, Forget forget) {
+    private void forget(Table table, Row row, byte[] bytes, Forget forget) {
+        if (forget.hasRestored() && row.follows(RowRule.BACKUPS_JOIN)) {
+            restores.conclude(table, row, bytes, forget);
+            return;
+        }
+        int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
         long goneBefore = table.snapshot - TimeUnit.SECONDS.toMicros(forget.getGoneSeconds());
         if (!table.forget(row, space, Integer.toUnsignedLong(forget.getPart()), goneBefore)) {
             exceptions.give(Outcome.CONFLICT, table.snapshot);

@@ -37,6 +37,26 @@ final class Join {
         removal = table.versions.ofLastRemoval(found);
     }
 
+    /** Lets go of all that reports and removals have left, for an object that may be another with the same id. */
+    void startAnew() {
+        labels = labels.withoutTags();
+        fields = new FieldSet();
+        ofTags = Version.NONE;
+        ofFields = Version.NONE;
+        removal = Version.NONE;
+    }
+
+    Version removal() {
+        return removal;
+    }
+
+    /** Whether callers would see a change. */
+    boolean shows() {
+        return !labels.showsTheSameAs(table.labels(found))
+                || changesFields()
+                || (markFields != null && !table.fields.marked.hasJust(found, markFields.values()));
+    }
+
     void takeTags(Version version, UnaryOperator<LabelSet> retag) {
         if (version.isAfter(ofTags)) {
             labels = retag.apply(labels);
@@ -92,9 +112,13 @@ final class Join {
     /** Returns whether callers can see a change. */
     boolean saveParts(int slot) {
         table.beforeChange(slot);
-        boolean shows = changesFields();
-        shows |= !Arrays.equals(labels.bytes, table.labels(slot).bytes) && table.setLabels(slot, labels);
-        shows |= markFields != null && markFields.saveTo(table.fields.marked, slot);
+        boolean shows = shows();
+        if (!Arrays.equals(labels.bytes, table.labels(slot).bytes)) {
+            table.setLabels(slot, labels);
+        }
+        if (markFields != null) {
+            markFields.saveTo(table.fields.marked, slot);
+        }
         if (fields != null) {
             table.fields.reported.set(slot, fields);
         }

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Filter;
@@ -18,12 +20,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** A {@link LabelSet} taken apart, to be read or changed. */
 final class LabelDraft {
     /** When a mark expires by the {@link MarkClock}, or {@link ObjectState#NEVER}, and its holder, which is empty for nobody. */
     private record Tenure(long expires, String holder) {}
+
+    final Provenance provenance;
 
     private final Map<String, Tenure> marks = new TreeMap<>();
 
@@ -59,6 +65,7 @@ final class LabelDraft {
         dropped = new TreeSet<>(record.getDroppedList());
         droppedFields = new TreeSet<>(record.getDroppedFieldsList());
         changed = new ChangeTimes(record);
+        provenance = new Provenance(record);
         drops = record.getDrops();
         keptFrom = record.getKeptFrom();
     }
@@ -96,7 +103,9 @@ final class LabelDraft {
             }
         }
         changed.marks.retain(marks.keySet());
-        changed.drops.retain(dropped);
+        changed.drops.retain(allEnded());
+        provenance.ownMarks.retainAll(Sets.union(marks.keySet(), dropped));
+        provenance.addTo(record);
         changed.addTo(record);
         return LabelSet.of(record.build().toByteString());
     }
@@ -108,6 +117,11 @@ final class LabelDraft {
 
     void raiseVersion(String name, Version version) {
         versions.merge(name, version, Version::max);
+    }
+
+    /** For marks whose versions are spelled out. */
+    void replaceVersions(Predicate<String> which, UnaryOperator<Version> by) {
+        versions.replaceAll((name, version) -> which.test(name) ? by.apply(version) : version);
     }
 
     /** Undoes {@link #spellOutVersions}: takes the newest version out of the set, and returns it. */
@@ -190,6 +204,72 @@ final class LabelDraft {
         names.forEach(marks::remove);
     }
 
+    /** A view, from which marks can be taken. */
+    Map<String, String> holders() {
+        return Maps.transformValues(marks, Tenure::holder);
+    }
+
+    Set<String> endedMarks() {
+        return dropped;
+    }
+
+    Set<String> endedFields() {
+        return droppedFields;
+    }
+
+    boolean listsDrops() {
+        return drops == Drops.LISTED;
+    }
+
+    /**
+     * Comes before a mark applies, and makes its names this cluster's own. But a release of what only a backup can have brought ends just
+     * its holder's claim. Returns those of its names that must not be noted as dropped.
+     */
+    Set<String> takeOver(Mark mark, List<String> granted) {
+        Set<String> unnoted = new TreeSet<>();
+        for (String name : Iterables.concat(granted, mark.getDropList())) {
+            Tenure tenure = marks.get(name);
+            boolean known = tenure != null || dropped.contains(name);
+            boolean settles = !mark.getHolder().isEmpty()
+                    && (known ? !provenance.isOwn(name) : listsDrops())
+                    && (tenure != null || !granted.contains(name))
+                    && provenance.settle(name, mark.getHolder());
+            if (!settles || granted.contains(name)) {
+                provenance.ownMarks.add(name);
+            } else if (!known) {
+                unnoted.add(name);
+            }
+        }
+        provenance.ownFields.addAll(mark.getSetFieldsMap().keySet());
+        provenance.ownFields.addAll(mark.getDropFieldsList());
+        provenance.marked = true;
+        return unnoted;
+    }
+
+    boolean hasSettled(String name, String holder, Losses.Rank backup) {
+        return provenance.hasSettled(name, holder) && !changed.drops.isBefore(name, backup.outdates());
+    }
+
+    void noteRestoredEnds(Set<String> ofMarks, Set<String> ofFields, Losses.Rank backup) {
+        changed.drops.raise(ofMarks, backup.outdates());
+        changed.fields.raise(ofFields, backup.outdates());
+    }
+
+    /** Adds what only a backup has. Takes whether the object's report is one that a backup brought. */
+    void addEndsTo(StoredObject.Builder stored, boolean restored) {
+        allEnded().stream().limit(Limits.TAGS).forEach(stored::addEndedMarks);
+        stored.addAllEndedFields(droppedFields);
+        if (restored && !provenance.marked) {
+            stored.addAllSources(provenance.sources.backups());
+        }
+    }
+
+    private Set<String> allEnded() {
+        Set<String> all = new TreeSet<>(dropped);
+        provenance.settled.forEach(claim -> all.add(claim.getName()));
+        return all;
+    }
+
     /** No restore may add these marks any more. */
     void noteDrops(List<String> names) {
         noteDrops(names, dropped);
@@ -220,6 +300,11 @@ final class LabelDraft {
     /** Forgets when fields changed that are neither among these nor known to be dropped. */
     void keepTimesOf(Set<String> fields) {
         changed.fields.retain(Sets.union(fields, droppedFields));
+        provenance.ownFields.retainAll(Sets.union(fields, droppedFields));
+    }
+
+    boolean isMarkOutdated(String name, Losses.Rank backup) {
+        return changed.marks.isBefore(name, backup.outdates());
     }
 
     boolean isFieldOutdated(String name, Losses.Rank backup) {
@@ -286,7 +371,7 @@ final class LabelDraft {
     /** A mark stays if the backup has it with the same holder. It has survived then, so the outage does not age it. */
     private void replaceOutdated(StoredObject stored, Losses.Rank rank, Table table) {
         List<String> outdated = marks.keySet().stream()
-                .filter(name -> changed.marks.isBefore(name, rank.outdates()))
+                .filter(name -> isMarkOutdated(name, rank))
                 .toList();
         for (String name : outdated) {
             Tenure own = Objects.requireNonNull(marks.remove(name));

@@ -16,6 +16,10 @@ public final class Lacks {
         } else if (found == IdIndex.ABSENT && !Growth.allows(table, found, row, table.labels(found), 0)) {
             return false;
         }
+        boolean isReport = row.op == Write.Op.UPDATE_VALUE || row.op == Write.Op.REMOVE_VALUE;
+        if (isReport && found != IdIndex.ABSENT && table.versions.isTaken(found, Version.of(row))) {
+            return false;
+        }
         return switch (row.op) {
             case Write.Op.UPDATE_VALUE -> lacksReport(table, found, row, bytes);
             case Write.Op.REMOVE_VALUE -> lacksRemoval(table, found, row);
@@ -29,7 +33,9 @@ public final class Lacks {
         boolean retags = isNewerThanTags(table, found, row)
                 && ReportEffects.changesTags(table, table.labelsNumber(found), row, bytes);
         if ((moves && !Growth.allowsPlace(table, found, row))
-                || (!table.isPresent(found) && ReportEffects.isBehindHorizon(table, row, bytes))) {
+                || (moves
+                        ? ReportEffects.isForgotten(table, found, row, bytes)
+                        : ReportEffects.isBehindHorizon(table, row, bytes))) {
             return false;
         }
         boolean setsFields =
@@ -39,11 +45,7 @@ public final class Lacks {
                 : moves;
     }
 
-    /** One under the stored report's version never changes anything. */
     private static boolean lacksRemoval(Table table, int found, Row row) {
-        if (found != IdIndex.ABSENT && table.pages.record(found).version().equals(Version.of(row))) {
-            return false;
-        }
         return isNewerThanTags(table, found, row)
                 || (table.fields.reported.has(found) && Version.of(row).isAfter(table.versions.ofFields(found)))
                 || table.fields.ofMarks(found).eraseBefore(Version.of(row))

@@ -27,6 +27,11 @@ final class Losses {
         return all.isEmpty() ? 0 : all.get(all.size() - 1).getUntil();
     }
 
+    /** Whether the cluster had this id before a recovery. */
+    boolean wasThis(long cluster) {
+        return all.stream().anyMatch(lost -> lost.getClustersList().contains(cluster));
+    }
+
     /** Takes the object with the times that it has in its backup. */
     Rank rank(StoredObject stored, MarkClock present) {
         for (LostTime lost : all) {

@@ -15,6 +15,7 @@ import io.starling.model.ObjectState;
 import io.starling.model.Ranges;
 import io.starling.model.WriteRules;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a mark means. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
@@ -93,6 +94,9 @@ final class MarkEffects {
                     : Verdict.of(Outcome.REFUSED);
         }
         int marksBefore = labels.markCount();
+        Set<String> unnoted = row.follows(RowRule.BACKUPS_JOIN)
+                ? labels.takeOver(mark, mark.getRenew() ? renewed(mark, labels) : mark.getAddList())
+                : Set.of();
         labels.spellOutVersions(table.versions.of(Versions.Part.MARKS, found));
         if (mark.getDropCount() + mark.getDropFieldsCount() > 0) {
             labels.noteFieldDrops(mark.getDropFieldsList());
@@ -111,6 +115,7 @@ final class MarkEffects {
         Version newest = labels.takeNewestVersion();
         if (row.follows(RowRule.ENDED_MARKS_ARE_NOTED)) {
             noteEnds(mark, labels, present, expires);
+            labels.endedMarks().removeAll(unnoted);
         }
         MarkFields fields = table.fields.ofMarks(FieldRules.changesFields(mark) ? found : IdIndex.ABSENT);
         int fieldsBefore = fields.count();

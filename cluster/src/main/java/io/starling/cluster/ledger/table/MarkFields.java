@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.common.collect.Maps;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.MarkField;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -82,6 +85,15 @@ final class MarkFields {
         labels.noteFieldTimes(
                 names(), missing.stream().map(MarkField::getName).collect(Collectors.toSet()), fits, rank);
         return fits;
+    }
+
+    void replaceVersions(Predicate<String> which, UnaryOperator<Version> by) {
+        entries.replaceAll((name, entry) -> which.test(name) ? new Entry(entry.value, by.apply(entry.version)) : entry);
+    }
+
+    /** A view, from which fields can be taken. */
+    Map<String, Double> byName() {
+        return Maps.transformValues(entries, Entry::value);
     }
 
     Set<String> names() {

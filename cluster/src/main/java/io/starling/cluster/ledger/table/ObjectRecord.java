@@ -34,6 +34,9 @@ final class ObjectRecord {
     /** The report had fields. This bit is the other way round, so that records from before fields need none. */
     static final int WITH_FIELDS = 16;
 
+    /** The report, tags and fields are all from backups of other spaces or clusters. */
+    private static final int RESTORED = 32;
+
     // Offsets of the fields of eight bytes.
     private static final int SEQ = 0;
     private static final int EPOCH = 8;
@@ -69,7 +72,7 @@ final class ObjectRecord {
     }
 
     boolean hasUnknownBits() {
-        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND | WITH_FIELDS)) != 0;
+        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND | WITH_FIELDS | RESTORED)) != 0;
     }
 
     boolean isBehind(int part) {
@@ -90,6 +93,25 @@ final class ObjectRecord {
 
     void setWithFields(boolean with) {
         setBehind(WITH_FIELDS, with);
+    }
+
+    /** Whether no report or removal that was sent to this space counts in it. */
+    boolean isRestored() {
+        return state() == UNREPORTED || isBehind(RESTORED);
+    }
+
+    void setRestored(boolean restored) {
+        setBehind(RESTORED, restored);
+    }
+
+    /** For a record that is removed, with the epoch and seq 0. */
+    void unreport() {
+        page[at + STATE] = UNREPORTED;
+    }
+
+    /** Whether its report has a fix time, which is after this one. */
+    boolean wasTakenAfter(long micros) {
+        return fixTime() >= 0 && fixTime() * 1000 > micros;
     }
 
     /** That of the last report or removal. */

@@ -23,7 +23,7 @@ final class ReportEffects {
     private static final double TURN_E7 = 3.6e9;
 
     /** A device's clock may be this far ahead. It is half of the least time for which a forgotten id has been gone. */
-    private static final long CLOCK_LEAD_MICROS = TimeUnit.SECONDS.toMicros(Limits.LEAST_GONE_SECONDS) / 2;
+    static final long CLOCK_LEAD_MICROS = TimeUnit.SECONDS.toMicros(Limits.LEAST_GONE_SECONDS) / 2;
 
     private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
@@ -148,6 +148,7 @@ final class ReportEffects {
     private void save(Table table, int slot, Join join) {
         boolean shows = join.saveParts(slot);
         join.saveVersions(slot);
+        table.pages.record(slot).setRestored(false);
         if (shows) {
             table.tellLabels(slot, table.snapshot, watcher);
         }

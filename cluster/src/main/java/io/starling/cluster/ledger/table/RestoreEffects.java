@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.table;
 
 import io.starling.api.rows.FieldSet;
+import io.starling.api.v1.Forget;
 import io.starling.api.v1.MarkKey;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
@@ -28,7 +29,7 @@ final class RestoreEffects {
         this.watcher = watcher;
     }
 
-    /** Takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
+    /** Takes the slot of the row's id, or {@link IdIndex#ABSENT}. It has the fences judge the result. */
     void restore(Table table, int found, Row row, byte[] bytes) {
         StoredObject stored = EarlierRows.stored(row, bytes);
         Losses.Rank rank = table.losses.rank(stored, table.markClock);
@@ -37,14 +38,97 @@ final class RestoreEffects {
         }
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());
+        } else if (row.follows(RowRule.BACKUPS_JOIN)) {
+            Standing standing = Standing.of(
+                    stored,
+                    new LabelDraft(table.labels(found)).provenance,
+                    table.spaces.ancestorsOf(SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength)),
+                    table.losses);
+            join(table, found, row, bytes, new Restoration(table, found, row, bytes, stored, standing, rank));
+            return;
         } else if (isForgotten(table, found, row, bytes, stored)) {
             exceptions.conflict(WriteDetail.Reason.FORGOTTEN, table.snapshot);
         } else {
             merge(table, found, row, bytes, stored, rank);
         }
+        table.fences.afterRestore(table.index.find(bytes, row.idOffset, row.idLength), stored, false);
     }
 
-    /** Of the report, its tags and its fields the newer stays. The file's marks and their fields join those of the object's own that it does not outdate. */
+    private void join(Table table, int found, Row row, byte[] bytes, Restoration restoration) {
+        if (!restoration.isIdle()) {
+            if (!restoration.fits()) {
+                exceptions.refuse();
+                return;
+            }
+            restoration.save(table.slotFor(found, row, bytes), this, watcher);
+        }
+        switch (restoration.verdict) {
+            case FORGOTTEN -> exceptions.conflict(WriteDetail.Reason.FORGOTTEN, table.snapshot);
+            case MARKS_LEFT_OUT -> exceptions.give(Outcome.CONFLICT, table.snapshot);
+            case DISPUTED -> exceptions.conflict(WriteDetail.Reason.DISPUTED, table.snapshot);
+            case JOINED -> {
+                if (restoration.isIdle()) {
+                    exceptions.give(Outcome.DUPLICATE, table.snapshot);
+                } else if (!restoration.moves
+                        && found != IdIndex.ABSENT
+                        && table.pages.record(found).state() != ObjectRecord.UNREPORTED) {
+                    exceptions.passOver(restoration.isStored(), table.pages.record(found), table.snapshot);
+                }
+            }
+        }
+    }
+
+    /**
+     * Follows all objects of a backup, for one part of the table. What came from its ancestors, but has not been seen in it, had ended and
+     * been forgotten.
+     */
+    void conclude(Table table, Row row, byte[] bytes, Forget forget) {
+        StoredObject given = forget.getRestored();
+        StoredObject nothing = StoredObject.newBuilder()
+                .setCluster(given.getCluster())
+                .setBackup(given.getBackup())
+                .addAllAncestors(given.getAncestorsList())
+                .setTarget(given.getTarget())
+                .build();
+        int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
+        long from = Integer.toUnsignedLong(forget.getPart()) * Table.PART_SLOTS;
+        for (long each = from; each < Math.min(table.slots, from + Table.PART_SLOTS); each++) {
+            int slot = (int) each;
+            if (table.freeSlots.get(slot) || table.spaces.of(slot) != space || !isMissingFrom(nothing, table, slot)) {
+                continue;
+            } else if (!table.fences.hasTimeFor(slot) || !table.fences.settle(slot)) {
+                exceptions.refuseAsBusy();
+                return;
+            }
+            table.fences.beforeChange(slot);
+            StoredObject ended = Standing.asSuccessorOf(new LabelDraft(table.labels(slot)).provenance, nothing);
+            new Restoration(table, slot, row, bytes, ended, Standing.LATER, table.losses.rank(ended, table.markClock))
+                    .save(slot, this, watcher);
+        }
+        if (!Lineage.of(nothing.getTarget()).covers(nothing.getBackup())) {
+            table.spaces.addAncestors(space, Standing.lineageOf(nothing));
+        }
+        if (from >= table.slots) {
+            exceptions.give(Outcome.CONFLICT, table.snapshot);
+        }
+    }
+
+    private static boolean isMissingFrom(StoredObject backup, Table table, int slot) {
+        Provenance from = new LabelDraft(table.labels(slot)).provenance;
+        return !from.seenIn.covers(backup.getBackup())
+                && Standing.of(backup, from, Lineage.NONE, table.losses) == Standing.LATER;
+    }
+
+    /** As {@link #restoreReport}, but a backup without a report takes the stored one away. */
+    void replaceReport(Table table, int slot, Row row, StoredObject stored, boolean labelsChanged) {
+        restoreReport(table, slot, row, stored, labelsChanged);
+        if (!stored.hasSeq()) {
+            reports.unplace(table, slot, new Row(), 0);
+            table.pages.record(slot).unreport();
+        }
+    }
+
+    /** For rows below level 6. Of the report, its tags and its fields the newer stays. The file's marks and their fields join those of the object's own that it does not outdate. */
     private void merge(Table table, int found, Row row, byte[] bytes, StoredObject stored, Losses.Rank rank) {
         // An object that has never reported is older than any report.
         int order = found == IdIndex.ABSENT
@@ -123,7 +207,7 @@ final class RestoreEffects {
                 : stored.toBuilder().clearMarks().addAllMarks(left).build();
     }
 
-    private static boolean isAtTheSamePlace(ObjectRecord record, StoredObject stored) {
+    static boolean isAtTheSamePlace(ObjectRecord record, StoredObject stored) {
         return stored.getPlaced()
                 ? record.isPlacedAt(stored.getLonE7(), stored.getLatE7())
                 : record.state() == ObjectRecord.REMOVED;
@@ -148,7 +232,7 @@ final class RestoreEffects {
         return bringsBack && isBehindHorizon(table, row, bytes, stored, version);
     }
 
-    private static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
+    static boolean isBehindHorizon(Table table, Row row, byte[] bytes, StoredObject stored, Version version) {
         long exported = BackupTimes.exported(stored);
         // The releases that kept no trace had no spaces either.
         boolean untraced = exported < table.horizon.untracedUntil()
@@ -173,7 +257,7 @@ final class RestoreEffects {
         }
     }
 
-    private static long expires(StoredObject stored) {
+    static long expires(StoredObject stored) {
         return stored.getExpires() == 0 ? ObjectState.NEVER : stored.getExpires();
     }
 

@@ -24,7 +24,7 @@ public final class Table implements ShardWatcher.Contents {
     public static final long TOMBSTONE_MICROS = TimeUnit.DAYS.toMicros(30);
 
     /** One write to forget looks at this many slots, which takes well under a millisecond. */
-    private static final int PART_SLOTS = 8 * Pages.PAGE_SLOTS;
+    static final int PART_SLOTS = 8 * Pages.PAGE_SLOTS;
 
     // Two slots for each entry, but many at a time, which is one stream from memory.
     private static final int ENTRIES_PER_SWEEP = 32;

@@ -9,6 +9,8 @@ import io.starling.cluster.wire.ImageForgotten;
 import io.starling.cluster.wire.ImageHead;
 import io.starling.cluster.wire.ImagePage;
 import io.starling.cluster.wire.ImagePart;
+import io.starling.cluster.wire.SpaceAncestors;
+import io.starling.model.Restores;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +69,7 @@ public final class TableImage implements AutoCloseable {
                 .setKeyTime(table.keys.clock.save())
                 .setParts(labelParts + pageParts + keys.size() + forgotten.size() + fences.pageCount())
                 .addAllLost(table.losses.all)
+                .addAllAncestors(table.spaces.saveAncestors())
                 .setFences(fences.head)
                 .setFormat(DiskFormat.CURRENT)
                 .setUntracedUntil(table.horizon.untracedUntil())
@@ -98,6 +101,25 @@ public final class TableImage implements AutoCloseable {
         LabelSet set = labels.get(record.labels()).at(clock.timeAt(snapshot));
         StoredObject.Builder stored = fields.addTo(versions.stored(slot, set.hasMarks()), slot);
         return Optional.of(new LabelDraft(set).addTo(fences.addTo(stored, slot), clock));
+    }
+
+    /** The same with what has ended, for a backup. An id of which other backups have left nothing needs no entry. */
+    public Optional<StoredObject> exported(int slot, long snapshot) {
+        return stored(slot, snapshot)
+                .map(held -> {
+                    StoredObject.Builder all = held.toBuilder();
+                    versions.addEndsTo(all, slot);
+                    new LabelDraft(labels.get(record(slot).labels()))
+                            .addEndsTo(all, record(slot).isRestored());
+                    return Restores.mended(all.build());
+                })
+                .filter(all -> all.hasSeq()
+                        || all.getMarksCount() + all.getMarkFieldsCount() > 0 || all.getEndedMarksCount() + all.getEndedFieldsCount() > 0
+                        || all.getSourcesCount() == 0);
+    }
+
+    public List<SpaceAncestors> ancestors() {
+        return head.getAncestorsList();
     }
 
     public int space(int slot) {
@@ -189,6 +211,7 @@ public final class TableImage implements AutoCloseable {
             }
         }
         table.horizon.load(forgotten, head.getUntracedUntil());
+        table.spaces.loadAncestors(head.getAncestorsList());
         table.losses.all.addAll(head.getLostList());
         table.keys.clock.load(head);
         table.applied = head.getApplied();

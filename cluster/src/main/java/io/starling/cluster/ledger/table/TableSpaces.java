@@ -4,15 +4,19 @@ import io.starling.cluster.ledger.catalog.Spaces;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ShardIds;
+import io.starling.cluster.wire.SpaceAncestors;
 import io.starling.model.Limits;
 import io.starling.model.SpacePrefix;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Counts a table's ids by space, and clears away those of deleted spaces. Images hold none of it: the counts follow from the
+ * Counts a table's ids by space, and clears away those of deleted spaces. Images hold only its ancestors: the counts follow from the
  * ids, and the step's number says which slots are swept.
  */
 public final class TableSpaces {
@@ -26,6 +30,9 @@ public final class TableSpaces {
 
     /** Those with a limit whose count has changed since {@link #takeNews}. */
     private final IntOpenHashSet news = new IntOpenHashSet(0);
+
+    /** By space, the backups that have been restored in full. */
+    private final Map<Integer, Lineage> ancestors = new TreeMap<>();
 
     private Spaces catalog = new Spaces();
     private long step;
@@ -86,6 +93,28 @@ public final class TableSpaces {
             news.add(space);
         }
         onChanged();
+    }
+
+    Lineage ancestorsOf(int space) {
+        return ancestors.getOrDefault(space, Lineage.NONE);
+    }
+
+    void addAncestors(int space, Lineage more) {
+        ancestors.keySet().removeIf(each -> catalog.isDeletedBy(each, step));
+        ancestors.merge(space, more, Lineage::with);
+    }
+
+    List<SpaceAncestors> saveAncestors() {
+        return ancestors.entrySet().stream()
+                .map(each -> SpaceAncestors.newBuilder()
+                        .setSpace(each.getKey())
+                        .addAllBackups(each.getValue().backups())
+                        .build())
+                .toList();
+    }
+
+    void loadAncestors(List<SpaceAncestors> saved) {
+        saved.forEach(each -> ancestors.put(each.getSpace(), new Lineage(each.getBackupsList())));
     }
 
     void onChanged() {

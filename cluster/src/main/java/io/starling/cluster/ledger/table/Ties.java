@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.v1.StoredTies;
+
 /**
  * The versions under which one object has turned away a second, different write. Once a newer report is stored, a retry of
  * that write would pass for one that is merely late.
@@ -12,6 +14,18 @@ record Ties(Version newest, long below, Version floor) {
 
     /** This is part of the disk format. */
     private static final int BITS = 62;
+
+    static Ties of(StoredTies stored) {
+        return new Ties(Version.of(stored.getNewest()), stored.getBelow(), Version.of(stored.getFloor()));
+    }
+
+    StoredTies stored() {
+        return StoredTies.newBuilder()
+                .setNewest(newest.stored())
+                .setBelow(below)
+                .setFloor(floor.stored())
+                .build();
+    }
 
     boolean has(Version version) {
         return version.equals(newest) || (below & bitOf(version)) != 0 || !version.isAfter(floor);

@@ -33,6 +33,10 @@ record Version(long epoch, long seq) {
         return stored.hasFields() || !stored.getPlaced() ? ofReport(stored) : NONE;
     }
 
+    static Version ofRemoval(StoredObject stored) {
+        return stored.getPlaced() ? of(stored.getLastRemoval()) : ofReport(stored);
+    }
+
     static Version ofMark(StoredObject stored, String name) {
         if (stored.containsOlderMarks(name)) {
             return of(stored.getOlderMarksOrThrow(name));

@@ -183,6 +183,16 @@ final class Versions {
         return stored;
     }
 
+    /** Adds what only a backup has. */
+    void addEndsTo(StoredObject.Builder stored, int slot) {
+        if (stored.getPlaced() && !ofLastRemoval(slot).equals(Version.NONE)) {
+            stored.setLastRemoval(ofLastRemoval(slot).stored());
+        }
+        if (!ties(slot).equals(Ties.NONE)) {
+            stored.setTies(ties(slot).stored());
+        }
+    }
+
     long bytes() {
         long bytes = 0;
         for (SlotColumn column : columns) {

@@ -1,52 +1,117 @@
 package io.starling.cluster.ledger.table;
 
-import static com.google.common.base.Preconditions.checkState;
-import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.StoredObject;
-import io.starling.api.v1.Write;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
-    /** The Java client, through which {@code restore} writes, calls a larger write invalid. */
-    private static final int MOST_WRITE_BYTES = 1 << 20;
+    private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
+    private static final String REMOVAL = "id:'car' op:REMOVE seq:";
 
-    private final FencedTable steps = new FencedTable();
-    private final TestTable table = steps.rows;
+    private final BackedUpTable first = new BackedUpTable();
+    private final BackedUpTable second = new BackedUpTable(first);
 
     @Test
-    @ExpectedToFail(
-            value = "loss-6: a restore removes a live object whose id was forgotten and is used again",
-            withExceptions = AssertionError.class)
     void aBackupsRemovalLeavesTheNextObjectWithItsId() {
-        table.write("id:'car' seq:8 lon:1 lat:2", "id:'car' op:REMOVE seq:9");
-        List<Write> backup = backup();
-        table.snapshot += 100 * SECOND;
-        table.write("op:FORGET forget{gone_seconds:60}", "id:'car' seq:1 lon:3 lat:4");
-        checkState(table.object("car").getPlaced());
+        first.write(REPORT + 8, REMOVAL + 9);
+        BackedUpTable.Backup backup = first.backup();
+        first.forget();
+        first.write(REPORT + 1);
 
-        table.apply(backup);
+        assertThat(first.restore(backup)).containsExactly("car");
+        assertThat(first.restoreWithForgotten(backup)).containsExactly("car");
 
-        assertThat(table.object("car"))
+        assertThat(first.object("car"))
                 .extracting(StoredObject::getPlaced, StoredObject::getSeq)
                 .containsExactly(true, 1L);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-7: an object inside very many fences is exported as a write that no restore takes",
-            withExceptions = AssertionError.class)
+    void aReleaseKeepsOutOnlyItsOwnClaim() {
+        first.write(REPORT + 1, claim("a"));
+        BackedUpTable.Backup ofA = first.backup();
+        first.write(release("a"), claim("b"));
+        second.write(release("a"));
+
+        assertThat(second.restore(ofA)).isEmpty();
+        assertThat(second.object("car").getMarksList()).isEmpty();
+        assertThat(second.restore(first.backup())).isEmpty();
+        assertThat(second.object("car").getMarkHoldersMap()).containsValue("b");
+        second.write(release("b"));
+        assertThat(second.restore(first.backup())).isEmpty();
+        assertThat(second.object("car").getMarksList()).isEmpty();
+    }
+
+    @Test
+    void aClaimThatAnotherHasOverlappedIsNamed() {
+        first.write(REPORT + 1, claim("a"));
+        second.write(REPORT + 2, claim("b"), release("b"));
+        BackedUpTable.Backup backup = first.backup();
+
+        assertThat(second.restore(backup)).containsExactly("car");
+        assertThat(second.restore(backup)).containsExactly("car");
+    }
+
+    @Test
+    void aLaterBackupThatLacksAnIdLeavesWhatWasWrittenHere() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        second.write(REPORT + 2, claim("a"));
+        StoredObject live = second.object("car");
+        first.write(REMOVAL + 2);
+        first.forget();
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car")).isEqualTo(live);
+    }
+
+    @Test
+    void aVisitThatComesBackBeginsAgain() {
+        first.take(fences(1), List.of(TestTable.parse(REPORT + 1)));
+        BackedUpTable.Backup backup = first.backup();
+        first.write(REMOVAL + 2);
+        first.forget();
+
+        first.restoreWithForgotten(backup);
+        first.write(REMOVAL + 3);
+
+        assertThat(first.steps.events)
+                .extracting(event -> event.getKind().name())
+                .containsExactly("ENTER", "LEAVE", "ENTER", "LEAVE");
+    }
+
+    @Test
     void theBackupOfACarInsideManyFencesFitsTheLimitOfAWrite() {
-        int fences = 8_000;
-        List<FenceOp> puts = IntStream.range(0, fences)
+        List<FenceOp> fences = fences(8_000);
+        first.take(fences, List.of(TestTable.parse(REPORT + 1)));
+        second.take(fences, List.of());
+
+        assertThat(second.restore(first.backup())).isEmpty();
+
+        assertThat(second.object("car").getVisitsList())
+                .hasSameSizeAs(fences)
+                .isEqualTo(first.object("car").getVisitsList());
+        assertThat(second.steps.events).isEmpty();
+    }
+
+    private static String claim(String ride) {
+        return "id:'car' op:MARK ttl_seconds:7200 mark{add:'claimed' holder:'%s' key:'%s'}".formatted(ride, ride);
+    }
+
+    private static String release(String ride) {
+        return "id:'car' op:MARK mark{drop:'claimed' holder:'%s' key:'end-%s'}".formatted(ride, ride);
+    }
+
+    private static List<FenceOp> fences(int count) {
+        return IntStream.range(0, count)
                 .mapToObj(ride -> FenceOp.newBuilder()
                         .setPut(Fence.newBuilder()
                                 .setName("%0128d".formatted(ride))
@@ -54,19 +119,6 @@ class RestoredBackupsTest {
                                 .setCircle(
                                         Circle.newBuilder().setLon(1).setLat(2).setMeters(100)))
                         .build())
-                .toList();
-        steps.take(steps.after(1000).build(), puts, List.of(TestTable.parse("id:'car' seq:1 lon:1 lat:2")));
-        checkState(steps.events.size() == fences);
-
-        assertThat(backup())
-                .map(Write::getSerializedSize)
-                .allSatisfy(bytes -> assertThat(bytes).isLessThanOrEqualTo(MOST_WRITE_BYTES));
-    }
-
-    private List<Write> backup() {
-        return table.backup().stream()
-                .map(stored -> TestTable.restoring(
-                        stored.toBuilder().setExported(table.snapshot).build()))
                 .toList();
     }
 }

@@ -1,0 +1,61 @@
+package io.starling.cli.backup;
+
+import com.google.common.collect.Maps;
+import io.starling.api.v1.Space;
+import io.starling.client.StarlingClient;
+import io.starling.model.SpaceRules;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** Gives a space the limits of its backup, unless its own are newer. */
+public final class RestoredLimits {
+    enum Choice {
+        TAKE,
+        KEEP,
+        /** Both clusters have set them, and the backup's did so later. */
+        DISPUTED
+    }
+
+    private RestoredLimits() {}
+
+    /** Returns the spaces that keep limits which may be outdated. */
+    public static List<String> put(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
+        var target = new Target(admin.status().join());
+        Map<String, Space> spaces = Maps.uniqueIndex(admin.spaces().list().join(), Space::getName);
+        List<String> disputed = new ArrayList<>();
+        for (SavedSpace saved : all) {
+            Space present = spaces.get(saved.space.getName());
+            if (present == null || (target.cluster == backup.cluster() && present.getMade() <= backup.snapshot())) {
+                continue;
+            }
+            long changed = saved.space.getLimitsChanged() != 0 ? saved.space.getLimitsChanged() : backup.snapshot();
+            Choice choice = choose(present, saved.space, changed);
+            if (choice == Choice.TAKE) {
+                admin.spaces()
+                        .put(SpaceRules.limitsOf(saved.space).toBuilder()
+                                .setRestoredFrom(target.ordersBackups() ? changed : 0)
+                                .build())
+                        .join();
+            } else if (choice == Choice.DISPUTED) {
+                disputed.add(present.getName());
+            }
+        }
+        return disputed;
+    }
+
+    /** Takes the snapshot by which the backup's were set. */
+    static Choice choose(Space present, Space saved, long changed) {
+        boolean isDefault = present.getName().equals(SpaceRules.DEFAULT);
+        if (changed <= present.getLimitsChanged()
+                || (isDefault && !SpaceRules.hasHadLimits(present) && !SpaceRules.hasHadLimits(saved))) {
+            return Choice.KEEP;
+        } else if (present.getLimitsRestored() || !SpaceRules.hasHadLimits(present)) {
+            return Choice.TAKE;
+        }
+        return saved.getLimitsChanged() == 0 || SpaceRules.limitsOf(present).equals(SpaceRules.limitsOf(saved))
+                ? Choice.KEEP
+                : Choice.DISPUTED;
+    }
+}

@@ -1,0 +1,21 @@
+package io.starling.cli.backup;
+
+import io.starling.api.v1.ExportPart;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A backup file of one given part. */
+public final class HandMadeBackup {
+    private HandMadeBackup() {}
+
+    public static Path write(Path folder, ExportPart part) throws IOException {
+        Path file = folder.resolve("hand-made.backup");
+        try (var out = Files.newOutputStream(file)) {
+            var backup = new BackupFile(out);
+            backup.add(part);
+            backup.finish();
+        }
+        return file;
+    }
+}

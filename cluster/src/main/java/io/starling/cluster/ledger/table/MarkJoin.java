@@ -1,0 +1,189 @@
+package io.starling.cluster.ledger.table;
+
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import io.starling.api.v1.MarkField;
+import io.starling.api.v1.StoredObject;
+import io.starling.model.Limits;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/**
+ * Joins an object's marks and their fields with those of a backup, name by name. What this cluster has written stays. What an earlier
+ * backup brought gives way to a later one.
+ */
+final class MarkJoin {
+    /** The backup says otherwise of some name, and may be the newer. */
+    boolean disputed;
+
+    private final Table table;
+    private final Join join;
+    private final StoredObject stored;
+    private final Standing standing;
+    private final Losses.Rank rank;
+
+    /** The marks with their holders, or the fields with their values. The first three are views of the object's. */
+    private record Names(
+            Map<String, ?> held, Set<String> ended, Set<String> own, Map<String, ?> saved, List<String> savedEnds) {
+        Set<String> known() {
+            return new TreeSet<>(Sets.union(held.keySet(), ended));
+        }
+
+        boolean differs(String name) {
+            return !Objects.equals(held.get(name), saved.get(name));
+        }
+    }
+
+    MarkJoin(Table table, Join join, StoredObject stored, Standing standing, Losses.Rank rank) {
+        this.table = table;
+        this.join = join;
+        this.stored = stored;
+        this.standing = standing;
+        this.rank = rank;
+    }
+
+    /**
+     * Comes before the backup's removal is taken, and saves what this cluster has marked from it. Returns whether that may be wrong, since
+     * the object then had a report from before the removal.
+     */
+    boolean outlast(Version removal) {
+        if (!removal.isAfter(join.removal())) {
+            return false;
+        }
+        var labels = new LabelDraft(join.labels);
+        labels.spellOutVersions(join.ofMarks);
+        Provenance from = labels.provenance;
+        List<Version> raised = new ArrayList<>();
+        UnaryOperator<Version> raise = version -> {
+            raised.add(version);
+            return version.max(removal);
+        };
+        labels.replaceVersions(name -> from.isOwn(name) && !labels.isMarkOutdated(name, rank), raise);
+        join.markFields().replaceVersions(name -> from.isOwnField(name) && !labels.isFieldOutdated(name, rank), raise);
+        save(labels);
+        return standing.isNews()
+                && raised.stream().anyMatch(version -> version.isAfter(Version.NONE) && removal.isAfter(version));
+    }
+
+    /**
+     * Returns false if it has left some out.
+     *
+     * @param dropsForgotten whether marks may have been dropped since the backup without a trace
+     */
+    boolean run(boolean dropsForgotten) {
+        var labels = new LabelDraft(join.labels);
+        MarkFields fields = join.markFields();
+        Provenance from = labels.provenance;
+        StoredObject left = withoutEnded(labels);
+        var marks = new Names(
+                labels.holders(),
+                labels.endedMarks(),
+                from.ownMarks,
+                Maps.toMap(left.getMarksList(), name -> left.getMarkHoldersOrDefault(name, "")),
+                stored.getEndedMarksList());
+        var values = new Names(
+                fields.byName(),
+                labels.endedFields(),
+                from.ownFields,
+                left.getMarkFieldsList().stream()
+                        .collect(Collectors.toMap(MarkField::getName, MarkField::getValue, (one, other) -> other)),
+                stored.getEndedFieldsList());
+        Set<String> marksBefore = giveWay(marks, labels);
+        Set<String> fieldsBefore = giveWay(values, labels);
+        disputed = (standing.isNews() || from.sources.backups().contains(stored.getBackup()))
+                && (isDisputed(marks, left.getMarkHoldersMap().keySet()) || isDisputed(values, Set.of()));
+
+        labels.spellOutVersions(join.ofMarks);
+        left.getMarksList().stream()
+                .filter(name -> !dropsForgotten || !marks.held.containsKey(name))
+                .forEach(name -> labels.raiseVersion(name, Version.ofMark(stored, name)));
+        boolean whole = labels.addMarksOf(left, rank, table, dropsForgotten);
+        whole &= fields.addThoseOf(left, rank, join.removal(), labels, dropsForgotten);
+
+        labels.noteRestoredEnds(takeEnds(marks, marksBefore, labels), takeEnds(values, fieldsBefore, labels), rank);
+        labels.keepTimesOf(fields.names());
+        from.marked |= !from.ownMarks.isEmpty() || !from.ownFields.isEmpty() || !from.settled.isEmpty();
+        if (standing.isNews()) {
+            from.sources = from.sources.without(Standing.lineageOf(stored)).with(Standing.sourcesOf(stored));
+        }
+        save(labels);
+        return whole;
+    }
+
+    private void save(LabelDraft labels) {
+        join.ofMarks = labels.takeNewestVersion();
+        join.labels = labels.build();
+    }
+
+    /** The backup's object without what has expired, what a removal has ended, and what its holder has settled here. */
+    private StoredObject withoutEnded(LabelDraft labels) {
+        var left = stored.toBuilder().clearMarks().clearMarkFields();
+        for (String name : stored.getMarksList()) {
+            // After a recovery, the outage may have prolonged one that seems to have expired.
+            if ((rank.outdates() == 0 && stored.getMarkExpiresOrDefault(name, Long.MAX_VALUE) <= table.snapshot)
+                    || join.removal().isAfter(Version.ofMark(stored, name))
+                    || labels.hasSettled(name, stored.getMarkHoldersOrDefault(name, ""), rank)) {
+                left.removeMarkHolders(name);
+            } else {
+                left.addMarks(name);
+            }
+        }
+        stored.getMarkFieldsList().stream()
+                .filter(field -> !join.removal().isAfter(Version.of(field.getVersion())))
+                .forEach(left::addMarkFields);
+        return left.build();
+    }
+
+    /** Takes out what a later backup replaces. Returns the names that were known. */
+    private Set<String> giveWay(Names names, LabelDraft labels) {
+        Set<String> known = names.known();
+        if (labels.provenance.sources.isEmpty()) {
+            names.own.addAll(known);
+        } else if (standing == Standing.LATER) {
+            for (String name : Sets.difference(known, names.own)) {
+                if (labels.listsDrops() || names.differs(name)) {
+                    names.held.remove(name);
+                    names.ended.remove(name);
+                }
+            }
+        }
+        return known;
+    }
+
+    /**
+     * A write here counts as newer than a backup from elsewhere. But it may not be, if that backup stems from this very space. And it
+     * has not ended another's claim that it knew nothing of.
+     */
+    private boolean isDisputed(Names names, Set<String> claims) {
+        boolean returns = stored.getAncestorsList().stream().anyMatch(Lineage.of(stored.getTarget())::covers);
+        return names.known().stream()
+                .filter(name ->
+                        names.differs(name) && (names.saved.containsKey(name) || names.savedEnds.contains(name)))
+                .anyMatch(name -> returns || !names.own.contains(name) || claims.contains(name));
+    }
+
+    /** Notes what has ended, as far as there is room, and returns those names. The {@link Lineage} guards the rest. */
+    private Set<String> takeEnds(Names names, Set<String> before, LabelDraft labels) {
+        Set<String> taken = new TreeSet<>();
+        if (labels.listsDrops() && (standing.isNews() || rank.outdates() > 0)) {
+            Set<String> ends = new TreeSet<>(names.savedEnds);
+            ends.addAll(stored.hasSeq() ? Sets.difference(before, names.held.keySet()) : Set.of());
+            for (String name : ends) {
+                boolean leftOut = names.saved.containsKey(name) && !names.held.containsKey(name);
+                if (!leftOut && names.ended.size() < Limits.TAGS && names.ended.add(name)) {
+                    taken.add(name);
+                }
+            }
+        }
+        if (!standing.isNews()) {
+            names.own.addAll(Sets.difference(names.known(), before));
+        }
+        return taken;
+    }
+}

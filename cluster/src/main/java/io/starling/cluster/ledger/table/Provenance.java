@@ -1,0 +1,74 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.wire.LabelRecord;
+import io.starling.cluster.wire.LabelRecord.Claim;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Which of an object's marks are from backups, and which this cluster has written. The objects of one backup all have the same. */
+final class Provenance {
+    /** This is part of the disk format. */
+    private static final int MOST_SETTLED = 16;
+
+    /** The backups that its data are from. A backup that covers them all replaces those data. */
+    Lineage sources;
+
+    /** Further ones that had the id, but nothing new. */
+    Lineage seenIn;
+
+    /** The names, held or ended, that this cluster has written. Without sources all are, and none is listed. */
+    final Set<String> ownMarks;
+
+    final Set<String> ownFields;
+
+    /** Whether an object with sources has had a mark here. */
+    boolean marked;
+
+    /** Claims that a backup may have, and that their holders have released or renewed here. */
+    final List<Claim> settled;
+
+    Provenance(LabelRecord record) {
+        LabelRecord.Restored restored = record.getRestored();
+        sources = new Lineage(restored.getSourcesList());
+        seenIn = new Lineage(restored.getSeenInList());
+        ownMarks = new TreeSet<>(restored.getOwnMarksList());
+        ownFields = new TreeSet<>(restored.getOwnFieldsList());
+        marked = restored.getMarked();
+        settled = new ArrayList<>(record.getSettledList());
+    }
+
+    boolean isOwn(String mark) {
+        return sources.isEmpty() || ownMarks.contains(mark);
+    }
+
+    boolean isOwnField(String name) {
+        return sources.isEmpty() || ownFields.contains(name);
+    }
+
+    boolean hasSettled(String name, String holder) {
+        return settled.contains(claim(name, holder));
+    }
+
+    /** Returns false if there is no room for it. */
+    boolean settle(String name, String holder) {
+        return hasSettled(name, holder) || (settled.size() < MOST_SETTLED && settled.add(claim(name, holder)));
+    }
+
+    void addTo(LabelRecord.Builder record) {
+        if (!sources.isEmpty()) {
+            record.getRestoredBuilder()
+                    .addAllSources(sources.backups())
+                    .addAllSeenIn(seenIn.without(sources).backups())
+                    .addAllOwnMarks(ownMarks)
+                    .addAllOwnFields(ownFields)
+                    .setMarked(marked);
+        }
+        record.addAllSettled(settled);
+    }
+
+    private static Claim claim(String name, String holder) {
+        return Claim.newBuilder().setName(name).setHolder(holder).build();
+    }
+}

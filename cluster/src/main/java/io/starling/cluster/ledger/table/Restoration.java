@@ -1,0 +1,172 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.rows.FieldSet;
+import io.starling.api.v1.StoredObject;
+import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.rows.Row;
+import org.jspecify.annotations.Nullable;
+
+/** Puts one object of a backup back, from level 6 on. */
+final class Restoration {
+    enum Verdict {
+        JOINED,
+        /** Nothing is put back, since it may all have ended. */
+        FORGOTTEN,
+        MARKS_LEFT_OUT,
+        DISPUTED
+    }
+
+    final Verdict verdict;
+
+    /** Whether the backup's report or removal replaces the stored one. */
+    final boolean moves;
+
+    private final Table table;
+    private final int found;
+    private final Row row;
+    private final StoredObject stored;
+    private final Join join;
+    private final boolean isNewer;
+
+    /** Whether the object will have only what other spaces' backups have reported. */
+    private final boolean restored;
+
+    /** Whether those data give way as a whole, whatever their versions. */
+    private final boolean anew;
+
+    /** Whether this space's channels may have told of the object. */
+    private final boolean wasHere;
+
+    /** Works out the result, and changes nothing. The row's id is in the bytes, and has this slot or {@link IdIndex#ABSENT}. */
+    Restoration(
+            Table table, int found, Row row, byte[] bytes, StoredObject stored, Standing standing, Losses.Rank rank) {
+        this.table = table;
+        this.found = found;
+        this.row = row;
+        this.stored = stored;
+        Version held = found == IdIndex.ABSENT ? Version.NONE : record().version();
+        boolean wasRestored = found == IdIndex.ABSENT || record().isRestored();
+        isNewer = found == IdIndex.ABSENT || Version.ofReport(stored).isAfter(held);
+        anew = standing == Standing.LATER && wasRestored;
+        boolean mayHaveEnded = !anew
+                && (standing == Standing.KNOWN
+                        || RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.ofReport(stored))
+                        || (!held.equals(Version.NONE) && isOfAForgottenReport(bytes)));
+        wasHere = mayHaveEnded || !held.equals(Version.NONE);
+
+        var tried = new Join(table, found);
+        boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));
+        boolean another = !anew && isOfAnotherObject(mayHaveEnded);
+        boolean takes = !another && (!mayHaveEnded || stored.getRevive());
+        boolean harms = tried.shows() || (isNewer && (stored.getPlaced() || table.isPresent(found)));
+        join = takes ? tried : new Join(table, found);
+        moves = takes && (isNewer || (anew && !isStored()));
+        restored = wasRestored && (standing.isNews() || !(moves || join.shows()));
+        if (!takes && harms) {
+            verdict = Verdict.FORGOTTEN;
+        } else {
+            var marks = new MarkJoin(table, join, stored, standing, rank);
+            boolean whole = marks.run(standing == Standing.KNOWN
+                    || (standing != Standing.LATER
+                            && RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.NONE)));
+            verdict = !whole
+                    ? Verdict.MARKS_LEFT_OUT
+                    : marks.disputed || (takes && outlasts) ? Verdict.DISPUTED : Verdict.JOINED;
+        }
+        noteBackup();
+    }
+
+    /** Whether it leaves an unknown id as it is. */
+    boolean isIdle() {
+        return found == IdIndex.ABSENT && !moves && !join.shows();
+    }
+
+    boolean fits() {
+        return join.fits(row) && (!moves || !stored.getPlaced() || Growth.allowsPlace(table, found, row));
+    }
+
+    /** Whether the table has the backup's very report or removal. */
+    boolean isStored() {
+        return record().version().equals(Version.ofReport(stored))
+                && (!stored.hasSeq() || RestoreEffects.isAtTheSamePlace(record(), stored))
+                && (!anew || record().applied() == stored.getReported());
+    }
+
+    /** The object's fences have been told that it will change. */
+    void save(int slot, RestoreEffects effects, @Nullable ShardWatcher watcher) {
+        Ties ties = anew ? Ties.NONE : table.versions.ties(slot);
+        if (moves && !isNewer) {
+            table.horizon.add(row, record(), record().applied(), table.slots);
+        }
+        boolean shows = join.saveParts(slot);
+        if (moves) {
+            effects.replaceReport(table, slot, row, stored, shows);
+        } else if (shows) {
+            table.tellLabels(slot, table.snapshot, watcher);
+        }
+        if (anew) {
+            table.versions.free(slot);
+        }
+        join.saveVersions(slot);
+        table.versions.setTies(
+                slot, moves || join.hasTaken() || hasItsVersion(slot) ? ties.with(Ties.of(stored.getTies())) : ties);
+        table.pages.record(slot).setRestored(restored);
+        if (verdict != Verdict.FORGOTTEN) {
+            table.fences.afterRestore(slot, stored, wasHere);
+        }
+    }
+
+    private boolean hasItsVersion(int slot) {
+        return table.pages.record(slot).version().equals(Version.ofReport(stored));
+    }
+
+    /** Returns whether marks outlast a removal that may have come after them. */
+    private boolean takeReported(Join into, MarkJoin marks) {
+        if (anew) {
+            into.startAnew();
+        }
+        if (stored.hasFields() || stored.hasFieldsVersion()) {
+            into.takeFields(Version.ofFields(stored), FieldSet.of(stored.getFields()));
+        }
+        boolean outlasts = marks.outlast(Version.ofRemoval(stored));
+        into.takeRemoval(Version.ofRemoval(stored));
+        into.takeTags(Version.ofTags(stored), labels -> {
+            var draft = new LabelDraft(labels);
+            draft.setTags(stored.getTagsList());
+            return draft.build();
+        });
+        return outlasts;
+    }
+
+    /** Whether the table's report has the lower version, but is the later. Its id has then been forgotten and used again. */
+    private boolean isOfAnotherObject(boolean mayHaveEnded) {
+        return isNewer
+                && table.isPresent(found)
+                && ((mayHaveEnded && record().applied() > stored.getReported())
+                        || (stored.hasBackup()
+                                && record().wasTakenAfter(stored.getReported() + ReportEffects.CLOCK_LEAD_MICROS)));
+    }
+
+    /** The object may have been gone when the backup was taken, and forgotten only later. */
+    private boolean isOfAForgottenReport(byte[] bytes) {
+        return record().applied() > stored.getReported()
+                && table.horizon.hides(row, bytes, Horizon.Of.REPORT, stored.getReported(), Version.ofReport(stored));
+    }
+
+    private void noteBackup() {
+        var labels = new LabelDraft(join.labels);
+        if (stored.hasBackup()) {
+            labels.provenance.seenIn = labels.provenance.seenIn.with(Lineage.of(stored.getBackup()));
+        }
+        boolean vanishes = moves && table.isPresent(found) && (!stored.getPlaced() || RestoreEffects.expires(stored) <= table.snapshot);
+        boolean hasOnlyEnds = !stored.hasSeq() && stored.getEndedMarksCount() + stored.getEndedFieldsCount() > 0;
+        if (vanishes || (hasOnlyEnds && !table.isPresent(found))) {
+            labels.keepFrom(table.snapshot);
+        }
+        join.labels = labels.build();
+    }
+
+    private ObjectRecord record() {
+        return table.pages.record(found);
+    }
+}

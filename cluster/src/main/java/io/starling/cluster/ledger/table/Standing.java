@@ -1,0 +1,53 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.api.v1.StoredObject;
+
+/**
+ * How a backup's object stands to the table's. Versions cannot tell: marks have no order of their own, and a forgotten id starts
+ * again with any seq.
+ */
+enum Standing {
+    /** It is from this very space, which has seen all that came after it, but for {@link Losses}. */
+    OWN,
+    /** It has been restored here, or a later one has. */
+    KNOWN,
+    /** It descends from all backups that the table's object is from. */
+    LATER,
+    /** Neither knows of the other. */
+    UNRELATED;
+
+    /** @param restored what the table's space has taken in whole */
+    static Standing of(StoredObject stored, Provenance object, Lineage restored, Losses losses) {
+        Lineage sources = sourcesOf(stored);
+        Lineage here = Lineage.of(stored.getTarget());
+        if (!stored.hasBackup() || losses.wasThis(stored.getCluster())) {
+            return OWN;
+        } else if (here.covers(sources)) {
+            return lineageOf(stored).covers(restored) ? OWN : KNOWN;
+        } else if (object.sources.covers(sources) || restored.covers(sources) || here.covers(stored.getBackup())) {
+            return KNOWN;
+        }
+        return !object.sources.isEmpty() && lineageOf(stored).covers(object.sources) ? LATER : UNRELATED;
+    }
+
+    static Lineage sourcesOf(StoredObject stored) {
+        return stored.getSourcesCount() > 0 ? new Lineage(stored.getSourcesList()) : Lineage.of(stored.getBackup());
+    }
+
+    static Lineage lineageOf(StoredObject stored) {
+        return new Lineage(stored.getAncestorsList()).with(sourcesOf(stored)).with(Lineage.of(stored.getBackup()));
+    }
+
+    /** For an object that a backup lacks: its end is put down to the ancestors that follow its own sources. */
+    static StoredObject asSuccessorOf(Provenance object, StoredObject nothing) {
+        return nothing.toBuilder()
+                .addAllSources(lineageOf(nothing).backups().stream()
+                        .filter(each -> object.sources.backups().stream().anyMatch(Lineage.of(each)::covers))
+                        .toList())
+                .build();
+    }
+
+    boolean isNews() {
+        return this == LATER || this == UNRELATED;
+    }
+}

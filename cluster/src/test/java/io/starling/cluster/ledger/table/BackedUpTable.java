@@ -1,0 +1,114 @@
+package io.starling.cluster.ledger.table;
+
+import static io.starling.cluster.ledger.table.TestTable.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.BackupId;
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.Forget;
+import io.starling.api.v1.Outcome;
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.model.Restores;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A cluster of one table, which is backed up and restored as by the commands. All share one clock. */
+final class BackedUpTable {
+    final FencedTable steps = new FencedTable();
+
+    private final long cluster;
+    private final long[] clock;
+
+    record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects) {}
+
+    BackedUpTable() {
+        cluster = 1;
+        clock = new long[] {steps.rows.snapshot};
+    }
+
+    BackedUpTable(BackedUpTable earlier) {
+        clock = earlier.clock;
+        cluster = ++clock[0];
+    }
+
+    List<Outcome> write(String... writes) {
+        return take(List.of(), Stream.of(writes).map(TestTable::parse).toList());
+    }
+
+    List<Outcome> take(List<FenceOp> ops, List<Write> writes) {
+        clock[0] += 1000;
+        steps.take(steps.after(clock[0] - steps.rows.snapshot).build(), ops, writes);
+        return steps.outcomes;
+    }
+
+    void forget() {
+        clock[0] += 100 * SECOND;
+        write("op:FORGET forget{gone_seconds:60}");
+    }
+
+    StoredObject object(String id) {
+        write();
+        return steps.rows.object(id);
+    }
+
+    Backup backup() {
+        steps.reload();
+        write();
+        try (TableImage image = steps.rows.table.image()) {
+            return new Backup(
+                    id(clock[0]),
+                    image.ancestors().stream()
+                            .flatMap(each -> each.getBackupsList().stream())
+                            .toList(),
+                    IntStream.range(0, image.slots())
+                            .mapToObj(slot -> image.exported(slot, clock[0]))
+                            .flatMap(Optional::stream)
+                            .toList());
+        }
+    }
+
+    /** Returns the ids that it names. */
+    Set<String> restore(Backup backup) {
+        StoredObject origin = StoredObject.newBuilder()
+                .setExported(backup.id.getSnapshot())
+                .setBackup(backup.id)
+                .addAllAncestors(backup.ancestors)
+                .setTarget(id(Long.MAX_VALUE))
+                .build();
+        Set<String> named = new TreeSet<>();
+        for (StoredObject object : backup.objects) {
+            for (Write write :
+                    Restores.writesOf(object.toBuilder().mergeFrom(origin).build())) {
+                assertThat(write.getSerializedSize()).as("what a client sends").isLessThan(1 << 20);
+                Outcome outcome = take(List.of(), List.of(write)).get(0);
+                assertThat(outcome).isNotIn(Outcome.INVALID, Outcome.REFUSED);
+                if (outcome == Outcome.CONFLICT) {
+                    named.add(object.getId());
+                }
+            }
+        }
+        var end = Forget.newBuilder().setGoneSeconds(1_000_000).setRestored(origin);
+        take(
+                List.of(),
+                List.of(Write.newBuilder().setOp(Write.Op.FORGET).setForget(end).build()));
+        return named;
+    }
+
+    Set<String> restoreWithForgotten(Backup backup) {
+        return restore(new Backup(
+                backup.id,
+                backup.ancestors,
+                backup.objects.stream()
+                        .map(object -> object.toBuilder().setRevive(true).build())
+                        .toList()));
+    }
+
+    private BackupId id(long snapshot) {
+        return BackupId.newBuilder().setOrigin(cluster).setSnapshot(snapshot).build();
+    }
+}

@@ -1,0 +1,26 @@
+# A restore removed live drivers, and revived what had ended
+
+**Found by** the independent test of the operator's tools, run by a model, on real processes.
+
+**How it showed.** All with exit 0: drivers whose ids had been forgotten and reused vanished or jumped back. One ride's release kept another's claim out. In a restored cluster, an older backup revived bans, claims, fences and limits. A restored removal kept its marks, and a visit ended twice.
+
+**Cause.** A backup held only what existed. Restores were ordered by versions alone, though marks have no order of their own, and a forgotten id starts again. The horizon was asked only about ids without a place.
+
+**Fix.** Exports carry ended marks and fields, last removals, ties, deleted fences and the time of limits. From level 6 on:
+
+- Tags, fields and removals go through the `Join` of late writes.
+- An object notes the backups that it came from, and a space those that it has taken in whole. `Standing` then tells whether a file is later, known or unrelated. A later one replaces what earlier ones brought, and a last pass ends the ids that it lacks. What the cluster has written itself stays.
+- A release of a claim that the cluster has not granted notes its holder.
+- What cannot be ordered is named: a reused id, another's overlapping claim, and marks or limits that two clusters have set.
+- A visit that comes back where its object was known begins with `enter`.
+
+The suspicion about old fences was right, by `Catalog.lapse`. A backup over 30 days old now adds fences unasked only to another space that is empty.
+
+**Rejected.** A time for each change would give every marked object its own set of labels, so a fleet might not fit the cluster that it came from. The horizon's filters cannot be exported, since an id's shard depends on its space's number.
+Noting a rewind in the horizon at the present time kept later backups out.
+
+**Cost.** Some 40 bytes more for each restored object in a backup, and in each set of labels. A restore ends with a pass over the space's slots.
+
+**What is left.** Backups of 0.6.0 do not name their ancestors, nor does a restore below level 6 note any. Those of one cluster are still ordered by their snapshots. Between unrelated clusters, the higher version of a report wins, unless a fix time shows a reused id.
+
+**Tests.** `RandomBackupsTest` restores 300 seeded histories with `forget` in any order, and through further backups. It and `RestoredBackupsTest` fail with the rules of level 5. `RestoresTest` has fences and limits on real nodes.

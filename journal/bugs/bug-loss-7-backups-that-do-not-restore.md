@@ -1,0 +1,13 @@
+# A backup passed its check, but could not be restored
+
+**Found by** the independent tests of the operator's tools and of spaces, run by a model, on real processes.
+
+| Every restore stopped | Cause | Fix | Test |
+|---|---|---|---|
+| At a car inside 18,000 fences | Its visits made one write of over 1 MiB. | `Restores` splits them. From level 6, the table makes no `enter` until the last has come. | `RestoredBackupsTest` |
+| At one hand-made object | The ledger took a field with a version from an object without a `seq`, and exported what it calls invalid. | That write is invalid. Exports and the command mend such objects. | `RestoresTest` |
+| In a space with a low rate | 50,000 writes were sent at once, and each got 30 s. | The command keeps to what the rate leaves, and sets limits only after all spaces. | `BackupsTest` |
+
+An invalid object or fence is named, and stops no other. `--check` runs the rules of writes on objects and keys. All this is in the command, so it holds for the backups of 0.6.0.
+
+**Cost.** The command checks each object once more. A restore takes at least half of a space's rate, so a fleet that needs more sees refusals meanwhile.

@@ -1,0 +1,67 @@
+package io.starling.model;
+
+import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredVersion;
+import io.starling.api.v1.Write;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns exported objects into writes that pass {@link WriteRules}. */
+public final class Restores {
+    /** A space or an object lets go of older ones. This is part of the disk format. */
+    public static final int MOST_ANCESTORS = 16;
+
+    /** With the longest names, they take about a third of what a write may. */
+    private static final int VISITS_PER_WRITE = 2048;
+
+    private Restores() {}
+
+    /** The writes that put an object back, in their order. It takes several if it has very many visits. */
+    public static List<Write> writesOf(StoredObject stored) {
+        List<Write> writes = new ArrayList<>();
+        int visits = stored.getVisitsCount();
+        for (int from = 0; from == 0 || from < visits; from += VISITS_PER_WRITE) {
+            int to = Math.min(visits, from + VISITS_PER_WRITE);
+            writes.add(Write.newBuilder()
+                    .setOp(Write.Op.RESTORE)
+                    .setId(stored.getId())
+                    .setStored(stored.toBuilder()
+                            .clearVisits()
+                            .addAllVisits(stored.getVisitsList().subList(from, to))
+                            .setEarlierVisits(from > 0)
+                            .setLaterVisits(to < visits))
+                    .build());
+        }
+        return writes;
+    }
+
+    /** The object with no mark or field that is newer than its report. Release 0.6.0 could store and export such. */
+    public static StoredObject mended(StoredObject stored) {
+        StoredVersion ofReport = stored.hasSeq()
+                ? StoredVersion.newBuilder()
+                        .setEpoch(stored.getEpoch())
+                        .setSeq(stored.getSeq())
+                        .build()
+                : StoredVersion.getDefaultInstance();
+        var mended = stored.toBuilder();
+        if (isAbove(stored.getMarksVersion(), stored)) {
+            mended.setMarksVersion(ofReport);
+        }
+        stored.getOlderMarksMap()
+                .forEach((name, version) -> mended.putOlderMarks(name, isAbove(version, stored) ? ofReport : version));
+        for (int field = 0; field < stored.getMarkFieldsCount(); field++) {
+            if (isAbove(stored.getMarkFields(field).getVersion(), stored)) {
+                mended.getMarkFieldsBuilder(field).setVersion(ofReport);
+            }
+        }
+        return mended.build();
+    }
+
+    /** Whether a part's version is above that of the object's report, which may have none. */
+    static boolean isAbove(StoredVersion version, StoredObject stored) {
+        return (version.hasSeq() && !stored.hasSeq())
+                || (version.getEpoch() != stored.getEpoch()
+                        ? version.getEpoch() > stored.getEpoch()
+                        : version.getSeq() > stored.getSeq());
+    }
+}
