@@ -289,12 +289,4 @@ public final class Restore {
                 .forEach(name -> lasting.removeMarkHolders(name).removeOlderMarks(name));
         return lasting.build();
     }
-
-    private static Write restoring(StoredObject stored) {
-        return Write.newBuilder()
-                .setOp(Write.Op.RESTORE)
-                .setId(stored.getId())
-                .setStored(stored)
-                .build();
-    }
 }

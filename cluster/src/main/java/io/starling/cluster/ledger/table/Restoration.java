@@ -158,7 +158,9 @@ final class Restoration {
         if (stored.hasBackup()) {
             labels.provenance.seenIn = labels.provenance.seenIn.with(Lineage.of(stored.getBackup()));
         }
-        boolean vanishes = moves && table.isPresent(found) && (!stored.getPlaced() || RestoreEffects.expires(stored) <= table.snapshot);
+        boolean vanishes = moves
+                && table.isPresent(found)
+                && (!stored.getPlaced() || RestoreEffects.expires(stored) <= table.snapshot);
         boolean hasOnlyEnds = !stored.hasSeq() && stored.getEndedMarksCount() + stored.getEndedFieldsCount() > 0;
         if (vanishes || (hasOnlyEnds && !table.isPresent(found))) {
             labels.keepFrom(table.snapshot);

@@ -114,7 +114,8 @@ public final class TableImage implements AutoCloseable {
                     return Restores.mended(all.build());
                 })
                 .filter(all -> all.hasSeq()
-                        || all.getMarksCount() + all.getMarkFieldsCount() > 0 || all.getEndedMarksCount() + all.getEndedFieldsCount() > 0
+                        || all.getMarksCount() + all.getMarkFieldsCount() > 0
+                        || all.getEndedMarksCount() + all.getEndedFieldsCount() > 0
                         || all.getSourcesCount() == 0);
     }
 
