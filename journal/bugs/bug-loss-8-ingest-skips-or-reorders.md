@@ -6,6 +6,7 @@
 |---|---|---|
 | Two spaces read one topic with the default group, and each got half. | Nothing tied a commit to a space. | Commits name the cluster, the space and when it was made. Another's commit counts for nothing. The space's own bookmark takes its place, as after `recover`. Without one, `ingest` stops and leaves results stale. |
 | Partitions were added during a backlog, and half of all toll visits were never recorded. | A moved key's newest report went first, and superseded the others. | `TimeOrder` merges the partitions by timestamp, until the group has caught up six minutes after it saw the growth. A new group's first backlog is merged too. |
+| After `forget`, drivers who returned later in the backlog were set aside as late. | All of a backlog is older than its removals' effect, and a report was compared with the highest version of 4,096 forgotten ids. | From level 6 on, the horizon has each id's own version. |
 | A follower had compacted before the leader, and busy cars stayed free. | Any whole batch at the leader was taken for an aborted one. | Only markers and the transactions that the broker lists as aborted excuse a hole. |
 | A log was cut short and had grown past the offset again. | Bookmarks, resets and first offsets had no leader's epoch. | Bookmarks keep it and lend it to a reset. Any other offset gets that of the present leader. |
 | After a reset, added partitions began at their ends. | The first width was only in the commit. | It is taken from the bookmark. |
@@ -17,7 +18,10 @@ A default group for each space would have moved every running group of 0.6.0 bac
 
 **Cost.** While partitions are merged, one that is offline holds up the others, a record can wait 50 ms longer, and up to 64 MB are held. Several processes keep step through their commits, which by arithmetic clears a backlog at about twice the pace at which it came.
 An idle consumer fetches twenty times a second instead of twice, since a parked fetch would hold up a resumed partition.
+A forgotten id takes about 12 bytes instead of 4. The bounds on that memory in `GrowthTest` and `HorizonTest` rose by the 6 bytes that their versions take.
 
 **What is left.** Processes keep step only to within 500 ms. Those of a new group do not, since every load of history would then take half as long as the history. `TimeOrderTest.processesOfANewGroupKeepStepToo` is expected to fail.
 
-**Tests.** `IngestSpaceIT.aGroupThatHasReadIntoOneSpaceIsRefusedForAnother`, `IngestTopicsIT.appliesTheRecordsOfKeysThatMoveInTheirOrder`, `IngestGapsIT.aNewGroupReadsACompactedTopicOnlyOnceTheGapIsAccepted`, `TimeOrderTest`, `BatchesTest`, `TopicsTest`, and the new cases of `PartitionsTest` and `ReaderTest`.
+**On real processes,** two readers and a forwarder went through growth from two partitions to three and five in backlogs, and through kills of each, of two nodes and of the broker. All 24,000 events reached Kafka in order.
+
+**Tests.** `IngestSpaceIT.aGroupThatHasReadIntoOneSpaceIsRefusedForAnother`, `IngestTopicsIT.appliesTheRecordsOfKeysThatMoveInTheirOrder`, `IngestGapsIT.aNewGroupReadsACompactedTopicOnlyOnceTheGapIsAccepted`, `HorizonTest.aReturnInABacklogAppliesThoughOtherForgottenIdsHadHigherSeqs`, `TimeOrderTest`, `BatchesTest`, `TopicsTest`, and the new cases of `PartitionsTest` and `ReaderTest`.

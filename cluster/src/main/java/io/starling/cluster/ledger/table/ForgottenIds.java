@@ -5,12 +5,16 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.wire.ImageForgotten;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * A run of ids that a table has forgotten: a Bloom filter of them, and how late and how new the last of each space was. All
  * of its arithmetic is part of the disk format.
+ *
+ * <p>From level 6 on it also has each id's own version. In a backlog every report is older than the moment at which the
+ * removal before it applied, so only that tells a return from a late report.
  */
 final class ForgottenIds {
     /** With 32 bits for each, a full filter mistakes about one other id in five million for its own. */
@@ -28,6 +32,7 @@ final class ForgottenIds {
     /** Empty if the run stands for any id. */
     private final byte[] filter;
 
+    private final ForgottenVersions versions;
     private int count;
     private final Map<Integer, Bounds> bySpace = new TreeMap<>();
 
@@ -55,16 +60,17 @@ final class ForgottenIds {
         }
     }
 
-    private ForgottenIds(byte[] filter) {
+    private ForgottenIds(byte[] filter, List<ByteString> savedVersions) {
         this.filter = filter;
+        versions = new ForgottenVersions(savedVersions);
     }
 
     static ForgottenIds named() {
-        return new ForgottenIds(new byte[FILTER_BYTES]);
+        return new ForgottenIds(new byte[FILTER_BYTES], List.of());
     }
 
     static ForgottenIds nameless() {
-        return new ForgottenIds(new byte[0]);
+        return new ForgottenIds(new byte[0], List.of());
     }
 
     boolean isFull() {
@@ -77,6 +83,9 @@ final class ForgottenIds {
             filter[bit / Byte.SIZE] |= (byte) (1 << (bit % Byte.SIZE));
         }
         count++;
+        if (space != ANY_SPACE) {
+            versions.add(idHash, version);
+        }
         bySpace.merge(space, new Bounds(reported, gone, version), Bounds::max);
     }
 
@@ -91,7 +100,8 @@ final class ForgottenIds {
 
     /** Whether the id may be among these, and may have outlasted this time and this version. */
     boolean mayOutlast(long idHash, int space, Horizon.Of what, long micros, Version version) {
-        if (!bounds(space).reach(what, micros, version) && !bounds(ANY_SPACE).reach(what, micros, version)) {
+        boolean unversionedMay = bounds(ANY_SPACE).reach(what, micros, version);
+        if (!unversionedMay && !bounds(space).reach(what, micros, version)) {
             return false;
         }
         for (int probe = 0; probe < PROBES && filter.length > 0; probe++) {
@@ -100,7 +110,11 @@ final class ForgottenIds {
                 return false;
             }
         }
-        return true;
+        return unversionedMay || filter.length == 0 || !version.isAfter(versions.of(idHash));
+    }
+
+    long bytes() {
+        return filter.length + versions.bytes();
     }
 
     private Bounds bounds(int space) {
@@ -116,13 +130,14 @@ final class ForgottenIds {
         });
         return saved.setFilter(isFull() ? UnsafeByteOperations.unsafeWrap(filter) : ByteString.copyFrom(filter))
                 .setCount(count)
+                .addAllVersions(versions.save())
                 .build();
     }
 
     static ForgottenIds load(ImageForgotten saved, boolean named) {
         Malformed.unless(
                 saved.getFilter().size() == (named ? FILTER_BYTES : 0), "a filter of forgotten ids has a wrong size");
-        var run = new ForgottenIds(saved.getFilter().toByteArray());
+        var run = new ForgottenIds(saved.getFilter().toByteArray(), saved.getVersionsList());
         run.count = saved.getCount();
         run.bySpace.put(ANY_SPACE, Bounds.of(saved));
         saved.getSpacesList().forEach(each -> run.bySpace.put(each.getSpace(), Bounds.of(each)));

@@ -12,8 +12,8 @@ import java.util.List;
  * The trace that forgetting leaves, so that no old report or backup brings a forgotten id back.
  *
  * <p>One time for the whole table would do that, but would also turn away every new id with an older fix time, as in a
- * backlog or a replay. So about as many forgotten ids as the table has slots are told apart, at four bytes each. Only
- * those before them are merged, into one time for each space.
+ * backlog or a replay. So about as many forgotten ids as the table has slots are told apart, at some twelve bytes each.
+ * Only those before them are merged, into one time for each space.
  */
 final class Horizon {
     /** What may be outdated. */
@@ -91,7 +91,11 @@ final class Horizon {
     }
 
     long bytes() {
-        return Math.max(0L, runs.size() - 1L) * ForgottenIds.FILTER_BYTES;
+        long bytes = 0;
+        for (int run = 0; run < runs.size(); run++) {
+            bytes += runs.get(run).bytes();
+        }
+        return bytes;
     }
 
     List<ImageForgotten> save() {

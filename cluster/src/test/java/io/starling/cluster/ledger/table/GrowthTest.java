@@ -233,7 +233,7 @@ class GrowthTest {
         table.reload();
         assertThat(table.objects()).extracting(StoredObject::getId).containsExactly("car", "7");
         long trace = table.table.horizon.bytes();
-        assertThat(trace).isLessThan(8 * 5000);
+        assertThat(trace).as("the filters and the versions").isLessThan((8 + 6) * 5000);
         assertThat(table.table.size().getHeld() - trace).isLessThan(held / 10);
         assertThat(table.write(trips(8, 5000))).containsOnly(APPLIED);
         assertThat(table.table.slots()).isEqualTo(5001);

@@ -121,6 +121,17 @@ class HorizonTest {
     }
 
     @Test
+    void aReturnInABacklogAppliesThoughOtherForgottenIdsHadHigherSeqs() {
+        table.write(many("id:'driver-%1$d' op:REMOVE seq:1%1$d5", 1000));
+        forget();
+
+        assertThat(table.write(many("id:'driver-%1$d' lon:1 lat:2 seq:1%1$d5" + early, 1000)))
+                .containsOnly(INVALID);
+        assertThat(table.write(many("id:'driver-%1$d' lon:1 lat:2 seq:1%1$d6" + early, 1000)))
+                .containsOnly(APPLIED);
+    }
+
+    @Test
     void newIdsAndAHigherEpochPassHoweverOldTheirReportsAre() {
         table.write(many("id:'trip-%d' op:REMOVE seq:5", 10_000));
         forget();
@@ -154,7 +165,8 @@ class HorizonTest {
             forget();
         }
 
-        assertThat(table.table.horizon.bytes()).isEqualTo(2 * 4 * ForgottenIds.CAPACITY);
+        int named = ForgottenIds.CAPACITY + 40_001 % ForgottenIds.CAPACITY;
+        assertThat(table.table.horizon.bytes()).isEqualTo(2 * 4 * ForgottenIds.CAPACITY + 6L * named);
         assertThat(table.write(REPORT + 4 + early)).containsExactly(INVALID);
         assertThat(table.write("id:'new' lon:1 lat:2 seq:1 fix_time:" + (table.snapshot / 1000 - 300_000)))
                 .containsExactly(APPLIED);
