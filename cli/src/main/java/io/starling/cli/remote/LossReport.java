@@ -24,6 +24,7 @@ final class LossReport {
                     switch (fate.getLoss()) {
                         case NONE -> "nothing";
                         case LATER_WRITES -> "writes after " + time(fate.getSnapshot());
+                        case OLDER_EVENTS -> "writes after " + time(fate.getSnapshot()) + " and fence events up to " + timeUp(fate.getEventsLostThrough());
                         case ALL, UNRECOGNIZED -> "EVERYTHING: no copy has survived";
                     }));
         }
@@ -40,7 +41,7 @@ final class LossReport {
                 .filter(fate -> fate.getLoss() == ShardFate.Loss.ALL)
                 .count();
         LongSummaryStatistics behind = reply.getShardsList().stream()
-                .filter(fate -> fate.getLoss() == ShardFate.Loss.LATER_WRITES)
+                .filter(fate -> fate.getLoss() == ShardFate.Loss.LATER_WRITES || fate.getLoss() == ShardFate.Loss.OLDER_EVENTS)
                 .mapToLong(ShardFate::getSnapshot)
                 .summaryStatistics();
         if (lost > 0) {
@@ -51,9 +52,21 @@ final class LossReport {
             text.append(behind.getCount() + " shards may lack writes that were acknowledged after "
                     + time(behind.getMin()) + ", claims and changes of fences included.\n");
         }
+        LongSummaryStatistics events = reply.getShardsList().stream()
+                .filter(fate -> fate.getLoss() == ShardFate.Loss.OLDER_EVENTS)
+                .mapToLong(ShardFate::getEventsLostThrough)
+                .summaryStatistics();
+        if (events.getCount() > 0) {
+            text.append(events.getCount() + " shards may also lack fence events of any time up to "
+                    + timeUp(events.getMax()) + ". The nodes that are gone may have them, but cannot bring them back after a recovery.\n");
+        }
         return text.isEmpty()
                 ? "No acknowledged write is lost, unless a survivor's folder was rolled back.\n"
                 : text.toString();
+    }
+
+    private static Instant timeUp(long snapshot) {
+        return time(snapshot + 999);
     }
 
     private static Instant time(long snapshot) {

@@ -33,6 +33,7 @@ final class FenceService {
 
     final FenceStore store;
     final CatalogRepair catalogRepair;
+    final EventRepair repair;
     final MemberReads members;
     final SpaceService spaces;
 
@@ -40,7 +41,6 @@ final class FenceService {
     private final ShardCopies copies;
     private final StepBacklog backlog;
     private final EventServer server;
-    private final EventRepair repair;
     private final long startNanos;
     private final List<Waiting> waiting = new ArrayList<>();
 

@@ -23,6 +23,7 @@ final class Salvage {
     private final FenceService fences;
     private boolean held;
     private boolean frozen;
+    private boolean savedFetchedEvents;
     private long savedCatalogStep;
 
     Salvage(
@@ -67,6 +68,7 @@ final class Salvage {
                         .setStep(copy.step)
                         .setSnapshot(copy.snapshot)
                         .setIds(copy.table.ids());
+                remains.putEvents(copy.shard, fences.repair.remains(copy.shard, copy.table.fences.lastEvent()));
             }
         }
         remains.setCatalogStep(fences.store.catalog.step())
@@ -98,8 +100,12 @@ final class Salvage {
 
     /** Returns whether all is on disk. The copies come first, since the log cannot be replayed under another's catalog. */
     private boolean freeze(String catalogSource) {
-        frozen = true;
-        if (!saveNext()) {
+        if (!frozen) {
+            frozen = true;
+            fences.repair.stop();
+            lane.submit(() -> {}, () -> savedFetchedEvents = true);
+        }
+        if (!saveNext() || !savedFetchedEvents) {
             return false;
         }
         fences.catalogRepair.tick();

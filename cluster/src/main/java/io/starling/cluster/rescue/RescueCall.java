@@ -58,9 +58,6 @@ final class RescueCall {
     /** The actors that have answered in this stage. */
     private final Set<Address> answered = new HashSet<>();
 
-    /** By shard, how far the survivors had it when this call first looked. */
-    private final long[] reached = new long[Shards.COUNT];
-
     private Stage stage = Stage.LOOK;
     private long question;
     private int ticks;
@@ -94,13 +91,19 @@ final class RescueCall {
         } else if (answer.hasLog()) {
             logs.put(node, answer.getLog());
         } else {
-            news |= !answer.getLedger().equals(ledgers.put(node, answer.getLedger())) && stage != Stage.LOOK;
+            LedgerRemains before = ledgers.put(node, answer.getLedger());
+            news |= stage != Stage.LOOK && before != null && hasMoved(before, answer.getLedger());
         }
         if (stage == Stage.LOOK) {
             Stream.concat(Survey.namedBy(answer.getNode()), Survey.namedBy(answer.getLog()))
                     .forEach(asked::add);
         }
         newsTick = news ? ticks : newsTick;
+    }
+
+    /** Events that pass between survivors are not awaited, since the new cluster goes on fetching them. */
+    private static boolean hasMoved(LedgerRemains before, LedgerRemains now) {
+        return !before.toBuilder().clearEvents().build().equals(now.toBuilder().clearEvents().build());
     }
 
     void tick() {
@@ -161,7 +164,7 @@ final class RescueCall {
                     .build());
         } else if (Plan.parse(confirmed).survivors() != survey.plan()) {
             onOtherSurvivors(survey);
-        } else if (hasLess(survey)) {
+        } else if (!Plan.of(survey).fulfils(Plan.parse(confirmed))) {
             over = true;
             reply.done(RecoverReply.newBuilder()
                     .setRefusal(
@@ -170,19 +173,11 @@ final class RescueCall {
         } else if (stage == Stage.FREEZE) {
             succession = new Successions(survey, env).after(lineage);
         } else {
-            if (stage == Stage.LOOK) {
-                Arrays.setAll(reached, survey::reach);
-            }
             stage = Objects.requireNonNull(Stage.forNumber(stage.getNumber() + 1));
             question = env.random().nextLong();
             asked.retainAll(agents.keySet());
             answered.clear();
         }
-    }
-
-    private boolean hasLess(Survey survey) {
-        return !Plan.of(survey).fulfils(Plan.parse(confirmed))
-                || IntStream.range(0, Shards.COUNT).anyMatch(shard -> survey.reach(shard) < reached[shard]);
     }
 
     /** If the plan is under way, those that are missing may be restarting into the new cluster. */

@@ -36,6 +36,8 @@ final class Survey {
     /** By the newest of their Raft logs. It is empty if none has one. */
     final ClusterState state;
 
+    final LostEvents lostEvents;
+
     private final long cluster;
     private final Roster roster;
     private final boolean hasEveryCut;
@@ -44,6 +46,7 @@ final class Survey {
     Survey(long cluster, List<Survivor> survivors) {
         this.cluster = cluster;
         this.survivors = survivors;
+        lostEvents = LostEvents.among(survivors);
         LogRemains newest = survivors.stream()
                 .map(Survivor::log)
                 .max(Comparator.comparingInt((LogRemains log) -> log.getEnd().getTerm())
@@ -182,8 +185,10 @@ final class Survey {
             step = next.getNumber();
             snapshot = next.getSnapshot();
         }
+        var ofWrites = hasEveryCut && step == state.number() ? ShardFate.Loss.NONE : ShardFate.Loss.LATER_WRITES;
         return ShardFate.newBuilder()
-                .setLoss(hasEveryCut && step == state.number() ? ShardFate.Loss.NONE : ShardFate.Loss.LATER_WRITES)
+                .setLoss(lostEvents.through(shard) == 0 ? ofWrites : ShardFate.Loss.OLDER_EVENTS)
+                .setEventsLostThrough(lostEvents.through(shard))
                 .setSnapshot(snapshot)
                 .setIds(best.getIds())
                 .addAllNodes(keepers(shard))

@@ -1,5 +1,6 @@
 package io.starling.cluster.rescue;
 
+import io.starling.cluster.wire.EventRemains;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CopyRemains;
 import io.starling.cluster.wire.LedgerRemains;
@@ -17,6 +18,13 @@ record Survivor(NodeRemains agent, LogRemains log, LedgerRemains ledger) {
         return ledger.getCopiesList().stream()
                 .filter(copy -> copy.getShard() == shard)
                 .findAny();
+    }
+
+    /** A copy that does not say which events it has may lack any. */
+    Optional<EventRemains> events(int shard) {
+        return copy(shard)
+                .map(copy -> ledger.getEventsOrDefault(
+                        shard, EventRemains.newBuilder().setLast(copy.getSnapshot()).build()));
     }
 
     boolean hasCopies() {

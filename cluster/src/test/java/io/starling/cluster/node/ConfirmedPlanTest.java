@@ -1,5 +1,7 @@
 package io.starling.cluster.node;
 
+import java.util.stream.IntStream;
+import java.util.Map;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -69,6 +71,27 @@ class ConfirmedPlanTest {
         assertThat(cluster.confirm("d", plan.getPlan()).getRefusal()).contains("less than the plan");
 
         assertThat(idsOf(cluster.recover("d"))).isLessThan(idsOf(plan));
+    }
+
+    @Test
+    void oneShardsGainHidesNoOthersLoss() {
+        int[] onlyOnE = IntStream.range(0, plan.getShardsCount())
+                .filter(shard -> plan.getShards(shard).getNodesList().equals(List.of("e")))
+                .toArray();
+        Map<Integer, Integer> gains = Map.of(onlyOnE[0], -1_000, onlyOnE[1], 1_000);
+        world.network().tap((from, to, message) -> {
+            if (!from.node().equals("e") || !message.getRescue().hasLedger()) {
+                return message;
+            }
+            var changed = message.toBuilder();
+            changed.getRescueBuilder()
+                    .getLedgerBuilder()
+                    .getCopiesBuilderList()
+                    .forEach(copy -> copy.setSnapshot(copy.getSnapshot() + gains.getOrDefault(copy.getShard(), 0)));
+            return changed.build();
+        });
+
+        assertThat(cluster.confirm("d", plan.getPlan()).getRefusal()).contains("less than the plan");
     }
 
     @Test

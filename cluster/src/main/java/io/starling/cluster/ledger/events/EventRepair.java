@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.events;
 
+import io.starling.cluster.wire.EventRemains;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import io.starling.cluster.shards.Shards;
@@ -46,6 +47,7 @@ public final class EventRepair {
     private final Set<String> silent = new HashSet<>();
 
     private long storedTwice;
+    private boolean stopped;
     /** Before it asks the next source. On a slow link, repeats would crowd out the chunks that are awaited. */
     private long patienceNanos = LEAST_PATIENCE_NANOS;
 
@@ -93,6 +95,17 @@ public final class EventRepair {
         return repairs.get(shard).gaps.lostThrough();
     }
 
+    /** What the node has of the shard's events up to this one. */
+    public EventRemains remains(int shard, long lastEvent) {
+        return repairs.get(shard).gaps.remains(lastEvent);
+    }
+
+    /** Takes no more events. Whatever the lane does next finds those on disk that were fetched. */
+    public void stop() {
+        stopped = true;
+        IntStream.range(0, Shards.COUNT).forEach(shard -> store.log(shard).endFill());
+    }
+
     /** Takes a snapshot up to which two copies of each shard have stored all steps. */
     public void tick(long snapshot) {
         storedTwice = snapshot;
@@ -125,6 +138,9 @@ public final class EventRepair {
     }
 
     public void onChunk(String source, RecordsChunk chunk) {
+        if (stopped) {
+            return;
+        }
         RecordsAsk ask = chunk.getAsk();
         Repair repair = repairs.get(ask.getShard());
         EventLog log = store.log(ask.getShard());

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.events;
 
+import io.starling.cluster.wire.EventRemains;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -52,11 +53,7 @@ final class Gaps {
     /** A gap is given up once every source has denied it. A silent one is passed over only for events that have expired. */
     void update(long lastEvent, Set<String> silent) {
         missing.clear();
-        for (long gap = log.firstGap(store.floor()); gap < lastEvent; ) {
-            long end = log.endOfGap(gap, lastEvent);
-            missing.add(Range.closedOpen(gap, end));
-            gap = log.firstGap(end);
-        }
+        missing.addAll(before(lastEvent));
         RangeSet<Long> nowhere = deniedByAll(sources);
         givenUp.addAll(nowhere);
         expiredAmong(nowhere).forEach(gap -> store.raiseFloor(gap.upperEndpoint()));
@@ -88,6 +85,26 @@ final class Gaps {
     long lostThrough() {
         long through = givenUp.isEmpty() ? 0 : givenUp.span().upperEndpoint();
         return through > expiredThrough() ? through : 0;
+    }
+
+    EventRemains remains(long lastEvent) {
+        var remains = EventRemains.newBuilder().setLast(lastEvent).setExpiredThrough(expiredThrough());
+        before(lastEvent)
+                .complement()
+                .subRangeSet(Range.closedOpen(Math.min(store.floor(), lastEvent), lastEvent))
+                .asRanges()
+                .forEach(held -> remains.putHeld(held.lowerEndpoint(), held.upperEndpoint()));
+        return remains.build();
+    }
+
+    private RangeSet<Long> before(long lastEvent) {
+        RangeSet<Long> gaps = TreeRangeSet.create();
+        for (long gap = log.firstGap(store.floor()); gap < lastEvent; ) {
+            long end = log.endOfGap(gap, lastEvent);
+            gaps.add(Range.closedOpen(gap, end));
+            gap = log.firstGap(end);
+        }
+        return gaps;
     }
 
     private Stream<Range<Long>> expiredAmong(RangeSet<Long> gaps) {
