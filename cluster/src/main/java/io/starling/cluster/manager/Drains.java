@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import io.starling.cluster.wire.Absence;
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.manager.members.Contact;
@@ -55,13 +56,23 @@ final class Drains {
     Optional<String> refusalToRetire(DrainRequest request) {
         return planner.membership.retiredBy(request).stream()
                 .map(Configuration::name)
-                .filter(node -> !request.getDiskLost()
-                        && configuration.member(node) == null
-                        && planner.soundness.shardsThatNeed(node) > 0)
+                .filter(node -> !request.getDiskLost() && isAbsentWithLastCopy(node))
                 .findFirst()
                 .map(node ->
                         "%s is absent, and may have the only copy of writes or fence events of %d shards. Start it with its folder. If that is lost, use --disk-lost"
                                 .formatted(node, planner.soundness.shardsThatNeed(node)));
+    }
+
+    /** The nodes that were removed for their silence, and whose drain is not over, since they may have a last copy. */
+    Stream<NodeRecord> unfinished() {
+        return configuration.absences().stream()
+                .filter(absence -> absence.getNode().getDrain() == NodeRecord.Drain.FULL && !absence.getDiskLost())
+                .map(Absence::getNode)
+                .filter(node -> isAbsentWithLastCopy(Configuration.name(node)));
+    }
+
+    private boolean isAbsentWithLastCopy(String node) {
+        return configuration.member(node) == null && planner.soundness.shardsThatNeed(node) > 0;
     }
 
     /** Once the node is gone, one end of a bad link may be out of the next leader's reach. */

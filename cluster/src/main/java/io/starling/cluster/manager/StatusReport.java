@@ -1,5 +1,6 @@
 package io.starling.cluster.manager;
 
+import com.google.common.primitives.Ints;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -68,6 +69,7 @@ final class StatusReport {
         }
         configuration.regions().forEach(region -> status.addRegions(describe(region.getRegion())));
         configuration.members().forEach(member -> status.addNodes(describe(member)));
+        planner.drains.unfinished().forEach(node -> status.addNodes(describeUnfinished(node)));
         for (Loss loss : configuration.losses()) {
             if (configuration.member(Configuration.name(loss.getNode())) == null) {
                 status.addLost(identify(loss.getNode())
@@ -148,6 +150,14 @@ final class StatusReport {
                 .setNewestLevel(node.getNewestLevel())
                 .setMachine(node.getMachine())
                 .setZone(node.getZone());
+    }
+
+    /** Whoever waits for a drain may take it for done once the node is no longer listed. */
+    private NodeStatus.Builder describeUnfinished(NodeRecord absent) {
+        return identify(absent)
+                .setStandby(true)
+                .setDraining(true)
+                .setSilentMs(Ints.saturatedCast(NANOSECONDS.toMillis(roll.silentNanos(Configuration.name(absent), nowNanos))));
     }
 
     private NodeStatus describe(NodeRecord member) {

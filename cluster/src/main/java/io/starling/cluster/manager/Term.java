@@ -194,6 +194,8 @@ final class Term {
         } else if (!planner.membership.retiredBy(call.getDrain()).isEmpty()
                 && !configuration.hasTaken(caller.requestId)) {
             onRetire(caller, call.getDrain());
+        } else if (call.getDrain().getUndo() && isUnfinished(call.getDrain())) {
+            refuseForAbsent(caller, "it is absent, and takes work again once it returns");
         } else if (planner.upgrades.ask(call.getUpgrade())) {
             hurried = true;
         } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
@@ -249,11 +251,20 @@ final class Term {
             drainsAsked.add(caller);
             hurried = true;
         } else if (planner.hasHeardAll()) {
-            ClusterStatus refused = describe(env.nanos()).toBuilder()
-                    .addLost(NodeStatus.newBuilder().setName(request.getNode()).setDrainObstacle(refusal.get()))
-                    .build();
-            answer(caller, AdminAnswer.newBuilder().setStatus(refused.toByteString()));
+            refuseForAbsent(caller, refusal.get());
         }
+    }
+
+    private void refuseForAbsent(Caller caller, String why) {
+        ClusterStatus refused = describe(env.nanos()).toBuilder()
+                .addLost(NodeStatus.newBuilder().setName(caller.request.getNode()).setDrainObstacle(why))
+                .build();
+        answer(caller, AdminAnswer.newBuilder().setStatus(refused.toByteString()));
+    }
+
+    private boolean isUnfinished(DrainRequest request) {
+        return !request.getNode().isEmpty()
+                && planner.drains.unfinished().anyMatch(node -> List.of(Configuration.name(node), node.getApi()).contains(request.getNode()));
     }
 
     private ClusterStatus describe(long nowNanos) {
@@ -275,6 +286,9 @@ final class Term {
 
     /** The status has no trace of what was retired, so its caller gets one more entry, which says that it is drained. */
     private ByteString receipt(Caller caller) {
+        if (isUnfinished(caller.request)) {
+            return ByteString.EMPTY;
+        }
         return configuration.hasTaken(caller.requestId)
                         && planner.membership.named(caller.request).isEmpty()
                         && !caller.request.getUndo()

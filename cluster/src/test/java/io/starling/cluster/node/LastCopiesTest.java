@@ -1,5 +1,9 @@
 package io.starling.cluster.node;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.starling.api.v1.ShardFate;
+import io.starling.api.v1.RecoverReply;
 import static io.starling.cluster.node.Disaster.CARS;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -145,6 +149,63 @@ class LastCopiesTest {
         world.runFor(millis(1_000));
 
         assertThat(cluster.look(old).getShards(shard).getIds()).isEqualTo(ids);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecoveryLosesJustTheEventsThatItsPlanNames(boolean anOldKeeperSurvives) {
+        takeKeepersAwayInTurn();
+        String heir = status().getShards(shard).getReplicasList().stream()
+                .filter(node -> !keepers.contains(node))
+                .findFirst()
+                .orElseThrow();
+        cluster.leaveOnly(heir);
+        if (anOldKeeperSurvives) {
+            cluster.start(keepers.get(0));
+        }
+        RecoverReply plan = cluster.look(heir);
+        Predicate<ShardFate> keepsEvents =
+                fate -> fate.getLoss() == ShardFate.Loss.NONE || fate.getLoss() == ShardFate.Loss.LATER_WRITES;
+        assertThat(keepsEvents.test(plan.getShards(shard))).isEqualTo(anOldKeeperSurvives);
+
+        assertThat(cluster.confirm(heir, plan.getPlan()).getRefusal()).isEmpty();
+        lost = message -> false;
+        cluster.awaitWhole(heir, plan.getSurvivorsCount());
+
+        Throwable gone = catchThrowable(() -> cluster.events(heir));
+        String onwards = gone == null ? "" : gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
+        int kept = (int) plan.getShardsList().stream()
+                .filter(keepsEvents)
+                .mapToLong(ShardFate::getIds)
+                .sum();
+        assertThat(cluster.events(heir, onwards, cursor -> {}))
+                .isEqualTo(Map.of("ENTER depot", kept, "LEAVE depot", kept));
+    }
+
+    @Test
+    void aDrainingNodeStaysInTheStatusForAsLongAsItHasALastCopy() {
+        lost = message -> message.getFenceRepair().getRecordsChunk().getRecordsCount() > 0;
+        keepers.forEach(keeper -> cluster.drain("a", drainOf(keeper)));
+        takeKeepersAwayInTurn();
+
+        String keeper = keepers.get(2);
+        assertThat(status().getNodesList())
+                .filteredOn(node -> keepers.contains(node.getName()))
+                .hasSameSizeAs(keepers)
+                .allMatch(node -> node.getDraining() && !node.getDrained() && node.getStandby());
+        assertThat(cluster.drain("a", drainOf(keeper)).getLostList())
+                .as("the answer to a repeated attempt")
+                .noneMatch(NodeStatus::getDrained);
+        assertThat(cluster.drain("a", DrainRequest.newBuilder().setNode(keeper).setUndo(true))
+                        .getLostList())
+                .anyMatch(node -> node.getDrainObstacle().contains("is absent"));
+
+        giveKeepersUp();
+        assertThat(status().getNodesList()).noneMatch(NodeStatus::getDraining);
+    }
+
+    private static DrainRequest.Builder drainOf(String node) {
+        return DrainRequest.newBuilder().setNode(node).setRequestId("drain-" + node);
     }
 
     /** Their successors get the tables, but no events. */
