@@ -114,8 +114,7 @@ public final class Fences {
 
     /** Has the cluster keep a reader's place, and show in its status how far behind that is. */
     public CompletableFuture<FenceResult> save(Forwarder forwarder) {
-        return readForwarders()
-                .thenApply(list -> Forwarder.newBuilder().setSeen(list.getTakesSeen() ? list.getSnapshot() : 0))
+        return Seen.read(calls).thenApply(Forwarder.newBuilder()::setSeen)
                 .thenCompose(seen -> calls.change(
                         StarlingGrpc.getSaveForwarderMethod(),
                         seen.mergeFrom(forwarder).build()))
@@ -123,14 +122,10 @@ public final class Fences {
     }
 
     public CompletableFuture<List<Forwarder>> forwarders() {
-        return readForwarders().thenApply(ForwarderList::getForwardersList);
-    }
-
-    private CompletableFuture<ForwarderList> readForwarders() {
         return calls.call(
                 StarlingGrpc.getListForwardersMethod(),
                 ListForwardersRequest.getDefaultInstance(),
-                parts -> parts.get(0));
+                parts -> parts.get(0).getForwardersList());
     }
 
     private static FenceResult doubted(FenceResult last, boolean anotherMayApply) {

@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import java.util.Objects;
 import io.grpc.Status;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.StarlingGrpc;
@@ -33,6 +34,7 @@ public final class Sources {
     private final Directory directory;
     private final Calls calls;
     private final SourceLinks links;
+    private final BookmarkSaves saves = new BookmarkSaves(this::sendBookmarks);
     private final List<Reporter> reporters = new ArrayList<>();
 
     private record Reporter(Supplier<List<SourceLag>> lags, Set<String> ended) {}
@@ -74,7 +76,7 @@ public final class Sources {
      * @return whether it was registered
      */
     public CompletableFuture<Boolean> retire(String source) {
-        return version(source)
+        return Seen.read(calls)
                 .thenCompose(seen -> calls.call(
                         StarlingGrpc.getRetireSourceMethod(),
                         RetireRequest.newBuilder()
@@ -84,11 +86,18 @@ public final class Sources {
                         replies -> replies.get(0).getRetired()));
     }
 
-    /** Has the cluster keep up to 64 bytes for each of up to 3,000 parts, such as how far it has been read. */
+    /**
+     * Has the cluster keep up to 64 bytes for each of up to 3,000 parts, such as how far it has been read. This client's calls
+     * for one source apply in their order. Those that overlap may be sent as one, and then succeed or fail together.
+     */
     public CompletableFuture<Void> saveBookmarks(String source, Map<Integer, String> byPart) {
+        return saves.add(Objects.requireNonNull(source), Map.copyOf(byPart));
+    }
+
+    private CompletableFuture<Void> sendBookmarks(String source, Map<Integer, String> byPart) {
         int parts = byPart.isEmpty() ? 0 : Collections.max(byPart.keySet()) + 1;
         var word = Watermark.newBuilder().setSource(source).setParts(parts).putAllBookmarks(byPart);
-        return version(source).thenCompose(seen -> say(word.setSeen(seen))).thenAccept(Sources::check);
+        return Seen.read(calls).thenCompose(seen -> say(word.setSeen(seen))).thenAccept(Sources::check);
     }
 
     /** By part, what was saved. A retired source keeps its bookmarks until others need the room. */
@@ -122,12 +131,6 @@ public final class Sources {
             }
         }
         return all;
-    }
-
-    /** All attempts of a change name this, so that no late one undoes what came after it. */
-    private CompletableFuture<Long> version(String source) {
-        return say(Watermark.newBuilder().setSource(source))
-                .thenApply(reply -> reply.getTakesSeen() ? reply.getSnapshot() : 0);
     }
 
     private CompletableFuture<VouchReply> say(Watermark.Builder word) {

@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Forwarder;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -60,6 +62,7 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
 
     final String address;
     final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+    final List<Forwarder> savedForwarders = new CopyOnWriteArrayList<>();
     final AtomicInteger streamsOpened = new AtomicInteger();
     final AtomicInteger exportCalls = new AtomicInteger();
     final AtomicInteger statusCalls = new AtomicInteger();
@@ -172,6 +175,13 @@ final class ScriptedGateway extends StarlingGrpc.StarlingImplBase implements Aut
     @Override
     public void changeFences(FenceOps request, StreamObserver<FenceResults> replies) {
         onFences.accept(replies);
+    }
+
+    @Override
+    public void saveForwarder(Forwarder request, StreamObserver<FenceResult> replies) {
+        savedForwarders.add(request);
+        replies.onNext(FenceResult.newBuilder().setOutcome(Outcome.APPLIED).build());
+        replies.onCompleted();
     }
 
     @Override
