@@ -129,7 +129,12 @@ class Starling:
         made = next((space["made"] for space in listed["spaces"] if space["name"] == name), None)
         seen = listed.get("version", 0)
         if made is not None or seen:  # A put of an absent space may be on its way.
-            await self._fetch(path_of(name, seen=seen, made=made or 0), None, "DELETE")
+            try:
+                await self._fetch(path_of(name, seen=seen, made=made or 0), None, "DELETE")
+            except StarlingError as refusal:
+                if "parameter 'made' is unknown" not in str(refusal):  # So says a node of 0.6.0.
+                    raise
+                await self._fetch(path_of(name), None, "DELETE")
 
     async def _mark(self, mark: Mark) -> WriteResult:
         [result] = await self.write([mark])
