@@ -23,7 +23,9 @@ final class BookmarkSaves {
 
     private record Save(Map<Integer, String> byPart, CompletableFuture<Void> done) {
         boolean hasRoomFor(Map<Integer, String> more) {
-            long added = more.keySet().stream().filter(part -> !byPart.containsKey(part)).count();
+            long added = more.keySet().stream()
+                    .filter(part -> !byPart.containsKey(part))
+                    .count();
             return byPart.size() + added <= MOST_PARTS;
         }
     }

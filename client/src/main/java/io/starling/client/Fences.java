@@ -7,7 +7,6 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Forwarder;
-import io.starling.api.v1.ForwarderList;
 import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.ListForwardersRequest;
 import io.starling.api.v1.MembersRequest;
@@ -114,7 +113,8 @@ public final class Fences {
 
     /** Has the cluster keep a reader's place, and show in its status how far behind that is. */
     public CompletableFuture<FenceResult> save(Forwarder forwarder) {
-        return Seen.read(calls).thenApply(Forwarder.newBuilder()::setSeen)
+        return Seen.read(calls)
+                .thenApply(Forwarder.newBuilder()::setSeen)
                 .thenCompose(seen -> calls.change(
                         StarlingGrpc.getSaveForwarderMethod(),
                         seen.mergeFrom(forwarder).build()))

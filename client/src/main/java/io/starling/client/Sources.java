@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import java.util.Objects;
 import io.grpc.Status;
 import io.starling.api.v1.RetireRequest;
 import io.starling.api.v1.StarlingGrpc;
@@ -17,6 +16,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

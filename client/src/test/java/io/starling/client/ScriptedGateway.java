@@ -1,7 +1,5 @@
 package io.starling.client;
 
-import io.starling.api.v1.FenceResult;
-import io.starling.api.v1.Forwarder;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.ServerBuilder;
@@ -23,7 +21,9 @@ import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.ExportRequest;
 import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.FenceResults;
+import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;

@@ -24,7 +24,9 @@ final class LossReport {
                     switch (fate.getLoss()) {
                         case NONE -> "nothing";
                         case LATER_WRITES -> "writes after " + time(fate.getSnapshot());
-                        case OLDER_EVENTS -> "writes after " + time(fate.getSnapshot()) + " and fence events up to " + timeUp(fate.getEventsLostThrough());
+                        case OLDER_EVENTS ->
+                            "writes after " + time(fate.getSnapshot()) + " and fence events up to "
+                                    + timeUp(fate.getEventsLostThrough());
                         case ALL, UNRECOGNIZED -> "EVERYTHING: no copy has survived";
                     }));
         }
@@ -41,7 +43,8 @@ final class LossReport {
                 .filter(fate -> fate.getLoss() == ShardFate.Loss.ALL)
                 .count();
         LongSummaryStatistics behind = reply.getShardsList().stream()
-                .filter(fate -> fate.getLoss() == ShardFate.Loss.LATER_WRITES || fate.getLoss() == ShardFate.Loss.OLDER_EVENTS)
+                .filter(fate ->
+                        fate.getLoss() == ShardFate.Loss.LATER_WRITES || fate.getLoss() == ShardFate.Loss.OLDER_EVENTS)
                 .mapToLong(ShardFate::getSnapshot)
                 .summaryStatistics();
         if (lost > 0) {
@@ -58,7 +61,8 @@ final class LossReport {
                 .summaryStatistics();
         if (events.getCount() > 0) {
             text.append(events.getCount() + " shards may also lack fence events of any time up to "
-                    + timeUp(events.getMax()) + ". The nodes that are gone may have them, but cannot bring them back after a recovery.\n");
+                    + timeUp(events.getMax())
+                    + ". The nodes that are gone may have them, but cannot bring them back after a recovery.\n");
         }
         return text.isEmpty()
                 ? "No acknowledged write is lost, unless a survivor's folder was rolled back.\n"

@@ -1,6 +1,5 @@
 package io.starling.cluster.manager;
 
-import io.starling.cluster.wire.Absence;
 import io.starling.api.v1.DrainRequest;
 import io.starling.cluster.consensus.Consensus;
 import io.starling.cluster.manager.members.Contact;
@@ -14,6 +13,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
 import io.starling.cluster.state.Span;
+import io.starling.cluster.wire.Absence;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
 import java.util.List;

@@ -117,7 +117,7 @@ final class Planner {
 
     private void planMembers(Reconfiguration.Builder change, CutNews news, long timeMicros, long nowNanos) {
         stops.crowdOutIfTooMany(news);
-        membership.plan(change, news, views.relays()::relayOf, timeMicros, nowNanos);
+        membership.plan(change, news, views.relays()::relayOf, upgrades.isUncommitted(), timeMicros, nowNanos);
         gateways.admit(change);
         if (change.getRemovedCount() > 0 || change.getJoinedList().stream().anyMatch(this::comesOrGoes)) {
             membersChangedNanos = nowNanos;

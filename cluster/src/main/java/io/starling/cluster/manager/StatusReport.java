@@ -1,9 +1,9 @@
 package io.starling.cluster.manager;
 
-import com.google.common.primitives.Ints;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
@@ -73,7 +73,8 @@ final class StatusReport {
         for (Loss loss : configuration.losses()) {
             if (configuration.member(Configuration.name(loss.getNode())) == null) {
                 status.addLost(identify(loss.getNode())
-                        .setSilentMs((int) Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000)));
+                        .setSilentMs(
+                                Ints.saturatedCast(Math.max(0, (news.getSnapshot() - loss.getSnapshot()) / 1000))));
             }
         }
         var fences = new FenceSummary(roll, news.getSnapshot(), nowNanos);
@@ -157,7 +158,8 @@ final class StatusReport {
         return identify(absent)
                 .setStandby(true)
                 .setDraining(true)
-                .setSilentMs(Ints.saturatedCast(NANOSECONDS.toMillis(roll.silentNanos(Configuration.name(absent), nowNanos))));
+                .setSilentMs(Ints.saturatedCast(
+                        NANOSECONDS.toMillis(roll.silentNanos(Configuration.name(absent), nowNanos))));
     }
 
     private NodeStatus describe(NodeRecord member) {

@@ -257,14 +257,19 @@ final class Term {
 
     private void refuseForAbsent(Caller caller, String why) {
         ClusterStatus refused = describe(env.nanos()).toBuilder()
-                .addLost(NodeStatus.newBuilder().setName(caller.request.getNode()).setDrainObstacle(why))
+                .addLost(NodeStatus.newBuilder()
+                        .setName(caller.request.getNode())
+                        .setDrainObstacle(why))
                 .build();
         answer(caller, AdminAnswer.newBuilder().setStatus(refused.toByteString()));
     }
 
     private boolean isUnfinished(DrainRequest request) {
         return !request.getNode().isEmpty()
-                && planner.drains.unfinished().anyMatch(node -> List.of(Configuration.name(node), node.getApi()).contains(request.getNode()));
+                && planner.drains
+                        .unfinished()
+                        .anyMatch(node ->
+                                List.of(Configuration.name(node), node.getApi()).contains(request.getNode()));
     }
 
     private ClusterStatus describe(long nowNanos) {

@@ -30,6 +30,10 @@ final class Upgrades {
         return due;
     }
 
+    boolean isUncommitted() {
+        return own.newest() > configuration.level();
+    }
+
     /** Why the cluster cannot go to the next level now. */
     Optional<String> obstacle() {
         return obstacle(configuration.level() + 1);

@@ -7,7 +7,6 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.shards.Masks;
-import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.LedgerRemains;
 import io.starling.cluster.wire.LogRemains;
 import io.starling.cluster.wire.NodeRecord;
@@ -17,7 +16,6 @@ import io.starling.cluster.wire.RescueAsk.Stage;
 import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.Succession;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +100,10 @@ final class RescueCall {
 
     /** Events that pass between survivors are not awaited, since the new cluster goes on fetching them. */
     private static boolean hasMoved(LedgerRemains before, LedgerRemains now) {
-        return !before.toBuilder().clearEvents().build().equals(now.toBuilder().clearEvents().build());
+        return !before.toBuilder()
+                .clearEvents()
+                .build()
+                .equals(now.toBuilder().clearEvents().build());
     }
 
     void tick() {

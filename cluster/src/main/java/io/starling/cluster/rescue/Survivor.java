@@ -1,8 +1,8 @@
 package io.starling.cluster.rescue;
 
-import io.starling.cluster.wire.EventRemains;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.wire.CopyRemains;
+import io.starling.cluster.wire.EventRemains;
 import io.starling.cluster.wire.LedgerRemains;
 import io.starling.cluster.wire.LogRemains;
 import io.starling.cluster.wire.NodeRemains;
@@ -24,7 +24,8 @@ record Survivor(NodeRemains agent, LogRemains log, LedgerRemains ledger) {
     Optional<EventRemains> events(int shard) {
         return copy(shard)
                 .map(copy -> ledger.getEventsOrDefault(
-                        shard, EventRemains.newBuilder().setLast(copy.getSnapshot()).build()));
+                        shard,
+                        EventRemains.newBuilder().setLast(copy.getSnapshot()).build()));
     }
 
     boolean hasCopies() {

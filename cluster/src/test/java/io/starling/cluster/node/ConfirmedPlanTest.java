@@ -1,7 +1,5 @@
 package io.starling.cluster.node;
 
-import java.util.stream.IntStream;
-import java.util.Map;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +12,9 @@ import io.starling.cluster.ledger.files.CatalogFile;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.World;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

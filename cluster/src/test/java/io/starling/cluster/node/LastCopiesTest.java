@@ -1,9 +1,5 @@
 package io.starling.cluster.node;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.starling.api.v1.ShardFate;
-import io.starling.api.v1.RecoverReply;
 import static io.starling.cluster.node.Disaster.CARS;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +10,8 @@ import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.ForwarderList;
 import io.starling.api.v1.NodeStatus;
+import io.starling.api.v1.RecoverReply;
+import io.starling.api.v1.ShardFate;
 import io.starling.api.v1.ShardStatus;
 import io.starling.cluster.ledger.DeletionCheck;
 import io.starling.cluster.port.FencePort;
@@ -25,6 +23,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes go away with the only copy of something. Every deletion is checked against all disks. */
 class LastCopiesTest {

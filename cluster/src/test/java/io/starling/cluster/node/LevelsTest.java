@@ -76,6 +76,24 @@ class LevelsTest {
     }
 
     @Test
+    void anAbsentNodeHoldsTheCommitUpLongAfterItsWorkHasMoved() {
+        SEEDS.forEach(node -> run(node, OLD));
+        awaitSettled();
+        roll("a", NEW);
+        roll("b", NEW);
+        nodes.world.node("c").crash();
+        run("d", NEW);
+        nodes.world.runFor(millis(11 * 60_000));
+
+        assertThat(upgrade().getUpgradeObstacle()).startsWith("c is absent");
+        assertThat(folders.values()).containsOnly(OLD);
+
+        var retire = DrainRequest.newBuilder().setNode("c").build();
+        nodes.<ClusterStatus>ask(reply -> nodes.ports("a").admin().drain(retire, reply));
+        assertThat(upgrade().getLevel()).isEqualTo(NEW);
+    }
+
+    @Test
     void aNewClusterHasTheNewestLevelAndTakesNoEarlierRelease() {
         SEEDS.forEach(node -> run(node, NEW));
         assertThat(awaitSettled().getLevel()).isEqualTo(NEW);

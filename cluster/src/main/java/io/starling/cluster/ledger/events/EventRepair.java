@@ -1,9 +1,9 @@
 package io.starling.cluster.ledger.events;
 
-import io.starling.cluster.wire.EventRemains;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Range;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.EventRemains;
 import io.starling.cluster.wire.RecordsAsk;
 import io.starling.cluster.wire.RecordsChunk;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.events;
 
-import io.starling.cluster.wire.EventRemains;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.starling.cluster.wire.EventRemains;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -203,17 +203,18 @@ public final class Membership {
                 .orElse(0);
     }
 
-    /** Takes what gives the node that relays for a member, or else that member. */
+    /** Takes what gives the node that relays for a member, or else that member, and whether an upgrade is uncommitted. */
     public void plan(
             Reconfiguration.Builder change,
             CutNews news,
             UnaryOperator<String> relayOf,
+            boolean upgrading,
             long timeMicros,
             long nowNanos) {
         health.survey(news, nowNanos);
 
         proposedDrains = Map.of();
-        List<Loss> losses = withoutRetired(recentLosses(timeMicros));
+        List<Loss> losses = withoutRetired(rememberedLosses(timeMicros, upgrading));
         int size = configuration.members().size();
         for (NodeRecord member : configuration.members()) {
             String name = Configuration.name(member);
@@ -338,8 +339,19 @@ public final class Membership {
 
     private List<Loss> recentLosses(long timeMicros) {
         return configuration.losses().stream()
-                .filter(loss -> timeMicros - loss.getSnapshot() < LOSS_MICROS)
+                .filter(loss -> isRecent(loss, timeMicros))
                 .toList();
+    }
+
+    /** An absent node may run the earlier release, however long it has been cut off. */
+    private List<Loss> rememberedLosses(long timeMicros, boolean upgrading) {
+        return configuration.losses().stream()
+                .filter(loss -> isRecent(loss, timeMicros) || (upgrading && isAbsent(loss.getNode())))
+                .toList();
+    }
+
+    private static boolean isRecent(Loss loss, long timeMicros) {
+        return timeMicros - loss.getSnapshot() < LOSS_MICROS;
     }
 
     private void review(NodeRecord member, NodeRecord.Health now, Reconfiguration.Builder change) {
