@@ -14,6 +14,7 @@
 | A new group lost fields on a compacted topic. | Nothing shows that a deleted record had fields. | Every such gap stops `ingest` until a reset accepts it. The check of tags is gone. |
 
 **Not chosen.** Reading added partitions last fails from two partitions to three, where keys also move between the old ones. Kafka keeps no record of where a topic grew, and the partitioner is the producer's secret.
+The first merge waited for the outcomes of each partition that ran out, and had not cleared a backlog in 300 partitions after 50 s. It now goes on once that one has been given out to its end. Those 600,000 records then took 10.4 s, against 7.3 s without a merge, in one run.
 A default group for each space would have moved every running group of 0.6.0 back to the topic's start.
 
 **Cost.** While partitions are merged, one that is offline holds up the others, a record can wait 50 ms longer, and up to 64 MB are held. Several processes keep step through their commits, which by arithmetic clears a backlog at about twice the pace at which it came.

@@ -31,7 +31,7 @@ final class Lag {
 
     private static final OffsetAndMetadata NOTHING = new OffsetAndMetadata(0);
 
-    private record End(long offset, int epoch, long atNanos) {}
+    record End(long offset, int epoch, long atNanos) {}
 
     /**
      * @param confirmedNanos when the brokers were asked who last confirmed it, or null if they do not
@@ -40,7 +40,16 @@ final class Lag {
     record Leader(String topicId, int epoch, @Nullable Long confirmedNanos, boolean disputed) {}
 
     /** @param caughtUpNanos when it last had no record that is not done by now */
-    record Progress(long caughtUpNanos, OffsetAndMetadata done) {}
+    record Progress(long caughtUpNanos, OffsetAndMetadata done, List<End> unreached) {
+        /** When it last had no record from this offset on. */
+        long endedBelowNanos(long offset) {
+            long nanos = caughtUpNanos;
+            for (End end : unreached) {
+                nanos = end.offset <= offset ? end.atNanos : nanos;
+            }
+            return nanos;
+        }
+    }
 
     private static final class Partition {
         /** Those that are not reached yet, by rising offset. */
@@ -190,7 +199,7 @@ final class Lag {
     synchronized Map<TopicPartition, Progress> progressOf(String topic) {
         return Map.copyOf(Maps.transformValues(
                 Maps.filterKeys(partitions, each -> each.topic().equals(topic)),
-                each -> new Progress(each.caughtUpNanos, each.done)));
+                each -> new Progress(each.caughtUpNanos, each.done, List.copyOf(each.ends))));
     }
 
     private static Duration toLag(long nanos) {

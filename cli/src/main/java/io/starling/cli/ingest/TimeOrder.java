@@ -124,7 +124,7 @@ final class TimeOrder {
             } else {
                 clearNanos = Math.min(
                         clearNanos,
-                        Objects.requireNonNull(awaited.get(earliest.partition)).caughtUpNanos());
+                        Objects.requireNonNull(awaited.get(earliest.partition)).endedBelowNanos(earliest.from()));
             }
         }
     }

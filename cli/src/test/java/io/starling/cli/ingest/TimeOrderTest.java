@@ -44,9 +44,7 @@ class TimeOrderTest {
         endsAt(OLD, 3);
         assertThat(take()).isEmpty();
         fetch(OLD, 35);
-        assertThat(take()).containsExactly(35L);
-
-        assertThat(take()).containsExactly(40L);
+        assertThat(take()).containsExactly(35L, 40L);
     }
 
     @Test
