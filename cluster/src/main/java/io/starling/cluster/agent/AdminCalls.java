@@ -70,7 +70,7 @@ final class AdminCalls implements AdminPort {
 
     @Override
     public void drain(DrainRequest request, Reply<ClusterStatus> reply) {
-        env.execute(() -> start(AdminCall.newBuilder().setDrain(request), reply));
+        env.execute(() -> start(AdminCall.newBuilder().setDrain(request).setIncarnation(env.incarnation()), reply));
     }
 
     @Override

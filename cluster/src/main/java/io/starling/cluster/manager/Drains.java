@@ -36,10 +36,10 @@ final class Drains {
 
     /** Why a drain of the member must not begin. A node that is silent now, or whose disk is, may be gone for good. */
     Optional<String> refusal(NodeRecord member, CutNews news) {
-        return refusal(member, news, rest(member));
+        return refusal(member, news, rest(member)).or(() -> lackOfVotersToRestart(member, news));
     }
 
-    /** The same, if just these members stay. */
+    /** Why just these members could not take over from it. */
     Optional<String> refusal(NodeRecord member, CutNews news, List<NodeRecord> staying) {
         List<NodeRecord> rest = answering(staying).stream()
                 .filter(node -> roll.of(node).filter(Contact::hasStalledDisk).isEmpty())
@@ -99,10 +99,10 @@ final class Drains {
 
     /** Why a drain that has begun cannot end. A node that is silent is given the time to return. */
     Optional<String> obstacle(NodeRecord member, CutNews news) {
-        return obstacle(member, news, rest(member));
+        return obstacle(member, news, rest(member)).or(() -> lackOfVotersToRestart(member, news));
     }
 
-    boolean isDrained(NodeRecord member, CutNews news, String leader) {
+    boolean isDrained(NodeRecord member, CutNews news, String leader, List<String> wantedVoters) {
         String name = Configuration.name(member);
         if (member.getDrain() == NodeRecord.Drain.NONE
                 || name.equals(leader)
@@ -111,22 +111,22 @@ final class Drains {
                         .anyMatch(shard -> Feeders.of(shard).contains(name))) {
             return false;
         }
-        return member.getDrain() == NodeRecord.Drain.BRIEF
-                || (configuration.hasLeft(member)
-                        && !news.getVotersList().contains(name)
-                        && !news.getLaggingVotersList().contains(name)
-                        && lackOfMajority(
-                                        news,
-                                        answering(rest(member)),
-                                        rest(member).size())
-                                .isEmpty()
-                        && (!member.getMayVote() || otherVotersCanRestart(news))
-                        && (!member.getMayKeepCopies() || otherCopiesCanCommit()));
+        if (member.getDrain() == NodeRecord.Drain.BRIEF) {
+            return news.getVotersList().contains(name) || !wantedVoters.contains(name);
+        }
+        return configuration.hasLeft(member)
+                && !news.getVotersList().contains(name)
+                && !news.getLaggingVotersList().contains(name)
+                && lackOfMajority(news, answering(rest(member)), rest(member).size())
+                        .isEmpty()
+                && (!member.getMayVote() || otherVotersCanRestart(member, news))
+                && (!member.getMayKeepCopies() || otherCopiesCanCommit())
+                && (!member.getCrowdedOut() || planner.stops.obstacle(news).isEmpty());
     }
 
     private List<NodeRecord> rest(NodeRecord member) {
         return configuration.members().stream()
-                .filter(node -> !node.equals(member) && stays(node))
+                .filter(node -> !node.equals(member) && stays(node) && !node.getLeaving())
                 .toList();
     }
 
@@ -137,8 +137,7 @@ final class Drains {
     }
 
     private Optional<String> lackOfMajority(CutNews news, List<NodeRecord> rest, int staying) {
-        int drained = configuration.members().size() - staying;
-        int size = Math.max(staying, planner.membership.sizeBeforeLosses(news.getSnapshot()) - drained);
+        int size = planner.membership.sizeWith(staying, news.getSnapshot());
         return 2 * rest.size() > size
                 ? Optional.empty()
                 : Optional.of(
@@ -162,21 +161,30 @@ final class Drains {
                 .or(() -> lack(rest, node -> !node.getApi().isEmpty(), ports, "another node with a public port"))
                 .or(() -> lackOfMajority(news, rest, staying))
                 .or(() -> lackOfRoom(member, rest))
-                .or(() -> lackOfPlaces(member, news, rest));
+                .or(() -> lackOfPlaces(member, rest));
     }
 
     /** An awaited place keeps its vote and counts for commits, so the rest may be too few without it. */
-    private Optional<String> lackOfPlaces(NodeRecord member, CutNews news, List<NodeRecord> rest) {
+    private Optional<String> lackOfPlaces(NodeRecord member, List<NodeRecord> rest) {
+        return member.getMayKeepCopies()
+                ? lackOfPlaces(rest, Spread.LEAST_HOLDERS, Span.KEEPING_MACHINES, Span.KEEPING_ZONES)
+                : Optional.empty();
+    }
 
+    /** A node that is crowded out stops anyway, so it is better that it hands its vote over. */
+    private Optional<String> lackOfVotersToRestart(NodeRecord member, CutNews news) {
+        return member.getMayVote()
+                        && !member.getCrowdedOut()
+                        && configuration.membersAmong(news.getVotersList()).size()
+                                < Consensus.neededForRestart(news.getVotersCount())
+                ? lackOfPlaces(rest(member), Place.ENOUGH, Span.VOTING_MACHINES, Span.VOTING_ZONES)
+                : Optional.empty();
+    }
+
+    private Optional<String> lackOfPlaces(List<NodeRecord> rest, int least, Span... spans) {
         Predicate<Span> binds = span -> span.bindsFor(
                 Stream.concat(rest.stream(), configuration.places().awaited(span.place)));
-        boolean cannotCommit = Stream.of(Span.KEEPING_MACHINES, Span.KEEPING_ZONES)
-                .anyMatch(span -> binds.test(span) && span.of(rest.stream()) < Spread.LEAST_HOLDERS);
-        boolean cannotRestart = configuration.membersAmong(news.getVotersList()).size()
-                        < Consensus.neededForRestart(news.getVotersCount())
-                && Stream.of(Span.VOTING_MACHINES, Span.VOTING_ZONES)
-                        .anyMatch(span -> binds.test(span) && span.of(rest.stream()) < Place.ENOUGH);
-        return (member.getMayKeepCopies() && cannotCommit) || (member.getMayVote() && cannotRestart)
+        return Stream.of(spans).anyMatch(span -> binds.test(span) && span.of(rest.stream()) < least)
                 ? Optional.of(
                         "the rest would depend on the absent machine or zone that status names. Bring it back, replace it or drain it first")
                 : Optional.empty();
@@ -200,11 +208,14 @@ final class Drains {
                         + " Add a node or memory first, in its zone if it has one");
     }
 
-    private boolean otherVotersCanRestart(CutNews news) {
-        long ready = configuration.membersAmong(news.getVotersList()).stream()
+    /** A node that is crowded out does not wait for an absent voter. */
+    private boolean otherVotersCanRestart(NodeRecord member, CutNews news) {
+        List<NodeRecord> present = configuration.membersAmong(news.getVotersList());
+        long ready = present.stream()
                 .filter(node -> stays(node) && !news.getLaggingVotersList().contains(Configuration.name(node)))
                 .count();
-        return ready >= Consensus.neededForRestart(news.getVotersCount());
+        return ready >= Consensus.neededForRestart(news.getVotersCount())
+                || (member.getCrowdedOut() && ready == present.size());
     }
 
     private boolean otherCopiesCanCommit() {

@@ -75,7 +75,7 @@ final class Planner {
         membership = new Membership(configuration, roll, self, nowNanos);
         soundness = new Soundness(configuration, roll);
         replicas = new Replicas(configuration, roll, soundness, nowNanos);
-        voters = new Voters(configuration, self);
+        voters = new Voters(configuration, self, roll::keepsCrashing);
         regions = new Regions(configuration, roll, nowNanos);
         gateways = new Gateways(configuration, roll, nowNanos);
         outage = new Outage(configuration, roll);

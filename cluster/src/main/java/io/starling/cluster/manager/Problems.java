@@ -4,6 +4,7 @@ import io.starling.api.v1.ClusterStatusOrBuilder;
 import io.starling.api.v1.HostStatus;
 import io.starling.api.v1.NodeStatus;
 import io.starling.cluster.manager.members.Links;
+import io.starling.cluster.manager.members.Membership;
 import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.roles.Replicas;
 import io.starling.cluster.sources.SourceProblems;
@@ -23,14 +24,14 @@ final class Problems {
 
     private final Configuration configuration;
     private final Roll roll;
-    private final Links links;
+    private final Membership membership;
     private final CutNews news;
     private final List<String> found = new ArrayList<>();
 
-    Problems(Configuration configuration, Roll roll, Links links, CutNews news) {
+    Problems(Configuration configuration, Roll roll, Membership membership, CutNews news) {
         this.configuration = configuration;
         this.roll = roll;
-        this.links = links;
+        this.membership = membership;
         this.news = news;
     }
 
@@ -75,6 +76,7 @@ final class Problems {
         }
         found.addAll(SpreadProblems.of(configuration, roll, news.getVotersList()));
         addVoters(wantedVoters);
+        addBareMajority();
         found.addAll(ofData);
         ClusterTime.problem(news.getClockGapMicros()).ifPresent(found::add);
         addLinks();
@@ -106,13 +108,23 @@ final class Problems {
                     + ", and cannot outlive its disk. Give two more nodes the role voter.");
         }
         int size = configuration.members().size();
-        if (voters.size() < 5 && size < 5 && configuration.losses().stream().anyMatch(loss -> loss.getMembers() >= 5)) {
+        if (voters.size() < 5 && size < 5 && membership.sizeWith(size, news.getSnapshot()) >= 5) {
             found.add("The cluster has lost nodes, and has " + voters.size() + " voters in place of 5.");
         }
     }
 
+    private void addBareMajority() {
+        int counted = membership.counted().size();
+        int size = membership.sizeWith(counted, news.getSnapshot());
+        if (size > counted && 2 * (counted - 1) <= size) {
+            found.add(
+                    "One more crash would stop the cluster, which needs a majority of the %d nodes that it has had in the last ten minutes. Start, replace or drain %s."
+                            .formatted(size, some(membership.missing(news.getSnapshot()))));
+        }
+    }
+
     private void addLinks() {
-        for (Links.Link link : links.bad()) {
+        for (Links.Link link : membership.links().bad()) {
             found.add("The link between " + link.one() + " and " + link.other()
                     + " is bad: both run, but their connections fail.");
         }
@@ -120,7 +132,9 @@ final class Problems {
 
     private void addHealth(NodeRecord member) {
         String name = Configuration.name(member);
-        if (member.getHealth() == NodeRecord.Health.SILENT) {
+        if (roll.keepsCrashing(member)) {
+            found.add("Node " + name + " keeps restarting, so its copies and its vote go to others. Read its log.");
+        } else if (member.getHealth() == NodeRecord.Health.SILENT) {
             found.add("Node " + name + " does not answer the leader.");
         } else if (member.getHealth() == NodeRecord.Health.SLOW) {
             found.add("Node " + name + " has been short of CPU or badly connected, so it gets no work for now.");

@@ -79,13 +79,14 @@ final class StatusReport {
         }
         var fences = new FenceSummary(roll, news.getSnapshot(), nowNanos);
         status.setFences(fences.status());
-        List<String> problems = new Problems(configuration, roll, planner.membership.links(), news)
+        List<String> problems = new Problems(configuration, roll, planner.membership, news)
                 .of(
                         status,
                         wantedVoters,
                         Stream.of(
                                         new DifferingCopies(configuration, roll).problems(),
                                         planner.soundness.problems(),
+                                        planner.stops.problems(news),
                                         stalledDisks(),
                                         fences.problems(),
                                         planner.fullness.problems(),
@@ -168,7 +169,7 @@ final class StatusReport {
                 .setStandby(member.getDuty() != NodeRecord.Duty.LISTED)
                 .setVoter(news.getVotersList().contains(name))
                 .setDraining(member.getDrain() != NodeRecord.Drain.NONE)
-                .setDrained(planner.drains.isDrained(member, news, leader))
+                .setDrained(planner.drains.isDrained(member, news, leader, wantedVoters))
                 .setProcess((int) member.getPeer().getIncarnation())
                 .addAllShortOf(shortages.of(name))
                 .setCaughtUp(isCaughtUp(member))

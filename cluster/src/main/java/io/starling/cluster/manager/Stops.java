@@ -1,17 +1,22 @@
 package io.starling.cluster.manager;
 
 import io.starling.cluster.manager.roles.Replicas;
+import io.starling.cluster.manager.roles.Spread;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.state.Place;
 import io.starling.cluster.state.Span;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.NodeRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Judges the nodes that have said that they stop. They keep their copies and votes, since most are back in seconds. But
@@ -31,6 +36,17 @@ final class Stops {
         return couldServe(news, node -> !isStopping(node) && isUpToDate(node, news), planner.soundness::sound)
                 ? Optional.empty()
                 : Optional.of("the nodes that stay could not serve alone. Bring back any that is down, or add one");
+    }
+
+    List<String> problems(CutNews news) {
+        List<String> waiting = configuration.members().stream()
+                .filter(node -> isStopping(node) && !isGone(node))
+                .map(Configuration::name)
+                .toList();
+        return waiting.isEmpty() || obstacle(news).isEmpty()
+                ? List.of()
+                : List.of("The other nodes could not serve yet without those that are stopping: "
+                        + Problems.some(waiting) + ". If that lasts, bring back any node that is down, or add one.");
     }
 
     /** The repair that should end before another node stops. */
@@ -60,11 +76,9 @@ final class Stops {
                 < Math.min(Replicas.COPIES, configuration.membersAmong(replicas).size());
     }
 
-    /** A cluster of which fewer than three nodes would be left is taken to be shutting down. */
     void crowdOutIfTooMany(CutNews news) {
         List<NodeRecord> stopping = configuration.members().stream()
-                .filter(node ->
-                        node.getDrain() == NodeRecord.Drain.BRIEF && node.getHealth() != NodeRecord.Health.SILENT)
+                .filter(node -> node.getDrain() == NodeRecord.Drain.BRIEF)
                 .toList();
         if (stopping.isEmpty()
                 || couldServe(
@@ -77,36 +91,76 @@ final class Stops {
         List<NodeRecord> staying = configuration.members().stream()
                 .filter(node -> planner.membership.drainOf(node) == NodeRecord.Drain.NONE)
                 .toList();
-        if (couldKeepAllCopies(staying)
-                && keepEveryPlace(staying)
+        if (couldTakeOver(staying)
                 && stopping.stream()
                         .allMatch(node ->
                                 planner.drains.refusal(node, news, staying).isEmpty())) {
-            stopping.forEach(planner.membership::crowdOut);
+            List<NodeRecord> holding = holdersOfPlaces(staying, stopping, news);
+            for (NodeRecord node : stopping) {
+                if (isGone(node) || holding.contains(node)) {
+                    planner.membership.excuse(node);
+                } else {
+                    planner.membership.crowdOut(node);
+                }
+            }
         }
     }
 
-    /** Only an operator's drain may let one machine or zone acknowledge the writes that have needed two. */
-    private boolean couldKeepAllCopies(List<NodeRecord> staying) {
-        List<NodeRecord> keepers =
-                staying.stream().filter(NodeRecord::getMayKeepCopies).toList();
-        return keepers.size() >= Replicas.COPIES
-                && configuration.shards().stream()
-                        .allMatch(shard -> configuration.places().apart(shard).holdsForTwoOf(keepers));
+    /**
+     * A cluster of which fewer than three nodes would be left is taken to be shutting down. And only an operator's drain
+     * may give one machine or zone most of the votes, or let it acknowledge the writes that have needed two.
+     */
+    private boolean couldTakeOver(List<NodeRecord> staying) {
+        return staying.stream().filter(NodeRecord::getMayKeepCopies).count() >= Replicas.COPIES
+                && bindingSpans().stream().allMatch(span -> span.of(staying.stream()) >= Spread.LEAST_HOLDERS);
     }
 
-    /** Nodes that stop may be restarting, which is no reason to give a machine or zone most of the votes. */
-    private boolean keepEveryPlace(List<NodeRecord> staying) {
+    /**
+     * Those that stay, and the nodes of as few other places as must remain known. Nodes that stop may be restarting, so
+     * these are not crowded out, and their places are awaited.
+     */
+    private List<NodeRecord> holdersOfPlaces(List<NodeRecord> staying, List<NodeRecord> stopping, CutNews news) {
+        Comparator<NodeRecord> preference = Spread.among(news.getVotersList())
+                .thenComparing(this::isGone)
+                .thenComparing(Spread.among(configuration.keepers()));
+        List<NodeRecord> holding = new ArrayList<>(staying);
+        for (Span span : bindingSpans()) {
+            List<NodeRecord> candidates = Stream.concat(
+                            stopping.stream(), configuration.places().awaited(span.place))
+                    .filter(span::counts)
+                    .sorted(preference)
+                    .toList();
+            for (String place : span.placesOf(candidates.stream()).toList()) {
+                if (!span.bindsFor(holding.stream())
+                        && span.placesOf(holding.stream()).noneMatch(place::equals)) {
+                    candidates.stream()
+                            .filter(node -> span.place.of(node).equals(place))
+                            .forEach(holding::add);
+                }
+            }
+        }
+        return holding;
+    }
+
+    /** Zones come first, since a node that holds one holds a machine too. */
+    private List<Span> bindingSpans() {
         return Arrays.stream(Span.values())
-                .allMatch(span -> span.bindsFor(staying.stream()) || !span.bindsFor(configuration.members().stream()));
+                .filter(configuration.places()::binds)
+                .sorted(Comparator.comparing(span -> span.place != Place.ZONE))
+                .toList();
+    }
+
+    private boolean isGone(NodeRecord node) {
+        return node.getHealth() == NodeRecord.Health.SILENT || !configuration.isMember(node.getPeer());
     }
 
     private boolean couldServe(CutNews news, Predicate<NodeRecord> runs, IntFunction<List<NodeRecord>> copies) {
-        List<NodeRecord> counted = configuration.members().stream()
-                .filter(node -> !node.getLeaving())
+        // A node that an operator drains is no part of the majority that must remain.
+        List<NodeRecord> counted = planner.membership.counted().stream()
+                .filter(node -> node.getDrain() != NodeRecord.Drain.FULL || isGone(node))
                 .toList();
-        int size = Math.max(counted.size(), planner.membership.recentSize(news.getSnapshot()));
-        return 2 * counted.stream().filter(runs).count() > size
+        return 2 * counted.stream().filter(runs).count()
+                        > planner.membership.sizeWith(counted.size(), news.getSnapshot())
                 && 2
                                 * configuration.membersAmong(news.getVotersList()).stream()
                                         .filter(runs)

@@ -189,7 +189,7 @@ final class Term {
         } else if (Stream.concat(drainsAsked.stream(), drainsProposed.stream())
                 .anyMatch(waiting -> waiting.requestId == caller.requestId)) {
             return;
-        } else if (named.isPresent() && !configuration.hasTaken(caller.requestId)) {
+        } else if (named.isPresent() && !configuration.hasTaken(caller.requestId) && !isStrayStop(node, call)) {
             onDrain(caller, named.get(), call.getDrain());
         } else if (!planner.membership.retiredBy(call.getDrain()).isEmpty()
                 && !configuration.hasTaken(caller.requestId)) {
@@ -201,6 +201,14 @@ final class Term {
         } else if (news.hasTimeOffsetMicros() && configuration.cluster() != 0) {
             answerWithStatus(caller);
         }
+    }
+
+    /** A process that says that it stops does not speak for another of its name. */
+    private boolean isStrayStop(String node, AdminCall call) {
+        return call.getDrain().getBrief()
+                && call.getDrain().getNode().equals(node)
+                && call.hasIncarnation()
+                && !configuration.isMember(node, call.getIncarnation());
     }
 
     private void onDrain(Caller caller, NodeRecord member, DrainRequest request) {

@@ -129,8 +129,11 @@ public final class Rescue {
 
     /** Returns whether the sender's cluster and this one have a recovery between them. */
     public boolean onForeign(String node, Envelope message) {
-        if (message.getRescue().hasSuccession()) {
-            onSuccession(message.getRescue().getSuccession());
+        Succession theirs = message.getRescue().getSuccession();
+        if (isAbandoned(theirs, message.getCluster())) {
+            tell(node, origin.toBuilder().addFormer(message.getCluster()).build());
+        } else if (message.getRescue().hasSuccession()) {
+            onSuccession(theirs);
         } else if (origin.getFormerList().contains(message.getCluster())) {
             tell(node, origin);
         } else if (held != 0 && !message.hasRescue()) {
@@ -141,6 +144,19 @@ public final class Rescue {
         return true;
     }
 
+    /** Whether that cluster can never serve, since this node was to be among its founders and has been recovered otherwise. */
+    private boolean isAbandoned(Succession attempt, long cluster) {
+        return isFounderOf(attempt)
+                && attempt.getReport().getClusterId().equals(ClusterId.text(cluster))
+                && !origin.getFormerList().contains(cluster)
+                && origin.getFormerList().containsAll(attempt.getFormerList());
+    }
+
+    private boolean isFounderOf(Succession succession) {
+        return succession.getGroup().getFounders().getVotersList().stream()
+                .anyMatch(seat -> seat.getNode().equals(env.self().node()));
+    }
+
     /** Takes whether a leader polls this node. */
     public void tick(boolean led) {
         if (end != null && held == 0) {
@@ -148,8 +164,7 @@ public final class Rescue {
             if (++farewells == FAREWELLS) {
                 files.checkNotGivenUp();
             }
-        } else if (origin.getGroup().getFounders().getVotersList().stream()
-                .anyMatch(seat -> seat.getNode().equals(env.self().node()))) {
+        } else if (isFounderOf(origin)) {
             if (!led) {
                 tellAll(origin.getReport().getSurvivorsList(), origin);
             }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.starling.cluster.sim.SimNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FarewellTest {
@@ -29,5 +31,27 @@ class FarewellTest {
                     .as("commits without %s", lost)
                     .isTrue();
         }
+    }
+
+    /** To a and the voter that was cut off, this looks just like the case above. */
+    @ParameterizedTest
+    @CsvSource({"b, c", "c, b"})
+    void oneFarewellNeverServesTwoLives(String first, String second) {
+        Group group = Group.running(1, 3);
+        SimNode stopping = group.world.node("a");
+        group.leave("a", () -> group.world.after(0, stopping::crash));
+        group.world.runFor(millis(2_000));
+        Runnable rollBack = stopping.backUp();
+        group.world.network().isolate(List.of(second));
+        group.start("a");
+        boolean committedWithFirst = group.commitsWithin(5_000);
+
+        group.world.node(first).crash();
+        rollBack.run();
+        group.world.runFor(millis(2_000));
+        group.world.network().heal();
+        group.start("a");
+
+        assertThat(List.of(committedWithFirst, group.commitsWithin(5_000))).containsExactlyInAnyOrder(true, false);
     }
 }

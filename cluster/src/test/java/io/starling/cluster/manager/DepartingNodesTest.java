@@ -6,9 +6,12 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.RegionStatus;
 import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.wire.Envelope;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,9 +23,6 @@ class DepartingNodesTest {
     private static final int OBJECTS = 500;
 
     @Test
-    @ExpectedToFail(
-            value = "hang-21: scaling from ten nodes to three in two waves stops the cluster for good",
-            withExceptions = AssertionError.class)
     void threeOfTenServeAfterTheOthersStopInTwoWaves() {
         var cluster = new TestCluster(10);
         cluster.place(OBJECTS, 10);
@@ -41,9 +41,6 @@ class DepartingNodesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-24: each short life of a node that keeps crashing puts off the repair of its copies",
-            withExceptions = AssertionError.class)
     void theCopiesOfANodeThatKeepsCrashingAreRebuiltElsewhere() {
         var cluster = new TestCluster(4);
         SimNode failing = cluster.world.node(name(3));
@@ -60,6 +57,60 @@ class DepartingNodesTest {
         }
 
         assertThat(TestCluster.ledgerNodes(cluster.status(0).orElseThrow())).doesNotContain(name(3));
+    }
+
+    @Test
+    void theVoteOfANodeThatKeepsCrashingMovesAndItWorksAgainOnceItIsWell() {
+        var cluster = new TestCluster(4);
+        NodeStatus voter = cluster.await(status -> true).getNodesList().stream()
+                .filter(node -> node.getVoter() && !node.getName().equals(name(0)))
+                .findFirst()
+                .orElseThrow();
+        int failing = Integer.parseInt(voter.getName().substring(1));
+
+        for (int life = 0; life < 10; life++) {
+            cluster.world.node(name(failing)).crash();
+            cluster.world.runFor(millis(2_000));
+            cluster.start(failing);
+            cluster.world.runFor(millis(500));
+        }
+
+        ClusterStatus looping = cluster.status(0).orElseThrow();
+        assertThat(looping.getNodesList())
+                .filteredOn(NodeStatus::getVoter)
+                .extracting(NodeStatus::getName)
+                .hasSize(3)
+                .doesNotContain(name(failing));
+        assertThat(looping.getProblemsList()).anyMatch(problem -> problem.contains("keeps restarting"));
+        cluster.await(status -> status.getProblemsCount() == 0
+                && TestCluster.ledgerNodes(status).contains(name(failing)));
+    }
+
+    @Test
+    void theStopOfAnOldProcessLeavesItsReplacementAtWork() {
+        var cluster = new TestCluster(3);
+        List<Envelope> goodbyes = new ArrayList<>();
+        cluster.world.network().tap((from, to, message) -> {
+            if (message.getMember().getCall().getDrain().getBrief()) {
+                goodbyes.add(message);
+                return null;
+            }
+            return message;
+        });
+        int node = cluster.status(0).orElseThrow().getLeader().equals(name(2)) ? 1 : 2;
+        cluster.announceStop(node);
+        cluster.world.node(name(node)).crash();
+        cluster.start(node);
+        cluster.world.runFor(millis(5_000));
+
+        // The old process's word reaches the leader under the name that both have.
+        cluster.world
+                .network()
+                .tap((from, to, message) ->
+                        from.node().equals(name(node)) && message.getMember().hasCall() ? goodbyes.get(0) : message);
+        cluster.status(node);
+
+        assertThat(cluster.status(0).orElseThrow().getNodesList()).hasSize(3).noneMatch(NodeStatus::getDraining);
     }
 
     @Test

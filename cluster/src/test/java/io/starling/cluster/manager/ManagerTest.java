@@ -477,7 +477,11 @@ class ManagerTest {
     }
 
     private static boolean lacksOnlyVoters(ClusterStatus status) {
-        return status.getProblemsList().equals(List.of("The cluster has lost nodes, and has 3 voters in place of 5."));
+        List<String> problems = status.getProblemsList();
+        boolean bareMajority = status.getNodesCount() == 3;
+        return problems.size() == (bareMajority ? 2 : 1)
+                && problems.get(0).equals("The cluster has lost nodes, and has 3 voters in place of 5.")
+                && (!bareMajority || problems.get(1).startsWith("One more crash would stop the cluster"));
     }
 
     private static boolean mentions(ClusterStatus status, String node) {

@@ -29,7 +29,7 @@ import java.util.function.UnaryOperator;
  * votes, no change of voters gives one a majority. Once a shard has had whole copies in enough places, no batch is
  * committed that only one of them holds. It judges by the messages, and not by what the cluster remembers.
  */
-final class SpreadCheck {
+public final class SpreadCheck {
     private record Batch(long writer, long number) {}
 
     private record Roster(int term, List<String> voters) {}
@@ -47,13 +47,13 @@ final class SpreadCheck {
     private long viewVersion;
     private int term;
 
-    SpreadCheck(UnaryOperator<String> placeOf, int placesForCopies, Predicate<String> drained) {
+    public SpreadCheck(UnaryOperator<String> placeOf, int placesForCopies, Predicate<String> drained) {
         this.placeOf = placeOf;
         this.placesForCopies = placesForCopies;
         this.drained = drained;
     }
 
-    void observe(String sender, Envelope message) {
+    public void observe(String sender, Envelope message) {
         for (HeldBatch held : message.getCuts().getHoldings().getBatchesList()) {
             for (long number = held.getNumber() - held.getEarlier(); number <= held.getNumber(); number++) {
                 shardsByPlace

@@ -22,12 +22,23 @@ public final class Contact {
     /** As long as a node may be silent. */
     private static final long STALLED_NANOS = MILLISECONDS.toNanos(600);
 
+    /** Two quick restarts may be an operator's. So many are a loop. */
+    private static final int LOOP_LIVES = 3;
+
     private final @Nullable CopyReport[] copies = new CopyReport[Shards.COUNT];
 
     private Heartbeat beat = Heartbeat.getDefaultInstance();
     private long heardNanos;
     /** When any process of this name last stored what it was sent, as far as this leader knows. */
     private long storedNanos;
+
+    /** Since when this process has been storing. */
+    private long storingNanos;
+
+    /** How many processes have ended since one last stored for as long as a node may be silent. */
+    private int endedLives;
+
+    private long steadyNanos;
 
     private boolean answered;
     private long answeredNanos;
@@ -44,11 +55,13 @@ public final class Contact {
         this.pollNanos = pollNanos;
         heardNanos = pollNanos;
         storedNanos = pollNanos;
+        steadyNanos = pollNanos;
     }
 
     void onHeartbeat(Heartbeat next, boolean ofThisTerm, long nowNanos) {
         awaitsView &= next.getNode().getPeer().equals(node().getPeer())
                 && (!ofThisTerm || next.getPolledNanos() - viewSentNanos < 0);
+        countLives(next, nowNanos);
         beat = next;
         heardNanos = nowNanos;
         storedNanos = waitsForDisk() ? storedNanos : nowNanos;
@@ -59,6 +72,22 @@ public final class Contact {
         }
         Arrays.fill(copies, null);
         next.getLedger().getCopiesList().forEach(copy -> copies[copy.getShard()] = copy);
+    }
+
+    private void countLives(Heartbeat next, long nowNanos) {
+        boolean reborn = beat.hasNode() && !next.getNode().getPeer().equals(node().getPeer());
+        endedLives += reborn ? 1 : 0;
+        if (reborn || waitsForDisk()) {
+            storingNanos = nowNanos;
+        } else if (nowNanos - storingNanos > Health.LOST_NANOS) {
+            endedLives = 0;
+            steadyNanos = nowNanos;
+        }
+    }
+
+    /** Whether it has had nothing but short lives for as long as a node may be silent. Its duties then go to others. */
+    public boolean keepsCrashing() {
+        return endedLives >= LOOP_LIVES && heardNanos - steadyNanos > Health.LOST_NANOS;
     }
 
     public void onViewSent(long pollSentNanos) {

@@ -121,6 +121,13 @@ public final class Membership {
         }
     }
 
+    /** Has a member that is stopping count towards no majority, while it keeps its copies and its vote. */
+    public void excuse(NodeRecord member) {
+        if (!drains.containsKey(Configuration.name(member))) {
+            leavers.add(Configuration.name(member));
+        }
+    }
+
     /** The absent node that the request is to give up, or the absent nodes of its machine or zone. */
     public List<NodeRecord> retiredBy(DrainRequest request) {
         if (request.getUndo() || request.getBrief() || named(request).isPresent()) {
@@ -184,23 +191,35 @@ public final class Membership {
         return !drains.isEmpty() || !retirements.isEmpty();
     }
 
-    /** The most members that the cluster has had lately, less those that were drained. */
+    /** The size of which the leader needs a majority. */
     public int recentSize(long timeMicros) {
-        int most = sizeBeforeLosses(timeMicros);
-        return most == 0
-                ? 0
-                : most
-                        - (int) configuration.members().stream()
-                                .filter(member -> member.getLeaving() || configuration.hasLeft(member))
-                                .count();
+        return sizeWith(counted().size(), timeMicros);
     }
 
-    /** The most members that the cluster had before a recent loss, or 0. */
-    public int sizeBeforeLosses(long timeMicros) {
-        return recentLosses(timeMicros).stream()
+    /** The members that count towards that size. */
+    public List<NodeRecord> counted() {
+        return configuration.members().stream()
+                .filter(member -> !member.getLeaving() && !configuration.hasLeft(member))
+                .toList();
+    }
+
+    /** The same size, if only so many members counted. The missing nodes count too, unless others have replaced them. */
+    public int sizeWith(int counted, long timeMicros) {
+        int beforeLosses = recentLosses(timeMicros).stream()
                 .mapToInt(Loss::getMembers)
                 .max()
                 .orElse(0);
+        int unreplaced = Math.max(0, beforeLosses - configuration.members().size());
+        return counted + Math.min(unreplaced, missing(timeMicros).size());
+    }
+
+    /** The nodes that were lost lately without having said that they stop. They may be running beyond a partition. */
+    public List<String> missing(long timeMicros) {
+        return recentLosses(timeMicros).stream()
+                .map(Loss::getNode)
+                .filter(node -> node.getDrain() == NodeRecord.Drain.NONE && isAbsent(node))
+                .map(Configuration::name)
+                .toList();
     }
 
     /** Takes what gives the node that relays for a member, or else that member, and whether an upgrade is uncommitted. */
@@ -228,7 +247,8 @@ public final class Membership {
                     size--;
                     countOneLess(losses);
                 } else {
-                    losses.add(loss(member, timeMicros, size, losses));
+                    losses.add(
+                            loss(member, timeMicros, member.getDrain() == NodeRecord.Drain.BRIEF ? 0 : size, losses));
                 }
             } else if (roll.heardFrom(name).isEmpty() || roll.of(name).isPresent()) {
                 review(member, health.of(member, relayOf.apply(name), nowNanos), change);
@@ -298,8 +318,8 @@ public final class Membership {
     }
 
     private static void countOneLess(List<Loss> losses) {
-        losses.replaceAll(
-                loss -> loss.toBuilder().setMembers(loss.getMembers() - 1).build());
+        losses.replaceAll(loss ->
+                loss.toBuilder().setMembers(Math.max(0, loss.getMembers() - 1)).build());
     }
 
     private long drainVersion(String name) {
@@ -360,7 +380,7 @@ public final class Membership {
         long restNanos = health.restNanos(member);
         boolean catchingUp =
                 member.getCatchingUp() && roll.of(member).map(this::isBehind).orElse(true);
-        boolean leaving = drain == NodeRecord.Drain.FULL && (member.getLeaving() || leavers.contains(name));
+        boolean leaving = drain != NodeRecord.Drain.NONE && (member.getLeaving() || leavers.contains(name));
         if (drains.containsKey(name)
                 || now != member.getHealth()
                 || leaving != member.getLeaving()

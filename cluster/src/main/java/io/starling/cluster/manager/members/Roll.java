@@ -96,6 +96,12 @@ public final class Roll {
                 .filter(contact -> contact.beat().hasNode());
     }
 
+    public boolean keepsCrashing(NodeRecord node) {
+        return heardFrom(Configuration.name(node))
+                .filter(Contact::keepsCrashing)
+                .isPresent();
+    }
+
     /** The processes that have answered lately, members or not. */
     public List<Contact> answering(long nowNanos) {
         return contacts.values().stream()

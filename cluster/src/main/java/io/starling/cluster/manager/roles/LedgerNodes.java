@@ -81,7 +81,8 @@ final class LedgerNodes {
         List<NodeRecord> nodes = Spread.pick(
                 able,
                 count,
-                node -> Spread.Fitness.of(node, configuration.keepers(), this::keepsUp),
+                node -> Spread.Fitness.of(node, configuration.keepers(), this::keepsUp)
+                        .restingIf(roll.keepsCrashing(node)),
                 situation.kept(chosen),
                 Comparator.<NodeRecord, Boolean>comparing(
                                 node -> node.getHosts() == 0 && !node.getApi().isEmpty())

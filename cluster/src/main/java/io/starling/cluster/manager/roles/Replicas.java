@@ -207,7 +207,7 @@ public final class Replicas {
 
     private Spread.Fitness fitness(NodeRecord node, List<String> holders, int number, Shard shard) {
         Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> soundness.isUpToDate(holder, number));
-        return fitness == Spread.Fitness.FIT && loneCopies.isStalled(node, shard) ? Spread.Fitness.RESTING : fitness;
+        return fitness.restingIf(loneCopies.isStalled(node, shard) || roll.keepsCrashing(node));
     }
 
     private List<NodeRecord> withRoom(Shard shard, List<NodeRecord> able, CopyRoom room) {

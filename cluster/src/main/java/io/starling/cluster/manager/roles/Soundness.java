@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Says what each copy can stand in for. Moves, drains, stops and the status all ask here.
  *
  * <p>A copy is <i>up to date</i> if its table is, <i>complete</i> if it also has every event that any of the shard's keepers
- * may have, and <i>sound</i> if it is no unconfirmed clone either. A silent node's copy is none of these, but it may hold
+ * may have, and <i>sound</i> if it awaits no comparison either. A silent node's copy is none of these, but it may hold
  * anything. So only a complete copy elsewhere, or an operator's word, makes it needless.
  */
 public final class Soundness {
@@ -82,7 +82,8 @@ public final class Soundness {
     }
 
     private boolean isSound(NodeRecord node, int shard) {
-        return isComplete(node, shard) && reports(node, shard, copy -> !copy.getUnconfirmed());
+        boolean comparable = configuration.shards().get(shard).getReplicasCount() > 1;
+        return isComplete(node, shard) && reports(node, shard, copy -> !(comparable && copy.getUnconfirmed()));
     }
 
     private boolean reports(NodeRecord node, int shard, Predicate<CopyReport> test) {

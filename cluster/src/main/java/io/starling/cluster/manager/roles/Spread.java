@@ -25,6 +25,10 @@ public final class Spread {
         DRAINED,
         ABSENT;
 
+        Fitness restingIf(boolean unfit) {
+            return this == FIT && unfit ? RESTING : this;
+        }
+
         /** A holder that is silent, or drains briefly, is most likely restarting. */
         static Fitness of(NodeRecord node, Collection<String> holders) {
             boolean holds = holders.contains(Configuration.name(node));
@@ -128,7 +132,7 @@ public final class Spread {
     }
 
     /** Prefers the nodes with these names. */
-    static Comparator<NodeRecord> among(Collection<String> names) {
+    public static Comparator<NodeRecord> among(Collection<String> names) {
         return Comparator.comparing(node -> !names.contains(Configuration.name(node)));
     }
 

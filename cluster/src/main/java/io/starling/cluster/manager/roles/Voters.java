@@ -25,10 +25,12 @@ public final class Voters {
 
     private final Configuration configuration;
     private final String self;
+    private final Predicate<NodeRecord> keepsCrashing;
 
-    public Voters(Configuration configuration, String self) {
+    public Voters(Configuration configuration, String self, Predicate<NodeRecord> keepsCrashing) {
         this.configuration = configuration;
         this.self = self;
+        this.keepsCrashing = keepsCrashing;
     }
 
     /** Only a wanted voter may succeed, since any other would hand the lead straight back. */
@@ -81,7 +83,9 @@ public final class Voters {
                 .toList();
         Function<NodeRecord, Fitness> fitness = node -> isAbsent(Configuration.name(node))
                 ? Fitness.ABSENT
-                : node.getMayVote() ? Fitness.of(node, voters) : Fitness.DRAINING_HOLDER;
+                : node.getMayVote()
+                        ? Fitness.of(node, voters).restingIf(keepsCrashing.test(node))
+                        : Fitness.DRAINING_HOLDER;
         List<NodeRecord> fit = candidates.stream()
                 .filter(node -> fitness.apply(node) == Fitness.FIT)
                 .toList();
@@ -96,11 +100,19 @@ public final class Voters {
         // A slow voter delays no commit, and without it the others would outlive less.
         List<String> wanted = spread(candidates, configuration.places()::binds, fitness, preference)
                 .or(() -> spread(withAbsent, configuration.places()::binds, fitness, preference))
+                .or(() -> spread(withStopping(withAbsent), configuration.places()::binds, fitness, preference))
                 .or(() -> spread(candidates, span -> span.bindsFor(candidates.stream()), fitness, preference))
                 .orElseGet(() -> withLost(Spread.pick(able(voters), FEW, fitness, List.of(), preference), voters));
         return configuration.places().keepsVotesSpread(voters, wanted)
                 ? wanted
                 : voters.stream().sorted().toList();
+    }
+
+    /** The last node of a place takes that place's seat even as it stops, or the others could not give up theirs. */
+    private List<NodeRecord> withStopping(List<NodeRecord> nodes) {
+        Stream<NodeRecord> stopping = configuration.members().stream()
+                .filter(node -> isWilling(node) && node.getHealth() != NodeRecord.Health.SILENT);
+        return Stream.concat(nodes.stream(), stopping).distinct().toList();
     }
 
     /** Five of these nodes, or else three, that are within the limits that bind. */

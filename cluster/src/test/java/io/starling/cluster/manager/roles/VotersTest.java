@@ -82,7 +82,8 @@ class VotersTest {
     private static List<String> wanted(List<NodeRecord> nodes, List<String> voters, boolean calm) {
         var configuration = Configuration.of(
                 Reconfiguration.newBuilder().addAllJoined(nodes).build(), 1);
-        return new Voters(configuration, voters.get(0)).wanted(new Situation(voters.get(0), voters, calm, 0));
+        return new Voters(configuration, voters.get(0), node -> false)
+                .wanted(new Situation(voters.get(0), voters, calm, 0));
     }
 
     private static List<NodeRecord> among(List<NodeRecord> nodes, List<String> names) {

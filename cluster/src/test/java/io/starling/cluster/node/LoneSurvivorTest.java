@@ -1,0 +1,48 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.RecoverReply;
+import org.junit.jupiter.api.Test;
+
+/** A recovery that leaves one node must come to an end. */
+class LoneSurvivorTest {
+    @Test
+    void oneWhoseCopiesAreUnconfirmedClonesSettles() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        cluster.world.runFor(millis(10_000));
+        cluster.world.network().tap((from, to, message) -> message.getLedger().hasDigest() ? null : message);
+        cluster.world.node("a").wipe();
+        cluster.start("a");
+        cluster.world.runFor(millis(10_000));
+
+        cluster.leaveOnly("a");
+        cluster.recover("a");
+
+        assertThat(cluster.seqs("a")).hasSize(Disaster.CARS);
+    }
+
+    @Test
+    void aNodeThatEnteredAnAbandonedAttemptExitsOnceItReachesTheSurvivor() {
+        var cluster = new Disaster(1, 5);
+        cluster.move("a", 10);
+        cluster.leaveOnly("a", "b");
+        cluster.world
+                .network()
+                .tap((from, to, message) ->
+                        to.node().equals("b") && message.getRescue().hasSuccession() ? null : message);
+        cluster.confirm("a", cluster.look("a").getPlan());
+        cluster.world.node("a").crash();
+        cluster.world.runFor(millis(1_000));
+        cluster.world.network().tap((from, to, message) -> message);
+        RecoverReply second = cluster.recover("b");
+
+        cluster.start("a");
+        cluster.world.runFor(millis(10_000));
+
+        assertThat(cluster.world.node("a").up()).isFalse();
+        assertThat(cluster.awaitWhole("b", 1).getClusterId()).isEqualTo(second.getClusterId());
+    }
+}
