@@ -78,7 +78,7 @@ class FencesIT extends WithKafka {
         starling.run("backup saved" + server);
         starling.run("down --dir cluster");
         starling.run("up --nodes 1 --dir other --port " + starling.port);
-        assertThat(starling.run("restore saved" + server)).contains("Fences: 1 applied");
+        assertThat(starling.run("restore saved" + server)).contains("Fences: 2 applied");
         assertThat(starling.run("fences list" + server)).contains("\"rank\"").doesNotContain("\"far\"");
         try (var other = StarlingClient.connect(
                         ClientOptions.servers("127.0.0.1:" + starling.port).timeout(PATIENCE));

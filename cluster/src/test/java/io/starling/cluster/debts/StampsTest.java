@@ -70,11 +70,18 @@ class StampsTest {
     }
 
     @Test
-    void aWayThatIsQuickEnoughMakesNothingStaleWhateverTheDeadline() {
-        WriteRequest.Builder attempt = stamped(report("car", 1), 1);
+    void aWayThatIsQuickEnoughMakesNothingStaleWithinItsDeadline() {
+        WriteRequest.Builder attempt = stamped(report("car", 1), 450);
         senders.run(300);
         assertThat(outcome(attempt)).isEqualTo(Outcome.APPLIED);
         assertThat(senders.run(1000)).containsOnly(false);
+    }
+
+    @Test
+    void aShortDeadlineCountsToo() {
+        WriteRequest.Builder attempt = stamped(report("car", 1), 1);
+        senders.run(300);
+        assertThat(outcome(attempt)).isEqualTo(Outcome.REFUSED);
     }
 
     @Test
