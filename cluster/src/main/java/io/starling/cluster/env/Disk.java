@@ -22,6 +22,11 @@ public interface Disk {
         return open(name);
     }
 
+    /** Opens a file to read what a start after a power cut would find, past any cache. One that is missing reads as empty. */
+    default File reread(String name) {
+        return list().contains(name) ? open(name) : new ReadOnlyFile();
+    }
+
     /** Where the folder is, if it is a real one. */
     default String place() {
         return "";

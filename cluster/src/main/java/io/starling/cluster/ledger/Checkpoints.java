@@ -1,5 +1,10 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.storage.Expected;
+import com.google.common.collect.Streams;
+import io.starling.cluster.ledger.files.StoredFiles;
+import java.util.Optional;
+import java.util.Comparator;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.CheckpointWriter;
@@ -72,7 +77,7 @@ final class Checkpoints {
     /** Begins one checkpoint at most. */
     void tick() {
         trimLog();
-        if (saving > 0 || log.loggedBytes() < dueBytes) {
+        if (saving > 0 || repairNext() || log.loggedBytes() < dueBytes) {
             return;
         }
         ShardCopy oldest = null;
@@ -92,6 +97,28 @@ final class Checkpoints {
                     Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes - copies.tableBytes()) + gapBytes;
             new Saving(oldest).writeSlice();
         }
+    }
+
+    List<Expected> expected() {
+        return Streams.stream(copies).filter(copy -> copy.saved != ShardCopy.NONE).map(copy ->
+                new Expected(() -> LedgerFiles.checkpoint(copy.shard), StoredFiles.checkpointEnding(), () -> {
+                    copy.saved = ShardCopy.NONE;
+                    copy.unsoundThrough = Math.max(copy.unsoundThrough, 0);
+                    return copies.any(copy.shard) == copy;
+                })).toList();
+    }
+
+    /** The log is damaged, so checkpoints must take its place. */
+    void replaceLog() {
+        copies.forEach(copy -> copy.unsoundThrough = backlog.head().getNumber());
+    }
+
+    private boolean repairNext() {
+        Optional<ShardCopy> next = Streams.stream(copies)
+                .filter(copy -> copy.saved < copy.unsoundThrough && isUnsaved(copy))
+                .min(Comparator.comparingLong(copy -> copy.saved));
+        next.ifPresent(copy -> new Saving(copy).writeSlice());
+        return next.isPresent();
     }
 
     /** Replaces the shard's checkpoint by a table that is no older. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.storage.Expected;
 import io.starling.api.v1.FenceResult;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -87,6 +88,10 @@ final class FenceStore {
 
     void saveCatalog(Env.Lane lane) {
         file.save(catalog, lane);
+    }
+
+    List<Expected> expectedCatalog(Env.Lane lane) {
+        return file.expected(() -> saveCatalog(lane));
     }
 
     /** Drops the replaced editions that no table needs, in memory or on disk. */

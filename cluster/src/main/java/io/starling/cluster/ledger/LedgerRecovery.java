@@ -119,6 +119,7 @@ final class LedgerRecovery {
                 segment.add(fact);
                 survey(fact);
             }
+            segment.lastOffset = offset;
             log.index(record, offset);
             backlog.dropThrough(backlog.head().getKept());
             logged.onSynced(record, offset);

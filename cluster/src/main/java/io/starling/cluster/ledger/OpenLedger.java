@@ -53,6 +53,7 @@ final class OpenLedger {
     private final Parking parking;
     private final Laggards laggards;
     private final Checkpoints checkpoints;
+    private final FileChecks fileChecks;
     private final ImageServer imageServer;
     private final ImageFetcher imageFetcher;
     private final Upgrade upgrade;
@@ -99,6 +100,7 @@ final class OpenLedger {
         parking = new Parking(copies, backlog, log, logged, mostBacklogBytes / PARTS_BEFORE_PARKING, stepper::onNews);
         laggards = new Laggards(copies, backlog);
         checkpoints = new Checkpoints(env, lane, copies, backlog, log, fenceStore);
+        fileChecks = new FileChecks(env, lane, fenceStore, checkpoints, log);
         imageServer = new ImageServer(env, copies, checks);
         imageFetcher = new ImageFetcher(env, lane, copies, backlog, checkpoints, fences.catalogRepair, this::onOpened);
         upgrade = new Upgrade(lane, recovery.format1, copies, imageFetcher);
@@ -351,6 +353,7 @@ final class OpenLedger {
         handovers.tick();
         cutter.tick();
         checkpoints.tick();
+        fileChecks.tick();
         imageServer.tick();
         imageFetcher.tick();
         reads.tick();

@@ -9,6 +9,10 @@ import java.util.Map;
 /** One file of the shared log, and how long it is needed. */
 final class Segment {
     final long number;
+    /** Where its last synced record begins. It has none while this is negative. */
+    long lastOffset = -1;
+
+    boolean damaged;
 
     /** The last batch of each writer in it. */
     private final Map<Long, Last> lastByWriter = new HashMap<>();

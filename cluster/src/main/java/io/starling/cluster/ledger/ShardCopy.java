@@ -30,6 +30,8 @@ final class ShardCopy {
 
     /** The step of its checkpoint, or {@link #NONE}. */
     long saved = NONE;
+    /** A file is damaged, so it needs a checkpoint of this step or a later one at once. */
+    long unsoundThrough = NONE;
     /** The step that it would reach after a power cut, or {@link #NONE}. */
     long stored = NONE;
     /** The step of the image that last replaced its table, or {@link #NONE}. */

@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger;
 
+import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.storage.Expected;
+import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -159,6 +162,21 @@ final class SharedLog {
         return taken;
     }
 
+    /** A start reads nothing behind damage, so a segment that has some is ended. */
+    List<Expected> expected(Runnable onDamage) {
+        return Stream.concat(finished.stream(), Stream.of(segment)).filter(each -> each.lastOffset >= 0).map(each -> {
+            long lastOffset = each.lastOffset;
+            return new Expected(() -> LedgerFiles.segment(each.number), (record, end) -> end > lastOffset, () -> {
+                boolean needed = each == segment || finished.contains(each);
+                if (needed) {
+                    each.damaged = true;
+                    onDamage.run();
+                }
+                return needed;
+            });
+        }).toList();
+    }
+
     /** Starts a sync if one is wanted and none is under way. */
     void flush() {
         if (wanted && !syncing) {
@@ -175,7 +193,7 @@ final class SharedLog {
         bytesCounter.accept((double) bytes);
         syncs++;
         Segment written = segment;
-        boolean last = isSegmentFull();
+        boolean last = written.damaged || isSegmentFull();
         // Without steps nothing is ever trimmed, so an idle sync must add nothing.
         List<LogRecord> records = waiting.isEmpty() && segmentOpen && !last ? List.of() : takeWaiting(last);
         Long spare = segmentOpen ? null : spares.poll();
@@ -193,6 +211,7 @@ final class SharedLog {
         lane.submit(() -> writer.write(records, spare, offsets), () -> {
             for (int i = 0; i < offsets.length; i++) {
                 logged.index.onSynced(records.get(i), offsets[i]);
+written.lastOffset = offsets[i];
             }
             syncing = false;
             lastSyncNanos = env.nanos() - syncStartNanos;

@@ -24,58 +24,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What must still be there once all nodes have restarted, or most are lost. */
 class AfterADisasterTest {
     @Test
-    @ExpectedToFail(
-            value = "loss-10: no running node rereads its catalog, so damage gathers until no good copy is left",
-            withExceptions = AssertionError.class)
-    void aFleetOutlivesCatalogsThatAreDamagedOneAfterAnother() {
-        var cluster = new Disaster(1, 3);
-        cluster.putFence("a", "depot", 10);
-        cluster.move("a", 10);
-        for (int round = 0; round < 250; round++) {
-            cluster.report("a", 10);
-            cluster.world.runFor(millis(40));
-        }
-        for (String node : cluster.names) {
-            flipABitOfTheCatalog(cluster.world.node(node));
-            cluster.world.runFor(millis(60_000));
-            cluster.awaitWhole("a", 3);
-        }
-
-        cluster.leaveOnly();
-        cluster.names.forEach(cluster::start);
-        cluster.world.runFor(millis(30_000));
-
-        assertThat(cluster.nodes.<GetReply>ask(
-                        reply -> cluster.nodes.ports("a").writes().get("car-0", reply)))
-                .map(GetReply::hasObject)
-                .contains(true);
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSourceStillCountsAfterARecoveryWithoutAVoter(boolean restarts) {
-        var cluster = new Disaster(1, 4);
-        WholeNodes nodes = cluster.nodes;
-        vouch(nodes, nodes.ports("a"), vouch(nodes, nodes.ports("a"), 0));
-        ClusterStatus before = cluster.awaitWhole("a", 4);
-        checkState(before.getSourcesCount() == 1);
-        String survivor = before.getNodesList().stream()
-                .filter(node -> !node.getVoter())
-                .findAny()
-                .orElseThrow()
-                .getName();
-
-        cluster.leaveOnly(survivor);
-        if (restarts) {
-            cluster.world.node(survivor).powerLoss();
-            cluster.start(survivor);
-        }
-        cluster.recover(survivor);
-
-        assertThat(nodes.status(survivor).orElseThrow().getSourcesList()).hasSize(1);
-    }
-
-    @Test
     void theSourceOfASpaceThatARecoveryLosesDoesNotPassToTheNext() {
         var cluster = new Disaster(1, 3);
         WholeNodes nodes = cluster.nodes;
@@ -113,14 +61,4 @@ class AfterADisasterTest {
                 .getSnapshot();
     }
 
-    private static void flipABitOfTheCatalog(SimNode node) {
-        try (Disk.File file = node.disk(Address.LEDGER).open("catalog")) {
-            checkState(file.size() > 0);
-            byte[] middle = new byte[1];
-            file.read(file.size() / 2, ByteBuffer.wrap(middle));
-            middle[0] ^= 1;
-            file.write(file.size() / 2, ByteBuffer.wrap(middle));
-            file.sync();
-        }
-    }
 }

@@ -1,5 +1,11 @@
 package io.starling.server.disk;
 
+import java.util.Optional;
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
+import java.nio.file.OpenOption;
+import java.nio.file.NoSuchFileException;
+import io.starling.cluster.env.ReadOnlyFile;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -26,6 +32,7 @@ public final class FileDisk implements Disk {
     private static final int BLOCK_BYTES = 4096;
 
     private final Path folder;
+    private final Supplier<ByteBuffer> rereadBuffer = Suppliers.memoize(() -> newBuffer(PIECE_BYTES));
 
     /** 0 until it is needed. */
     private volatile long storeBlockBytes;
@@ -82,23 +89,52 @@ public final class FileDisk implements Disk {
         });
     }
 
-    /** Not every file system can do without its cache, and some only for far larger blocks. */
     @Override
     public File openUncached(String name) {
         File cached = open(name);
+        Optional<OpenFile> direct = openDirect(folder.resolve(name), WRITE);
+        if (direct.isEmpty()) {
+            return cached;
+        }
+        cached.close();
+        return direct.get();
+    }
+
+    @Override
+    public File reread(String name) {
+        Path path = folder.resolve(name);
+        try {
+            OpenFile file = openDirect(path, READ)
+                    .orElseGet(() -> get("open", path, () -> new OpenFile(path, FileChannel.open(path, READ))));
+            return new BlockReader(file, PIECE_BYTES, start -> readPiece(file, start));
+        } catch (UncheckedIOException failure) {
+            if (failure.getCause() instanceof NoSuchFileException) {
+                return new ReadOnlyFile();
+            }
+            throw failure;
+        }
+    }
+
+    private synchronized ByteBuffer readPiece(OpenFile file, long start) {
+        ByteBuffer piece = rereadBuffer.get().clear();
+        // Only the file's end leaves part of a block, and no direct read may begin there.
+        for (int count = 1; count > 0 && piece.hasRemaining() && piece.position() % BLOCK_BYTES == 0; ) {
+            count = get("read", file.path, () -> file.channel.read(piece, start + piece.position()));
+        }
+        return ByteBuffer.allocate(piece.position()).put(piece.flip()).flip();
+    }
+
+    /** Not every file system can do without its cache, and some only for far larger blocks. */
+    private Optional<OpenFile> openDirect(Path path, OpenOption access) {
         try {
             if (storeBlockBytes == 0) {
                 storeBlockBytes = Files.getFileStore(folder).getBlockSize();
             }
-            if (storeBlockBytes == 0 || BLOCK_BYTES % storeBlockBytes != 0) {
-                return cached;
-            }
-            Path path = folder.resolve(name);
-            var direct = new OpenFile(path, FileChannel.open(path, WRITE, ExtendedOpenOption.DIRECT));
-            cached.close();
-            return direct;
+            return storeBlockBytes == 0 || BLOCK_BYTES % storeBlockBytes != 0
+                    ? Optional.empty()
+                    : Optional.of(new OpenFile(path, FileChannel.open(path, access, ExtendedOpenOption.DIRECT)));
         } catch (IOException | UnsupportedOperationException unsupported) {
-            return cached;
+            return Optional.empty();
         }
     }
 

@@ -80,6 +80,11 @@ final class EventFile {
         return String.format(Locale.ROOT, "events-%02d-%018d-%018d", shard, after, through);
     }
 
+    /** For the lane alone. */
+    String name() {
+        return name;
+    }
+
     boolean isInPieces() {
         return pieces != null;
     }

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.events;
 
+import io.starling.cluster.storage.Expected;
 import com.google.common.collect.Iterables;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.storage.Records;
@@ -267,16 +268,32 @@ public final class EventLog {
         long[] whole = {through};
         store.onLaneReading(
                 disk -> whole[0] = file.read(disk, after, through, reader).orElse(through), () -> {
-                    if (whole[0] < Math.min(through, file.through)) {
-                        LoggerFactory.getLogger(EventLog.class)
-                                .error(
-                                        "The events of shard {} are damaged after snapshot {}, and must come from another node.",
-                                        shard,
-                                        whole[0]);
-                        cut(file, whole[0]);
-                    }
+                    cutIfShort(file, whole[0], through);
                     then.run();
                 });
+    }
+
+    Expected expected(EventFile file) {
+        long through = file.through;
+        long[] whole = {file.after};
+        return new Expected(file::name, (bytes, end) -> {
+            EventRecord record = EventFile.parse(bytes);
+            if (!record.getMore() && record.getAfter() <= whole[0]) {
+                whole[0] = Math.max(whole[0], record.getThrough());
+            }
+            return whole[0] >= through;
+        }, () -> cutIfShort(file, whole[0], through));
+    }
+
+    /** Takes how far the file could be read, and how far it went when the reading began. Returns whether it is damaged. */
+    private boolean cutIfShort(EventFile file, long whole, long through) {
+        boolean damaged = whole < Math.min(through, file.through);
+        if (damaged) {
+            LoggerFactory.getLogger(EventLog.class)
+                    .error("The events of shard {} are damaged after snapshot {}, and must come from another node.", shard, whole);
+            cut(file, whole);
+        }
+        return damaged;
     }
 
     void delete(EventFile file) {

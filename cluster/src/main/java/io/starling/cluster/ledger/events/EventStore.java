@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.events;
 
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
@@ -85,6 +86,10 @@ public final class EventStore {
 
     public EventLog log(int shard) {
         return logs.get(shard);
+    }
+
+    public List<Expected> expected() {
+        return logs.stream().flatMap(log -> log.files.stream().map(log::expected)).toList();
     }
 
     /** Whether so much waits for the disk that no more events should be made. */

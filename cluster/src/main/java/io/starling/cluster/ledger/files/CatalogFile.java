@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger.files;
 
+import io.starling.cluster.storage.Expected;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -29,6 +32,8 @@ public final class CatalogFile {
 
     private CatalogHead savedHead = CatalogHead.getDefaultInstance();
     private long appendedWeight;
+    /** How much of the file is known to have been whole. The lane sets it. */
+    private volatile long soundBytes;
 
     public CatalogFile(Disk disk) {
         this.disk = disk;
@@ -52,6 +57,7 @@ public final class CatalogFile {
                 editions.addAll(part.getEditionsList());
                 head = part.hasHead() ? part.getHead() : head;
             }
+            soundBytes = reader.offset();
             LedgerFiles.checkFormat(NAME, head.getFormat());
             return new Catalog(head, editions);
         } catch (Malformed | InvalidProtocolBufferException e) {
@@ -84,6 +90,20 @@ public final class CatalogFile {
         lane.submit(() -> write(anew, head, editions), () -> {});
     }
 
+    /** The file, if there is one. After damage, the task must call {@link #save}, which then writes it anew. */
+    public List<Expected> expected(Runnable save) {
+        var bytes = new AtomicLong();
+        Supplier<String> open = () -> {
+            bytes.set(soundBytes);
+            return NAME;
+        };
+        return soundBytes == 0 ? List.of() : List.of(new Expected(open, (record, end) -> end >= bytes.get(), () -> {
+            saved = null;
+            save.run();
+            return true;
+        }));
+    }
+
     /** The part that follows so many of the editions. The last has the head. Any thread may call it. */
     public static CatalogPart part(CatalogHead head, List<Edition> editions, int after) {
         var part = CatalogPart.newBuilder();
@@ -100,12 +120,14 @@ public final class CatalogFile {
             if (anew) {
                 file.truncate(0);
             }
+            long end = anew ? 0 : soundBytes;
             CatalogPart part = CatalogPart.getDefaultInstance();
             for (int written = 0; !part.hasHead(); written += part.getEditionsCount()) {
                 part = part(head, editions, written);
-                Records.append(file, file.size(), ByteBuffer.wrap(part.toByteArray()));
+                end = Records.append(file, end, ByteBuffer.wrap(part.toByteArray()));
             }
             file.sync();
+            soundBytes = end;
         }
         if (anew) {
             disk.rename(DRAFT, NAME);

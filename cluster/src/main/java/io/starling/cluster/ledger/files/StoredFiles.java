@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.files;
 
+import io.starling.cluster.storage.Expected;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -52,6 +53,24 @@ public final class StoredFiles {
                     e.getMessage());
             disk.rename(name, name + ".damaged");
         }
+    }
+
+    /** Finds the last record of one checkpoint. The second says how many follow it. */
+    public static Expected.Ending checkpointEnding() {
+        return new Expected.Ending() {
+            private long read;
+            private long all;
+
+            @Override
+            public boolean isLast(ByteBuffer record, long end) {
+                try {
+                    all = ++read == 2 ? read + ImagePart.parseFrom(record).getHead().getParts() : all;
+                    return read == all;
+                } catch (InvalidProtocolBufferException e) {
+                    return false;
+                }
+            }
+        };
     }
 
     /** One record of the log. It is empty if it is damaged, or its segment has gone. */
