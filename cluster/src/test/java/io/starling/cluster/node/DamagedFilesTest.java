@@ -44,6 +44,7 @@ class DamagedFilesTest {
         cluster.names.forEach(cluster::start);
         cluster.awaitWhole("a", 3);
 
+        cluster.names.forEach(node -> assertThat(cluster.world.node(node).disk(Address.LEDGER).list()).noneMatch(name -> name.endsWith(".damaged")));
         assertThat(cluster.seqs("a")).isEqualTo(seqs);
         assertThat(cluster.events("a")).isEqualTo(Map.of("ENTER depot", Disaster.CARS));
     }

@@ -37,6 +37,9 @@ final class ObjectRecord {
     /** The report, tags and fields are all from backups of other spaces or clusters. */
     private static final int RESTORED = 32;
 
+    /** The fix time was moved by a gap between the clocks, so the one that was sent is not known. */
+    static final int SHIFTED = 64;
+
     // Offsets of the fields of eight bytes.
     private static final int SEQ = 0;
     private static final int EPOCH = 8;
@@ -72,7 +75,7 @@ final class ObjectRecord {
     }
 
     boolean hasUnknownBits() {
-        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND | WITH_FIELDS | RESTORED)) != 0;
+        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND | WITH_FIELDS | RESTORED | SHIFTED)) != 0;
     }
 
     boolean isBehind(int part) {
@@ -216,16 +219,14 @@ final class ObjectRecord {
 
     /**
      * Whether it has this report's place, motion and times. Fix times that were ahead of the cluster all count as the snapshot.
-     *
-     * @param slackMicros by how much two readings of one fix time may differ
      */
-    boolean holdsReport(Row row, long slackMicros) {
+    boolean holdsReport(Row row) {
         long expires = getLong(EXPIRES);
         return isPlacedAt(row.lonE7, row.latE7)
                 && row.speedMicros == (speedMicros() < 0 ? ObjectState.NO_SPEED : speedMicros())
                 && row.headingE7 == getInt(HEADING)
                 && row.ttlMicros == (expires == ObjectState.NEVER ? 0 : expires - taken(page, at))
-                && Math.abs(Math.min(row.fixTime * 1000, applied()) - taken(page, at)) <= slackMicros
+                && (isBehind(SHIFTED) || Math.min(row.sentFixTime * 1000, applied()) == taken(page, at))
                 && row.hasPayload == !isBehind(TAGS_BEHIND)
                 && row.hasFields == cameWithFields(page, at);
     }
@@ -266,7 +267,7 @@ final class ObjectRecord {
         INT.set(page, at + LABELS, number);
     }
 
-    /** Takes the parts that the report leaves behind, and {@link #WITH_FIELDS}. */
+    /** Takes the parts that the report leaves behind, {@link #WITH_FIELDS} and {@link #SHIFTED}. */
     static void place(byte[] page, int at, Row row, long applied, long expires, int behind) {
         setOrder(page, at, row, applied, PLACED | behind, row.fixTime * 1000 < applied ? row.fixTime + 1 : 0);
         LONG.set(page, at + EXPIRES, expires);

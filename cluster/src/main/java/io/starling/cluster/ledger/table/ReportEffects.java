@@ -129,7 +129,7 @@ final class ReportEffects {
         ObjectRecord record = table.pages.record(slot);
         return record.compareTo(row.epoch, row.seq) == 0
                 && (row.follows(RowRule.FIRST_STAYS)
-                        ? record.holdsReport(row, table.clockGapMicros == 0 ? 0 : ClockGap.LEAST_MICROS)
+                        ? record.holdsReport(row)
                         : record.isPlacedAt(row.lonE7, row.latE7))
                 && !changesTags(table, table.labelsNumber(slot), row, bytes)
                 && !changesFields(table, slot, row);
@@ -239,7 +239,8 @@ final class ReportEffects {
             table.versions.keepFields(slot);
         }
         table.versions.beforeEpoch(slot, row.epoch - ObjectRecord.epoch(page, at));
-        ObjectRecord.place(page, at, row, applied, expires, behind | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
+        int shifted = row.fixTime != row.sentFixTime && row.follows(RowRule.FIRST_STAYS) ? ObjectRecord.SHIFTED : 0;
+        ObjectRecord.place(page, at, row, applied, expires, behind | shifted | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
     }
 
     private static long taken(Row row, long snapshot) {

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.ledger.table.TestTable.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,5 +58,16 @@ class RepeatedWritesTest {
         table.write(REMOVAL + 2, oldReport);
 
         assertThat(table.object("car").getTagsList()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5", "5, 0", "5, 9"})
+    void aRetryIsADuplicateThoughTheClocksGapHasChanged(int firstGap, int laterGap) {
+        String report = REPORT + "1 fix_time:" + (table.snapshot - 20 * SECOND) / 1000;
+        steps.take(steps.after(1000).setClockGapMicros(firstGap * SECOND).build(), List.of(), List.of());
+        table.write(report);
+        steps.take(steps.after(1000).setClockGapMicros(laterGap * SECOND).build(), List.of(), List.of());
+
+        assertThat(table.write(report)).containsExactly(Outcome.DUPLICATE);
     }
 }
