@@ -1,20 +1,20 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.storage.Expected;
 import com.google.common.collect.Streams;
-import io.starling.cluster.ledger.files.StoredFiles;
-import java.util.Optional;
-import java.util.Comparator;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.files.CheckpointWriter;
 import io.starling.cluster.ledger.files.LedgerFiles;
+import io.starling.cluster.ledger.files.StoredFiles;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.shards.Masks;
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
@@ -100,12 +100,15 @@ final class Checkpoints {
     }
 
     List<Expected> expected() {
-        return Streams.stream(copies).filter(copy -> copy.saved != ShardCopy.NONE).map(copy ->
-                new Expected(() -> LedgerFiles.checkpoint(copy.shard), StoredFiles.checkpointEnding(), () -> {
-                    copy.saved = ShardCopy.NONE;
-                    copy.unsoundThrough = Math.max(copy.unsoundThrough, 0);
-                    return copies.any(copy.shard) == copy;
-                })).toList();
+        return Streams.stream(copies)
+                .filter(copy -> copy.saved != ShardCopy.NONE)
+                .map(copy ->
+                        new Expected(() -> LedgerFiles.checkpoint(copy.shard), StoredFiles.checkpointEnding(), () -> {
+                            copy.saved = ShardCopy.NONE;
+                            copy.unsoundThrough = Math.max(copy.unsoundThrough, 0);
+                            return copies.any(copy.shard) == copy;
+                        }))
+                .toList();
     }
 
     /** The log is damaged, so checkpoints must take its place. */

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.storage.Expected;
 import io.starling.api.v1.FenceResult;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
@@ -8,6 +7,7 @@ import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.events.EventStore;
 import io.starling.cluster.ledger.files.CatalogFile;
+import io.starling.cluster.storage.Expected;
 import io.starling.model.Invariant;
 import java.util.List;
 import java.util.LongSummaryStatistics;

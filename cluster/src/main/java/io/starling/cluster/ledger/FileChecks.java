@@ -20,7 +20,10 @@ final class FileChecks {
         state = new Rereader(
                 env,
                 lane,
-                () -> Stream.of(fences.expectedCatalog(lane), checkpoints.expected(), log.expected(checkpoints::replaceLog))
+                () -> Stream.of(
+                                fences.expectedCatalog(lane),
+                                checkpoints.expected(),
+                                log.expected(checkpoints::replaceLog))
                         .flatMap(List::stream)
                         .toList(),
                 this::onDamage);

@@ -1,15 +1,14 @@
 package io.starling.cluster.ledger;
 
-import io.starling.cluster.ledger.files.LedgerFiles;
-import io.starling.cluster.storage.Expected;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
+import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.SegmentWriter;
 import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
 import io.starling.cluster.wire.Step;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoubleConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The one write-ahead log of all a node's copies. One sync at a time makes all that has gathered durable. */
 final class SharedLog {
@@ -164,17 +164,21 @@ final class SharedLog {
 
     /** A start reads nothing behind damage, so a segment that has some is ended. */
     List<Expected> expected(Runnable onDamage) {
-        return Stream.concat(finished.stream(), Stream.of(segment)).filter(each -> each.lastOffset >= 0).map(each -> {
-            long lastOffset = each.lastOffset;
-            return new Expected(() -> LedgerFiles.segment(each.number), (record, end) -> end > lastOffset, () -> {
-                boolean needed = each == segment || finished.contains(each);
-                if (needed) {
-                    each.damaged = true;
-                    onDamage.run();
-                }
-                return needed;
-            });
-        }).toList();
+        return Stream.concat(finished.stream(), Stream.of(segment))
+                .filter(each -> each.lastOffset >= 0)
+                .map(each -> {
+                    long lastOffset = each.lastOffset;
+                    return new Expected(
+                            () -> LedgerFiles.segment(each.number), (record, end) -> end > lastOffset, () -> {
+                                boolean needed = each == segment || finished.contains(each);
+                                if (needed) {
+                                    each.damaged = true;
+                                    onDamage.run();
+                                }
+                                return needed;
+                            });
+                })
+                .toList();
     }
 
     /** Starts a sync if one is wanted and none is under way. */
@@ -211,7 +215,7 @@ final class SharedLog {
         lane.submit(() -> writer.write(records, spare, offsets), () -> {
             for (int i = 0; i < offsets.length; i++) {
                 logged.index.onSynced(records.get(i), offsets[i]);
-written.lastOffset = offsets[i];
+                written.lastOffset = offsets[i];
             }
             syncing = false;
             lastSyncNanos = env.nanos() - syncStartNanos;

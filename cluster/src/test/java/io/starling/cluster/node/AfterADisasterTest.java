@@ -4,22 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.starling.api.v1.ClusterStatus;
-import io.starling.api.v1.GetReply;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
-import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Disk;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.SpacePort;
-import io.starling.cluster.sim.SimNode;
-import java.nio.ByteBuffer;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What must still be there once all nodes have restarted, or most are lost. */
 class AfterADisasterTest {
@@ -60,5 +51,4 @@ class AfterADisasterTest {
                 .orElseThrow()
                 .getSnapshot();
     }
-
 }

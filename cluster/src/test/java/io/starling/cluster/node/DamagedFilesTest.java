@@ -20,7 +20,16 @@ class DamagedFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"catalog,FLIP", "catalog,DELETE", "table-,FLIP", "table-,EMPTY", "batches-,FLIP", "batches-,EMPTY", "events-,FLIP", "events-,DELETE"})
+    @CsvSource({
+        "catalog,FLIP",
+        "catalog,DELETE",
+        "table-,FLIP",
+        "table-,EMPTY",
+        "batches-,FLIP",
+        "batches-,EMPTY",
+        "events-,FLIP",
+        "events-,DELETE"
+    })
     void nothingIsLostIfOneDiskAfterAnotherIsDamaged(String kind, Harm harm) {
         var cluster = new Disaster(1, 3);
         cluster.putFence("a", "depot", 10);
@@ -33,7 +42,8 @@ class DamagedFilesTest {
         Map<String, Long> seqs = cluster.seqs("a");
         for (String node : cluster.names) {
             Disk disk = cluster.world.node(node).disk(Address.LEDGER);
-            List<String> names = disk.list().stream().filter(name -> name.startsWith(kind)).toList();
+            List<String> names =
+                    disk.list().stream().filter(name -> name.startsWith(kind)).toList();
             assertThat(names).isNotEmpty();
             names.forEach(name -> damage(disk, name, harm));
             cluster.world.runFor(millis(15_000));
@@ -44,7 +54,9 @@ class DamagedFilesTest {
         cluster.names.forEach(cluster::start);
         cluster.awaitWhole("a", 3);
 
-        cluster.names.forEach(node -> assertThat(cluster.world.node(node).disk(Address.LEDGER).list()).noneMatch(name -> name.endsWith(".damaged")));
+        cluster.names.forEach(
+                node -> assertThat(cluster.world.node(node).disk(Address.LEDGER).list())
+                        .noneMatch(name -> name.endsWith(".damaged")));
         assertThat(cluster.seqs("a")).isEqualTo(seqs);
         assertThat(cluster.events("a")).isEqualTo(Map.of("ENTER depot", Disaster.CARS));
     }

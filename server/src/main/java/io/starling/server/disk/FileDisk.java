@@ -1,26 +1,27 @@
 package io.starling.server.disk;
 
-import java.util.Optional;
-import com.google.common.base.Supplier;
-import com.google.common.base.Suppliers;
-import java.nio.file.OpenOption;
-import java.nio.file.NoSuchFileException;
-import io.starling.cluster.env.ReadOnlyFile;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.base.Supplier;
+import com.google.common.base.Suppliers;
 import com.sun.nio.file.ExtendedOpenOption;
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.ReadOnlyFile;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -116,7 +117,7 @@ public final class FileDisk implements Disk {
     }
 
     private synchronized ByteBuffer readPiece(OpenFile file, long start) {
-        ByteBuffer piece = rereadBuffer.get().clear();
+        ByteBuffer piece = Objects.requireNonNull(rereadBuffer.get()).clear();
         // Only the file's end leaves part of a block, and no direct read may begin there.
         for (int count = 1; count > 0 && piece.hasRemaining() && piece.position() % BLOCK_BYTES == 0; ) {
             count = get("read", file.path, () -> file.channel.read(piece, start + piece.position()));

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.events;
 
-import io.starling.cluster.storage.Expected;
 import com.google.common.collect.Iterables;
 import io.starling.cluster.ledger.rows.DiskFormat;
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRecordOrBuilder;
@@ -276,13 +276,16 @@ public final class EventLog {
     Expected expected(EventFile file) {
         long through = file.through;
         long[] whole = {file.after};
-        return new Expected(file::name, (bytes, end) -> {
-            EventRecord record = EventFile.parse(bytes);
-            if (!record.getMore() && record.getAfter() <= whole[0]) {
-                whole[0] = Math.max(whole[0], record.getThrough());
-            }
-            return whole[0] >= through;
-        }, () -> cutIfShort(file, whole[0], through));
+        return new Expected(
+                file::name,
+                (bytes, end) -> {
+                    EventRecord record = EventFile.parse(bytes);
+                    if (!record.getMore() && record.getAfter() <= whole[0]) {
+                        whole[0] = Math.max(whole[0], record.getThrough());
+                    }
+                    return whole[0] >= through;
+                },
+                () -> cutIfShort(file, whole[0], through));
     }
 
     /** Takes how far the file could be read, and how far it went when the reading began. Returns whether it is damaged. */
@@ -290,7 +293,10 @@ public final class EventLog {
         boolean damaged = whole < Math.min(through, file.through);
         if (damaged) {
             LoggerFactory.getLogger(EventLog.class)
-                    .error("The events of shard {} are damaged after snapshot {}, and must come from another node.", shard, whole);
+                    .error(
+                            "The events of shard {} are damaged after snapshot {}, and must come from another node.",
+                            shard,
+                            whole);
             cut(file, whole);
         }
         return damaged;

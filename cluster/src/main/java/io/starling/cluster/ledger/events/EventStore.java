@@ -1,11 +1,11 @@
 package io.starling.cluster.ledger.events;
 
-import io.starling.cluster.storage.Expected;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.fences.Spill;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.FenceReport;
 import java.util.List;
@@ -89,7 +89,9 @@ public final class EventStore {
     }
 
     public List<Expected> expected() {
-        return logs.stream().flatMap(log -> log.files.stream().map(log::expected)).toList();
+        return logs.stream()
+                .flatMap(log -> log.files.stream().map(log::expected))
+                .toList();
     }
 
     /** Whether so much waits for the disk that no more events should be made. */

@@ -1,14 +1,12 @@
 package io.starling.cluster.ledger.files;
 
-import io.starling.cluster.storage.Expected;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.CatalogHead;
 import io.starling.cluster.wire.CatalogPart;
@@ -16,6 +14,8 @@ import io.starling.cluster.wire.StoredEdition;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -97,11 +97,13 @@ public final class CatalogFile {
             bytes.set(soundBytes);
             return NAME;
         };
-        return soundBytes == 0 ? List.of() : List.of(new Expected(open, (record, end) -> end >= bytes.get(), () -> {
-            saved = null;
-            save.run();
-            return true;
-        }));
+        return soundBytes == 0
+                ? List.of()
+                : List.of(new Expected(open, (record, end) -> end >= bytes.get(), () -> {
+                    saved = null;
+                    save.run();
+                    return true;
+                }));
     }
 
     /** The part that follows so many of the editions. The last has the head. Any thread may call it. */

@@ -1,12 +1,12 @@
 package io.starling.cluster.ledger.files;
 
-import io.starling.cluster.storage.Expected;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.rows.Malformed;
+import io.starling.cluster.storage.Expected;
 import io.starling.cluster.storage.Records;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.LogFact;
@@ -64,7 +64,9 @@ public final class StoredFiles {
             @Override
             public boolean isLast(ByteBuffer record, long end) {
                 try {
-                    all = ++read == 2 ? read + ImagePart.parseFrom(record).getHead().getParts() : all;
+                    all = ++read == 2
+                            ? read + ImagePart.parseFrom(record).getHead().getParts()
+                            : all;
                     return read == all;
                 } catch (InvalidProtocolBufferException e) {
                     return false;

@@ -6,7 +6,6 @@ import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.ledger.table.Versions.Part;
 import io.starling.cluster.wire.LabelRecord;
-import io.starling.model.ClockGap;
 import io.starling.model.Limits;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Sphere;
@@ -240,7 +239,8 @@ final class ReportEffects {
         }
         table.versions.beforeEpoch(slot, row.epoch - ObjectRecord.epoch(page, at));
         int shifted = row.fixTime != row.sentFixTime && row.follows(RowRule.FIRST_STAYS) ? ObjectRecord.SHIFTED : 0;
-        ObjectRecord.place(page, at, row, applied, expires, behind | shifted | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
+        ObjectRecord.place(
+                page, at, row, applied, expires, behind | shifted | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
     }
 
     private static long taken(Row row, long snapshot) {
