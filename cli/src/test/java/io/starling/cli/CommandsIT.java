@@ -168,7 +168,9 @@ class CommandsIT extends EndToEnd {
 
     private static void addTo(Map<String, StoredObject> objects, ExportPart part) {
         part.getObjectsList()
-                .forEach(object ->
-                        assertThat(objects.put(object.getId(), object)).isNull());
+                .forEach(object -> assertThat(objects.put(
+                                object.getId(),
+                                object.toBuilder().clearSources().build()))
+                        .isNull());
     }
 }
