@@ -17,6 +17,9 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.rescue.Rescue;
 import io.starling.cluster.rescue.RescueFiles;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.tickets.Herald;
+import io.starling.cluster.tickets.Voice;
+import io.starling.cluster.tickets.Witness;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Heartbeat;
 import io.starling.cluster.wire.MemberMessage;
@@ -29,6 +32,7 @@ import io.starling.cluster.wire.Seat;
 import io.starling.model.ClusterId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.DoubleConsumer;
@@ -55,8 +59,11 @@ public final class Agent implements Actor {
     private final Border border;
     private final NodeRecord record;
     private final Reports reports = new Reports();
-    private final VotersFile votersFile;
+    private final NamesFile votersFile;
     private final SourcesFile sourcesFile;
+    private final Acquaintances acquaintances;
+    private final Witness witness;
+    private final Optional<Herald> herald;
     private final Leadership leadership;
     private final Affiliation affiliation;
     private final Founding founding;
@@ -80,6 +87,7 @@ public final class Agent implements Actor {
             Platform platform,
             Border border,
             Supplier<Consensus.Log> log,
+            Optional<Voice> voice,
             Runnable restart) {
         this.env = env;
         this.settings = settings;
@@ -97,9 +105,9 @@ public final class Agent implements Actor {
                 .setMayVote(settings.roles().contains(NodeSettings.Role.VOTER))
                 .setMayKeepCopies(settings.roles().contains(NodeSettings.Role.LEDGER))
                 .build();
-        votersFile = new VotersFile(env);
+        votersFile = new NamesFile(env, NamesFile.VOTERS);
         sourcesFile = new SourcesFile(env);
-        leadership = new Leadership(env, settings.seeds(), votersFile.voters());
+        leadership = new Leadership(env, settings.seeds(), votersFile.names());
         check(
                 log.get() != Consensus.Log.DAMAGED || leadership.knowsOthers(),
                 "The sequencer's log is corrupt in its first record, and this node knows of no other. If its cluster has"
@@ -116,6 +124,9 @@ public final class Agent implements Actor {
             reach.start();
         }
         border.open(affiliation.own(), affiliation.stored() != 0);
+        acquaintances = new Acquaintances(env, border, leadership);
+        witness = new Witness(env, acquaintances);
+        herald = voice.map(own -> new Herald(env, own, acquaintances));
         levelGauge = env.meters().gauge("level", "The level at which this node runs. `starling upgrade` raises it.");
         env.meters()
                 .gauges("release_level", "The newest level that this node's release knows.", "release")
@@ -132,8 +143,9 @@ public final class Agent implements Actor {
                 .filter(next -> next.getFormerList().contains(Affiliation.storedOn(disk)))
                 .ifPresent(next -> {
                     files.carryOut(next, settings, diskOfSlot);
-                    VotersFile.write(
+                    NamesFile.write(
                             disk,
+                            NamesFile.VOTERS,
                             next.getGroup().getFounders().getVotersList().stream()
                                     .map(Seat::getNode)
                                     .toList());
@@ -161,6 +173,10 @@ public final class Agent implements Actor {
         }
         if (message.hasRescue()) {
             rescue.onMessage(from, message);
+            return;
+        }
+        if (message.hasWords() || message.hasDebts()) {
+            onTestimony(from, message);
             return;
         }
         if (message.getCluster() != border.cluster() && message.getCluster() != 0) {
@@ -201,6 +217,18 @@ public final class Agent implements Actor {
         }
     }
 
+    private void onTestimony(Address from, Envelope message) {
+        if (message.getWords().hasEcho()) {
+            herald.ifPresent(own -> own.onEcho(from, message.getWords().getEcho()));
+        } else if (message.hasWords()) {
+            message.getWords().getWordsList().forEach(word -> witness.onWord(from, word, time.micros(env.nanos())));
+        } else if (from.slot() == Address.WRITES) {
+            herald.ifPresent(own -> own.ask(message.getDebts()));
+        } else {
+            witness.onDebts(message.getDebts(), view.get());
+        }
+    }
+
     private void onPoll(String from, Poll next) {
         if (border.cluster() != 0 && next.getCluster() != border.cluster()) {
             warnOf(from, next.getCluster());
@@ -238,7 +266,9 @@ public final class Agent implements Actor {
             founding.onJoined(next.getCluster());
             reach.onView(view.get());
             view.handOut(env, reports.hasReadDisk());
+            herald.ifPresent(own -> acquaintances.onView(view.get()));
         }
+        herald.ifPresent(own -> own.onPoll(from, next.getTime()));
     }
 
     private void warnOf(String from, long other) {

@@ -11,6 +11,7 @@ import io.starling.cluster.wire.Poll;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -42,6 +43,11 @@ final class Leadership {
         this.env = env;
         this.seeds = seeds;
         polledNanos = env.nanos();
+    }
+
+    /** The last one that it has heard of. */
+    Optional<String> leader() {
+        return Optional.ofNullable(leader);
     }
 
     boolean isLost() {

@@ -37,7 +37,7 @@ public final class Lookout implements Actor {
     public Lookout(Env env, Collection<String> nodes, KnownVoters voters, long named) {
         cluster = new Affiliation(env.disk(), env.notes(), named).stored();
         asked.addAll(nodes);
-        asked.addAll(VotersFile.read(env.disk()));
+        asked.addAll(NamesFile.read(env.disk(), NamesFile.VOTERS));
         asked.addAll(voters.getNamesList());
         heard.add(env.self().node());
         census = new Census(voters, Set.copyOf(heard));

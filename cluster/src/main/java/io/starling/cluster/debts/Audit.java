@@ -6,12 +6,12 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.tickets.Sieve;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Unpaid;
-import io.starling.cluster.wire.WriterRecord;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,7 +26,10 @@ import java.util.function.IntSupplier;
  * so until the audit has caught up with its debts.
  */
 public final class Audit {
-    static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
+    /** What the grace leaves of the promised 500 ms. */
+    static final long AUDIT_NANOS = MILLISECONDS.toNanos(100);
+
+    private static final long ROUND_NANOS = MILLISECONDS.toNanos(20);
 
     /** A node sends again what is not taken. */
     private static final int MOST_OPEN = 16_384;
@@ -87,7 +90,6 @@ public final class Audit {
     /** Until when each node has debts that are due, but that it has not sent yet. */
     private final Map<String, Long> backlogs = new TreeMap<>();
 
-    private List<WriterRecord> sealed = List.of();
     private long staleUntilNanos;
     private int perRound = LEAST_PER_ROUND;
 
@@ -139,20 +141,6 @@ public final class Audit {
         }
     }
 
-    /** Follows each cut. A gateway that has lost the leader hears of its seal through the ledger nodes, and can send its callers elsewhere in time. */
-    public void announceSeals() {
-        List<WriterRecord> before = sealed;
-        sealed = state.commit().getWritersList().stream()
-                .filter(WriterRecord::getSealed)
-                .toList();
-        for (WriterRecord log : sealed) {
-            if (!before.contains(log)) {
-                var message = DebtMessage.newBuilder().setDebtor(log.getNode()).setSealed(log);
-                state.configuration().keepers().forEach(node -> send(new Address(node, Address.WRITES), message));
-            }
-        }
-    }
-
     private void take(Debtor debtor, List<Debt> debts) {
         for (Debt debt : debts) {
             if (open.size() < MOST_OPEN && !open.containsKey(debt.getToken())) {
@@ -186,7 +174,7 @@ public final class Audit {
 
     /** No answer matters while results stay stale anyway, and the links may be too full for the cuts already. */
     private boolean rests() {
-        return staleUntilNanos - env.nanos() > Debts.AUDIT_NANOS;
+        return staleUntilNanos - env.nanos() > AUDIT_NANOS;
     }
 
     private void askAboutNewOnes() {
@@ -209,7 +197,7 @@ public final class Audit {
                 withdrawn |= paid.debt.getRow().isEmpty();
                 receipts.computeIfAbsent(paid.debtor, debtor -> DebtMessage.newBuilder())
                         .addPaid(token);
-                perRound = Math.min(MOST_PER_ROUND, perRound + Sieve.ASKS_PER_PAYMENT);
+                perRound = Math.min(MOST_PER_ROUND, perRound + Sieve.ASKS_PER_FIND);
             }
         }
         if (withdrawn) {
@@ -223,8 +211,7 @@ public final class Audit {
     /** A node hands its next debts over only when earlier ones are gone. Results must not turn fresh in between. */
     private void acquit() {
         debtors.entrySet()
-                .removeIf(
-                        debtor -> env.nanos() - debtor.getValue() >= Debts.AUDIT_NANOS && !hasBacklog(debtor.getKey()));
+                .removeIf(debtor -> env.nanos() - debtor.getValue() >= AUDIT_NANOS && !hasBacklog(debtor.getKey()));
     }
 
     private boolean hasBacklog(String node) {

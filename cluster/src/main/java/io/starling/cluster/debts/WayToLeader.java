@@ -61,13 +61,10 @@ final class WayToLeader {
         return searching;
     }
 
-    /** Returns whether this is another way, so that what went by the last may be lost. */
-    boolean onAnswer(Address from) {
-        boolean changed = searching && !from.equals(way);
+    void onAnswer(Address from) {
         way = searching ? from : way;
         searching = false;
         awaitsAnswer &= !from.equals(way);
-        return changed;
     }
 
     /** Passes on what goes between the leader and another node. */

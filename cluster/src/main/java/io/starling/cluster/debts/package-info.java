@@ -1,11 +1,9 @@
 /**
- * Owns the rule that results are stale while a live write is missing from the ledger although its sender has tried.
+ * Stands in for the words of {@link io.starling.cluster.tickets} while a cluster is at level 5, where any node may run 0.6.0.
  *
- * <p>The node that refuses a write cannot know whether a retry applies elsewhere. The ledger can. So that node keeps the
- * write as a <i>debt</i> in {@link io.starling.cluster.debts.Debts}, and the leader's
- * {@link io.starling.cluster.debts.Audit} asks the ledger whether it has been <i>paid</i>. It is the leader that asks,
- * since a node that refuses may reach nobody else. One that reaches others, but not the leader, goes through those.
- * Nothing here is stored.
+ * <p>Such a node hands each failed write to the leader as a <i>debt</i>, and the leader's
+ * {@link io.starling.cluster.debts.Audit} asks the ledger whether it has been <i>paid</i>. A node of this release has
+ * only one debt, which stands for all its overdue tickets. Nothing here is stored.
  */
 @NullMarked
 package io.starling.cluster.debts;

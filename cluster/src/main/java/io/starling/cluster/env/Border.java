@@ -63,7 +63,7 @@ public final class Border implements Spawner {
     /** Founding and joining need these before both nodes know the id. Raft and the cuts name their own group. */
     private static boolean needsNoId(Envelope message) {
         return switch (message.getBodyCase()) {
-            case CONSENSUS, CUTS, KEEP_ALIVE -> true;
+            case CONSENSUS, CUTS, KEEP_ALIVE, WORDS -> true;
             case MEMBER -> !message.getMember().hasCall() || message.getCluster() == 0;
             default -> false;
         };

@@ -8,12 +8,12 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.model.SpacePrefix;
 import java.util.function.IntPredicate;
 
-/** Tells the leader which of the writes that failed at some node this node's copies still lack. */
+/** Tells which of the writes that failed at some node this node's copies still lack. */
 final class DebtChecks {
     private DebtChecks() {}
 
     static Envelope answer(DebtMessage question, ShardCopies copies, IntPredicate isFullSpace) {
-        var findings = DebtMessage.newBuilder();
+        var findings = DebtMessage.newBuilder().setDebtor(question.getDebtor());
         var row = new Row();
         row.limit = question.getGrowthLimit();
         for (Debt debt : question.getDebtsList()) {
@@ -24,7 +24,8 @@ final class DebtChecks {
             byte[] bytes = debt.getRow().toByteArray();
             row.readDebt(bytes);
             row.mostIds = isFullSpace.test(SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength)) ? 0 : Long.MAX_VALUE;
-            if (!Lacks.isMissing(copy.table, row, bytes)) {
+            // A copy that is behind might refuse a write which the current ones would take.
+            if (copy.snapshot >= debt.getTried() && !Lacks.isMissing(copy.table, row, bytes, debt.getTried())) {
                 findings.addPaid(debt.getToken());
             } else {
                 findings.addUnpaidBuilder().setToken(debt.getToken()).setSnapshot(copy.snapshot);

@@ -16,6 +16,7 @@ import io.starling.cluster.relay.Forwarder;
 import io.starling.cluster.relay.Relayed;
 import io.starling.cluster.scopes.SpaceGateway;
 import io.starling.cluster.sequencer.Sequencer;
+import io.starling.cluster.tickets.Voice;
 import io.starling.cluster.writes.WriteRouter;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -50,19 +51,28 @@ public record Node(AdminPort admin, Optional<Ports> ports, Consumer<Runnable> le
         }
         if (!settings.gateway()) {
             return new Node(
-                    startAgent(settings, platform, border, sequencer, restart), Optional.empty(), sequencer::leave);
+                    startAgent(settings, platform, border, sequencer, Optional.empty(), restart),
+                    Optional.empty(),
+                    sequencer::leave);
         }
         WriteRouter writes = border.spawn(Address.WRITES, WriteRouter::new);
         QueryGateway queries = Relayed.spawn(
                 border, Address.QUERIES, env -> new QueryGateway(env, platform.heapBytes(), writes.spaces().accounts));
-        AdminPort admin = startAgent(settings, platform, border, sequencer, restart);
+        AdminPort admin = startAgent(settings, platform, border, sequencer, Optional.of(writes.voice()), restart);
 
         return new Node(admin, Optional.of(new SpaceGateway(writes, queries, admin).ofDefault()), sequencer::leave);
     }
 
     private static AdminPort startAgent(
-            NodeSettings settings, Platform platform, Border border, Sequencer sequencer, Runnable restart) {
-        return border.spawn(Address.AGENT, env -> new Agent(env, settings, platform, border, sequencer::log, restart))
+            NodeSettings settings,
+            Platform platform,
+            Border border,
+            Sequencer sequencer,
+            Optional<Voice> voice,
+            Runnable restart) {
+        return border.spawn(
+                        Address.AGENT,
+                        env -> new Agent(env, settings, platform, border, sequencer::log, voice, restart))
                 .admin();
     }
 }

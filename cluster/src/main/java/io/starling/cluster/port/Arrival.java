@@ -16,7 +16,7 @@ public record Arrival(long earliestNanos, Kind kind) {
         BULK,
         /** Live, but the gateway may have left it waiting for longer than its sender's patience. */
         OVERDUE,
-        /** Live, but it waited behind its sender's own unread replies or other traffic, which marks nobody stale. */
+        /** Live, but it waited behind its sender's own unread replies or other traffic. */
         OBSTRUCTED,
         /** Live, but results were called fresh while it waited at a node that stands by. */
         DELAYED
@@ -26,9 +26,9 @@ public record Arrival(long earliestNanos, Kind kind) {
         return new Arrival(earliestNanos, Kind.LIVE);
     }
 
-    /** Whether results must be stale while its writes are missing. A refusal is then not its sender's own doing. */
+    /** Whether results must be stale while its writes are missing. */
     public boolean isAwaited() {
-        return kind != Kind.BULK && kind != Kind.OBSTRUCTED;
+        return kind != Kind.BULK;
     }
 
     /** Why the request must be refused unopened, or empty. {@link Intake} has not waited for such a one. */

@@ -180,15 +180,6 @@ public final class Writes {
         return whyNotAll;
     }
 
-    /** Drops what its sender says of writes that it has held back or given up, and returns the longest such time. */
-    public long forgetHolding() {
-        long longest = droppedNanos > 0 ? Long.MAX_VALUE : Math.max(heldNanos, holdingNanos);
-        heldNanos = 0;
-        holdingNanos = 0;
-        droppedNanos = 0;
-        return longest;
-    }
-
     public Writes inTurn(Turn place) {
         turn = place;
         return this;

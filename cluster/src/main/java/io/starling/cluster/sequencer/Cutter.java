@@ -7,12 +7,16 @@ import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Timer;
 import io.starling.cluster.env.Traffic;
 import io.starling.cluster.sources.Watermarks;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.tickets.Speakers;
+import io.starling.cluster.tickets.Witness;
 import io.starling.cluster.wire.Advice;
+import io.starling.cluster.wire.ClearNotice;
 import io.starling.cluster.wire.Commit;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
@@ -22,9 +26,12 @@ import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.Steps;
+import io.starling.cluster.wire.Word;
 import io.starling.cluster.wire.WriterRecord;
 import io.starling.model.Invariant;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +65,8 @@ final class Cutter {
     private final GatewayLogs logs;
     private final Watermarks watermarks;
     private final Audit audit;
+    private final Speakers speakers;
+    private final SealNews seals = new SealNews();
     private final ManagerLink manager;
     private final Timetable timetable;
     private final Timer timer;
@@ -72,13 +81,27 @@ final class Cutter {
     private boolean committedAny;
     private long firstPublishedNanos;
 
-    private record Proposal(long nonce, long previous, long majorityAgeNanos, Map<String, Long> asked) {}
+    private record Proposal(
+            long nonce,
+            long previous,
+            long majorityAgeNanos,
+            Map<String, GatewayLogs.Asked> asked,
+            Optional<ClearNotice> clear) {}
 
-    Cutter(Env env, ClusterState state, Lead consensus, Pulses pulses, CutMeters meters, String lostLeader) {
+    Cutter(
+            Env env,
+            ClusterState state,
+            Lead consensus,
+            Pulses pulses,
+            Speakers speakers,
+            CutMeters meters,
+            String lostLeader) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
         this.meters = meters;
+        this.speakers = speakers;
+        speakers.onElected();
         clock = new SnapshotClock(state);
         disks = new LedgerDisks(state);
         logs = new GatewayLogs(state, disks, env.random(), lostLeader, env.nanos());
@@ -86,7 +109,8 @@ final class Cutter {
         watermarks = new Watermarks(state, env.level());
         timetable = new Timetable(env.nanos());
         audit = new Audit(env, state, this::growthLimit, () -> timetable.wantBy(env.nanos()));
-        manager = new ManagerLink(env, state, consensus, pulses, clock, logs, watermarks, audit);
+        manager = new ManagerLink(
+                env, state, consensus, pulses, clock, logs, watermarks, () -> withDebtors(speakers.late()));
         timer = new Timer(env, this::advance);
         electedNanos = env.nanos();
         publishedNanos = electedNanos;
@@ -103,11 +127,34 @@ final class Cutter {
         audit.onMessage(from, message);
     }
 
+    /** A leader whose cuts have stopped may have been deposed. Without its echo, the node turns to the witnesses. */
+    void onWord(Address from, Word word) {
+        take(word);
+        if (committedAny && env.nanos() - publishedNanos < 2 * idleNanos()) {
+            Witness.echo(env, from, word, 0);
+        }
+    }
+
+    private void take(Word word) {
+        if (speakers.onWord(word, env.nanos())) {
+            timetable.wantBy(env.nanos());
+        }
+    }
+
+    private List<String> withDebtors(List<String> nodes) {
+        return audit.isAnyUnpaid() ? audit.debtors() : nodes;
+    }
+
     void onMessage(Address from, CutMessage message) {
         Configuration configuration = state.configuration();
         if (message.getCluster() != configuration.cluster()
                 || !configuration.isMember(from.node(), message.getIncarnation())) {
             return;
+        }
+        if (message.getBeat().hasWord()) {
+            take(message.getBeat().getWord());
+        } else if (logs.hasHeardFrom(from.node())) {
+            speakers.onSignOfLife(from.node(), message.getIncarnation(), env.nanos());
         }
         if (message.hasBeat()) {
             logs.onBeat(from.node(), message.getBeat(), env.nanos());
@@ -184,7 +231,7 @@ final class Cutter {
             meters.onProposed(nowNanos - timetable.openRoundNanos());
         }
         timetable.onCut(nowNanos);
-        Map<String, Long> asked = logs.takeAsked();
+        Map<String, GatewayLogs.Asked> asked = logs.takeAsked(nowNanos);
         long stored = disks.stored();
         if (state.number() - stored > MOST_UNSTORED_STEPS
                 && committedAny
@@ -196,7 +243,8 @@ final class Cutter {
         }
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
         long time = clock.plan(commit, nowNanos);
-        logs.plan(commit, time, audit.debtors(), advice.getRoundNanos(), nowNanos);
+        Optional<ClearNotice> clear = planClear(commit, time, nowNanos);
+        logs.plan(commit, time, withDebtors(speakers.failing()), advice.getRoundNanos(), nowNanos);
         long snapshot = downtime.plan(commit, time);
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,
@@ -215,10 +263,18 @@ final class Cutter {
         // Until most members have answered a new leader, its cuts renew no lease, and gateways use what is left of
         // theirs.
         long majorityAgeNanos = advice.hasMajorityNanos() ? nowNanos - advice.getMajorityNanos() : 2 * Lease.TERM_NANOS;
-        proposal = new Proposal(entry.getNonce(), state.snapshot(), majorityAgeNanos, asked);
+        proposal = new Proposal(entry.getNonce(), state.snapshot(), majorityAgeNanos, asked, clear);
         proposedNanos = nowNanos;
         timer.setAt(nowNanos + RETRY_NANOS);
         consensus.propose(entry.build().toByteString());
+    }
+
+    private Optional<ClearNotice> planClear(Commit.Builder commit, long time, long nowNanos) {
+        return env.level().current() < Level.SIX
+                ? Optional.empty()
+                : Optional.of(speakers.plan(state, commit.getClearBuilder(), time, nowNanos)
+                        .setPeriodNanos(idleNanos())
+                        .build());
     }
 
     private void publish(Proposal own) {
@@ -251,10 +307,12 @@ final class Cutter {
         for (NodeRecord gateway : state.configuration().gateways()) {
             String node = Configuration.name(gateway);
             CutNotice.Builder notice = common.toBuilder().setTrailing(logs.keepsTrailing(node));
-            Long askedNanos = own.asked.get(node);
+            own.clear.ifPresent(notice::setClear);
+            GatewayLogs.Asked asked = own.asked.get(node);
             // The cut may have admitted another process of that name, whose clock the beat was not on.
-            if (askedNanos != null && logs.hasHeardFrom(node)) {
-                notice.setAskedNanos(askedNanos);
+            if (asked != null && logs.hasHeardFrom(node)) {
+                notice.setAskedNanos(asked.sentNanos());
+                own.clear.ifPresent(clear -> notice.getClearBuilder().setAskedAgeNanos(asked.ageNanos()));
             }
             watermarks.describe(node, notice);
             WriterRecord log = logs.logOf(node);
@@ -267,7 +325,7 @@ final class Cutter {
         }
         logs.onPublished();
         manager.onPublished(now - publishedNanos);
-        audit.announceSeals();
+        seals.announce(env, state);
         publishedNanos = now;
         committedAny = true;
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.WriterRecord;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ final class Gateway {
     @Nullable
     Beat beat() {
         return newest == null ? null : newest.beat;
+    }
+
+    /** When the newest beat came. There must be one. */
+    long beatNanos() {
+        return Objects.requireNonNull(newest).nanos;
     }
 
     /** By its newest beat. That of a sealed gateway counts too, unless it has fallen silent and so may be dead. */

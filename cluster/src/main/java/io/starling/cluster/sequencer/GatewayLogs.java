@@ -148,13 +148,16 @@ final class GatewayLogs {
         return gateway != null && gateway.beat() != null;
     }
 
-    /** By gateway, when it sent the newest beat that has arrived. The cut that is being proposed answers those. */
-    Map<String, Long> takeAsked() {
-        Map<String, Long> asked = new HashMap<>();
+    /** When a beat was sent, by its gateway's clock, and for how long it had been here when a cut was proposed. */
+    record Asked(long sentNanos, long ageNanos) {}
+
+    /** By gateway, the newest beat that has arrived. The cut that is being proposed answers those. */
+    Map<String, Asked> takeAsked(long nowNanos) {
+        Map<String, Asked> asked = new HashMap<>();
         gateways.forEach((node, gateway) -> {
             Beat beat = gateway.beat();
             if (beat != null) {
-                asked.put(node, beat.getSentNanos());
+                asked.put(node, new Asked(beat.getSentNanos(), nowNanos - gateway.beatNanos()));
                 gateway.onProposed();
             }
         });

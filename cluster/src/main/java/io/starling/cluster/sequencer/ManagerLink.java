@@ -3,7 +3,6 @@ package io.starling.cluster.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.consensus.Lead;
-import io.starling.cluster.debts.Audit;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sources.Watermarks;
@@ -16,7 +15,9 @@ import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import io.starling.cluster.wire.StateEntry;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The cutter's side of its talk with the manager, which runs on a thread of its own so that it never holds up a cut. */
 final class ManagerLink {
@@ -29,7 +30,7 @@ final class ManagerLink {
     private final SnapshotClock clock;
     private final GatewayLogs logs;
     private final Watermarks watermarks;
-    private final Audit audit;
+    private final Supplier<List<String>> lateNodes;
     private final long term;
 
     private Advice advice = Advice.getDefaultInstance();
@@ -46,7 +47,7 @@ final class ManagerLink {
             SnapshotClock clock,
             GatewayLogs logs,
             Watermarks watermarks,
-            Audit audit) {
+            Supplier<List<String>> lateNodes) {
         this.env = env;
         this.state = state;
         this.consensus = consensus;
@@ -54,7 +55,7 @@ final class ManagerLink {
         this.clock = clock;
         this.logs = logs;
         this.watermarks = watermarks;
-        this.audit = audit;
+        this.lateNodes = lateNodes;
         term = env.random().nextLong() | 1;
         send(LeaderMessage.newBuilder()
                 .setElected(Elected.newBuilder()
@@ -122,7 +123,7 @@ final class ManagerLink {
                 .addAllDowntimes(state.downtimes())
                 .addAllVoters(consensus.voters())
                 .addAllLaggingVoters(consensus.laggingVoters())
-                .addAllRefusing(audit.debtors())
+                .addAllRefusing(lateNodes.get())
                 .addAllTrailing(logs.trailing())
                 .setFirstSnapshot(firstSnapshot)
                 .setDelayNanos(pulses.delayNanos())

@@ -12,6 +12,7 @@ import io.starling.cluster.env.KeepAlives;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.state.ClusterState;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.tickets.Speakers;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LeaderMessage;
 import io.starling.cluster.wire.LogRemains;
@@ -19,6 +20,7 @@ import io.starling.cluster.wire.Rehearse;
 import io.starling.cluster.wire.RescueMessage;
 import io.starling.cluster.wire.StateEntry;
 import io.starling.cluster.wire.StateImage;
+import io.starling.cluster.wire.Word;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ public final class Sequencer implements Actor {
     private final Consensus consensus;
     private final CutMeters meters;
     private final Pulses pulses;
+    private final Speakers speakers;
 
     private ClusterState state = new ClusterState();
     private @Nullable Cutter cutter;
@@ -41,6 +44,7 @@ public final class Sequencer implements Actor {
     public Sequencer(Env env, NodeSettings settings) {
         this.env = env;
         meters = new CutMeters(env);
+        speakers = new Speakers(env.nanos());
         boolean mayVote = settings.roles().contains(NodeSettings.Role.VOTER);
         var setup = new RaftConsensus.Setup(settings.seeds(), mayVote, settings.clusterId() != 0);
         consensus = new RaftConsensus(env, setup, new Machine());
@@ -59,6 +63,9 @@ public final class Sequencer implements Actor {
 
     @Override
     public void onMessage(Address from, Envelope message) {
+        if (cutter != null || (message.hasConsensus() && from.node().equals(consensus.leader()))) {
+            speakers.onLed(env.nanos());
+        }
         if (message.getConsensus().hasPulse()) {
             pulses.onPulse(from.node(), message.getConsensus().getPulse());
         } else if (message.hasConsensus()) {
@@ -67,6 +74,8 @@ public final class Sequencer implements Actor {
             answerRescue(message.getRescue());
         } else if (message.hasKeepAlive()) {
             onKeepAlive(from);
+        } else if (message.hasWords()) {
+            message.getWords().getWordsList().forEach(word -> onWord(from, word));
         } else if (cutter != null && message.hasCuts()) {
             cutter.onMessage(from, message.getCuts());
         } else if (cutter != null && message.hasDebts()) {
@@ -91,6 +100,14 @@ public final class Sequencer implements Actor {
             String leader = consensus.leader();
             lastLeader = leader == null || leader.equals(env.self().node()) ? lastLeader : leader;
             rehearseIfDue();
+        }
+    }
+
+    private void onWord(Address from, Word word) {
+        if (cutter != null) {
+            cutter.onWord(from, word);
+        } else {
+            speakers.onWord(word, env.nanos());
         }
     }
 
@@ -186,7 +203,7 @@ public final class Sequencer implements Actor {
             if (leading) {
                 rehearsed = true;
                 LOG.info("Leading the sequencer from step {}", state.number());
-                cutter = new Cutter(env, state, consensus, pulses, meters, lastLeader);
+                cutter = new Cutter(env, state, consensus, pulses, speakers, meters, lastLeader);
             }
         }
     }

@@ -6,6 +6,7 @@ import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.tickets.Speakers;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Rehearse;
 import io.starling.cluster.wire.StateEntry;
@@ -23,7 +24,8 @@ public final class Understudy implements Actor, Lead {
         this.env = env;
         state = ClusterState.of(script.getState());
         voters = script.getVotersList();
-        cutter = new Cutter(env, state, this, new Pulses(env, this::voters), new CutMeters(env), "");
+        cutter = new Cutter(
+                env, state, this, new Pulses(env, this::voters), new Speakers(env.nanos()), new CutMeters(env), "");
     }
 
     @Override

@@ -95,15 +95,6 @@ public final class Account {
         return last != null && nowNanos - last.nanos < THROTTLED_NANOS;
     }
 
-    /** Whether the rate has no room for the retries of writes that fail now. */
-    public boolean isAtItsRate(long nowNanos) {
-        return isThrottled(nowNanos) && isFarAhead();
-    }
-
-    private synchronized boolean isFarAhead() {
-        return space.hasWritesPerSecond() && 2 * aheadWrites >= (double) space.getWritesPerSecond();
-    }
-
     /** Why it is throttled. */
     public String lastRefusal() {
         return Objects.requireNonNull(lastRefusal).why;

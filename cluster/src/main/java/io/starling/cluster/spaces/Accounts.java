@@ -36,6 +36,12 @@ public final class Accounts {
         return Optional.ofNullable(listing.byNumber.get(number));
     }
 
+    /** Empty if it knows no such space. */
+    public String nameOf(int number) {
+        Account account = listing.byNumber.get(number);
+        return account == null ? "" : account.name();
+    }
+
     /** By name. */
     public Collection<Account> all() {
         return listing.byName.values();

@@ -1,18 +1,19 @@
 package io.starling.cluster.writes;
 
 import io.starling.cluster.debts.Debts;
-import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Traffic;
-import io.starling.cluster.port.Intake;
 import io.starling.cluster.sources.SourceDesk;
+import io.starling.cluster.tickets.Voice;
 import io.starling.cluster.wire.Beat;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
+import io.starling.cluster.wire.Word;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's link to the cutter. Each beat sends the batch that has gathered, and says how far the log is complete. */
@@ -25,11 +26,9 @@ final class Beats {
     private final GatewayLog log;
     private final SnapshotTimes times;
     private final SourceDesk sources;
-    private final Sieve sieve;
-    private final HeldWrites held;
+    private final Voice voice;
     private final Rhythm rhythm;
 
-    private volatile Intake intake;
     private @Nullable Address cutter;
     private long cluster;
     private long step;
@@ -41,28 +40,14 @@ final class Beats {
     private boolean barrierWanted;
     private boolean watched;
 
-    Beats(
-            Env env,
-            RequestQueue requests,
-            GatewayLog log,
-            SnapshotTimes times,
-            SourceDesk sources,
-            Sieve sieve,
-            HeldWrites held) {
-        this.sieve = sieve;
-        this.held = held;
+    Beats(Env env, RequestQueue requests, GatewayLog log, SnapshotTimes times, SourceDesk sources, Voice voice) {
+        this.voice = voice;
         this.env = env;
         this.requests = requests;
         this.log = log;
         this.times = times;
         this.sources = sources;
-        intake = env::nanos;
         rhythm = new Rhythm(env, this::beat);
-    }
-
-    /** Any thread may call it. */
-    void attach(Intake next) {
-        intake = next;
     }
 
     void onView(View view) {
@@ -78,7 +63,7 @@ final class Beats {
 
     void onNotice(Address from, CutNotice notice) {
         step = notice.getNumber();
-        intake.handedNanos(); // So that the answer is a recent one by the time of the beat.
+        voice.intake().handedNanos(); // So that the answer is a recent one by the time of the beat.
         boolean newCutter = !from.equals(cutter);
         cutter = from;
         rhythm.onCut(notice, newCutter);
@@ -112,9 +97,7 @@ final class Beats {
 
     private void beat() {
         // Whatever was handed over before this time is in the requests by now.
-        long handedNanos = intake.handedNanos();
-        long heldNanos = held.ageNanos(
-                log.longestWaitNanos(), env.nanos()); // So is what a sender has stopped holding back by now.
+        long handedNanos = voice.intake().handedNanos();
         requests.drainTo(log);
         log.giveUpOverdue();
         log.send();
@@ -124,12 +107,14 @@ final class Beats {
                 .setHeard(times.newest())
                 .setBarrier(barrierWanted)
                 .setCutOff(times.isCutOff())
-                .setDoubtNanos(Math.max(heldNanos, sieve.doubtNanos()))
                 .setWatched(watched);
         sources.describe(beat);
         log.describe(beat, handedNanos);
-        if (Math.max(heldNanos, log.longestWaitNanos()) < Debts.GRACE_NANOS / 2) {
-            held.onNoneLate(handedNanos);
+        Word word = voice.word(handedNanos);
+        if (env.level().current() >= Level.SIX) {
+            beat.setWord(word);
+        } else {
+            beat.setDoubtNanos(Debts.doubtNanos(word));
         }
         emptyBeats = beat.getSent() != sent ? 0 : Math.min(emptyBeats, MOST_EMPTY_BEATS) + 1;
         sent = beat.getSent();
@@ -145,7 +130,7 @@ final class Beats {
             env.send(cutter, Envelope.newBuilder().setCuts(message).build(), Traffic.URGENT);
         }
         rhythm.onBeat(beat.getContinues());
-        intake.expectBeat(rhythm.nextRoundNanos());
+        voice.intake().expectBeat(rhythm.nextRoundNanos());
         barrierWanted = false;
     }
 }

@@ -29,12 +29,6 @@ final class Credit {
     /** The ledger may be further away than the cutter. */
     private volatile long ledgerNanos;
 
-    /** The longest wait of late that was too short to count as slow. */
-    private volatile long briefWaitNanos;
-
-    private long briefWaitAtNanos;
-    private volatile long slowNanos;
-    private volatile boolean wasSlow;
     private long measuredNanos;
     private volatile boolean stale;
 
@@ -71,26 +65,5 @@ final class Credit {
     /** How far the region hosts may be behind the cuts. */
     long ofHostsNanos(boolean live) {
         return LIVE_NANOS + ofBatchesNanos(live);
-    }
-
-    /** A live write has been at this gateway for so long. */
-    void onWaited(long nanos, long nowNanos) {
-        if (nanos > SENDERS_NANOS / 5 + 2 * distanceNanos) {
-            slowNanos = nowNanos;
-            wasSlow = true;
-        } else if (nanos >= briefWaitNanos || nowNanos - briefWaitAtNanos > SENDERS_NANOS) {
-            briefWaitNanos = nanos;
-            briefWaitAtNanos = nowNanos;
-        }
-    }
-
-    /** How much of a wait that began then may be this gateway's doing. One that has not been slow still takes its time. */
-    long mostCausedNanos(long sinceNanos) {
-        return wasSlowSince(sinceNanos) ? Long.MAX_VALUE : briefWaitNanos;
-    }
-
-    /** If not, a sender who has lacked credit since then is held back by its own link, which makes nobody else stale. */
-    boolean wasSlowSince(long nanos) {
-        return wasSlow && slowNanos - nanos >= 0;
     }
 }

@@ -3,12 +3,12 @@ package io.starling.cluster.writes;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.WriteReply;
 import io.starling.cluster.cuts.Lease;
-import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
+import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.wire.CutNotice;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,8 @@ final class Entrance implements Piece.Listener {
     private final Lease lease;
     private final Packers packers;
     private final RequestQueue queue;
-    private final MissingWrites missing;
+    private final TicketBook book;
+    private final FailedWrites failures;
     private final Credit credit;
     private final HeldWrites held;
     private final Admission admission;
@@ -50,17 +51,18 @@ final class Entrance implements Piece.Listener {
             Lease lease,
             Packers packers,
             RequestQueue queue,
-            MissingWrites missing,
-            HeldWrites held,
+            TicketBook book,
+            FailedWrites failures,
             Credit credit) {
         this.credit = credit;
-        this.held = held;
+        held = new HeldWrites(book);
         this.env = env;
         this.limits = limits;
         this.lease = lease;
         this.packers = packers;
         this.queue = queue;
-        this.missing = missing;
+        this.book = book;
+        this.failures = failures;
         admission = new Admission(env.room());
         answered = env.meters().counter("writes_total", "Writes that were let in and answered.");
         refused = env.meters().counter("writes_refused_total", "Writes refused at the door.");
@@ -71,11 +73,13 @@ final class Entrance implements Piece.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
-        limits.admit(request, arrival)
+        limits.admit(request)
                 .ifPresentOrElse(
-                        account -> offer(account, request, arrival, reply),
-                        () -> reply.accept(
-                                EncodedReply.refusal(request, stampTime, request.whyNotAll(), Piece.RETRY_AFTER_MS)));
+                        account -> offer(account, request, arrival, reply), () -> refuseForLimit(request, reply));
+    }
+
+    private void refuseForLimit(Writes request, Consumer<ByteString> reply) {
+        reply.accept(EncodedReply.refusal(request, stampTime, request.whyNotAll(), Piece.RETRY_AFTER_MS));
     }
 
     private void offer(Account account, Writes request, Arrival arrival, Consumer<ByteString> reply) {
@@ -83,15 +87,15 @@ final class Entrance implements Piece.Listener {
         long now = env.nanos();
         long ageNanos = clock.ageNanos(request.stamp(), now);
         long sentNanos = now - ageNanos;
-        long mostHeldNanos = credit.mostCausedNanos(sentNanos - Math.min(request.heldNanos(), Stamp.LATE_NANOS));
-        long readyNanos = sentNanos - Math.min(request.heldNanos(), mostHeldNanos);
+        long triedNanos = sentNanos - request.heldNanos() + Math.min(0, arrival.earliestNanos() - sentNanos);
         if (arrival.isAwaited()) {
-            held.onRequest(request, readyNanos, sentNanos, now);
+            held.onRequest(account.name(), request, sentNanos, now);
         }
         if (request.givenUpNanos() > 0) {
-            boolean takes = arrival.isAwaited() && held.countsDropped(request, sentNanos);
+            boolean takes = arrival.isAwaited();
             if (takes) {
-                missing.onRefused(request, now - Debts.GRACE_NANOS, now - request.givenUpNanos());
+                long failedNanos = now - request.givenUpNanos();
+                failures.onRefused(account.name(), request, failedNanos - Stamp.LATE_NANOS, failedNanos);
             }
             reply.accept(WriteReply.newBuilder()
                     .setNumber(request.number())
@@ -102,6 +106,11 @@ final class Entrance implements Piece.Listener {
         }
         if (count == 0) {
             reply.accept(newReply(request).finish());
+            return;
+        }
+        if (request.admitted() == 0) {
+            onRefused(account, request, arrival, triedNanos);
+            refuseForLimit(request, reply);
             return;
         }
         offered.add(count);
@@ -115,17 +124,16 @@ final class Entrance implements Piece.Listener {
                 && admission.hasRoom(arrival.kind() == Arrival.Kind.LIVE)) {
             letIn(
                     request,
-                    new Request(
-                            account, arrival, request.turn(), readyNanos, sentNanos, now, newReply(request), reply));
+                    new Request(account, arrival, request.turn(), sentNanos, now, newReply(request), reply),
+                    triedNanos);
+            if (request.admitted() < count) {
+                onRefused(account, request, arrival, triedNanos);
+            }
             return;
         }
         request.turn().fail();
         refused.accept(count);
-        if (arrival.isAwaited() && !account.isAtItsRate(now)) {
-            // Other refusals may follow a pause of this node, after which even a new request seems as old as the pause.
-            boolean byArrival = ageNanos == 0 && (refusal.isEmpty() || arrival.kind() == Arrival.Kind.DELAYED);
-            missing.onRefused(request, byArrival ? arrival.earliestNanos() : readyNanos, now);
-        }
+        onRefused(account, request, arrival, triedNanos);
         reply.accept(EncodedReply.refusal(
                 request,
                 stampTime,
@@ -133,18 +141,26 @@ final class Entrance implements Piece.Listener {
                 outage.isPresent() ? UNAVAILABLE_RETRY_MS : Piece.RETRY_AFTER_MS));
     }
 
+    private void onRefused(Account account, Writes request, Arrival arrival, long triedNanos) {
+        if (arrival.isAwaited()) {
+            failures.onRefused(account.name(), request, triedNanos, env.nanos());
+        }
+    }
+
     private EncodedReply newReply(Writes request) {
         return new EncodedReply(request, stampTime).granting(credit.ofSendersNanos());
     }
 
-    private void letIn(Writes writes, Request request) {
+    private void letIn(Writes writes, Request request, long triedNanos) {
         List<Piece> pieces = new ArrayList<>(1);
         for (SortedRows rows : packers.pack(writes, request)) {
             if (rows.count() == 0) { // None of its writes is valid.
                 answered.accept(rows.writes());
                 packers.recycle(rows, rows.writes());
             } else {
-                pieces.add(new Piece(request, rows, this));
+                var piece = new Piece(request, rows, this);
+                piece.ticket = request.isLive() ? book.open(request.account.name(), triedNanos) : null;
+                pieces.add(piece);
             }
         }
         request.expect(pieces.size());
@@ -163,15 +179,9 @@ final class Entrance implements Piece.Listener {
         admission.charge(-writes, -piece.memoryBytes);
         answered.accept(writes);
         ackSeconds.accept(tookNanos / 1e9);
-        if (piece.request.isLive()) {
-            credit.onWaited(now - piece.request.arrival.earliestNanos(), now);
-        }
-        if (snapshot != 0) {
-            failed.accept(piece.refusedRows());
-            missing.onSettled(piece, now);
-        } else {
-            failed.accept(writes);
-            missing.onFailed(piece, now);
+        failed.accept(snapshot != 0 ? piece.refusedRows() : writes);
+        if (piece.ticket != null) {
+            failures.onAnswered(piece, piece.ticket, snapshot != 0, now);
         }
         packers.recycle(piece.rows, writes);
     }

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.cuts.Snapshots;
-import io.starling.cluster.debts.Debts;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.wire.BatchOutcome;
 import io.starling.cluster.wire.BatchReceipt;
 import io.starling.cluster.wire.Beat;
@@ -68,7 +68,7 @@ final class GatewayLog {
         loads = new Lane(false, credit);
         lanes = List.of(live, loads);
         probedNanos = env.nanos();
-        committedNanos = probedNanos - Debts.GRACE_NANOS;
+        committedNanos = probedNanos - TicketBook.GRACE_NANOS;
     }
 
     boolean isIdle() {
@@ -216,7 +216,6 @@ final class GatewayLog {
                 .setLarge(!uncommitted.isEmpty() && uncommitted.getFirst().isOfLargeLiveRequest())
                 .setNotLive(live.waiting.isEmpty() ? sent - lastLive : 0)
                 .setPacked(times.madeBefore(packedNanos));
-        forEachUnanswered(piece -> beat.setDoubtNanos(Math.max(beat.getDoubtNanos(), piece.request.heldNanos())));
     }
 
     /** Gives the live pieces that have had no answer. */
@@ -229,17 +228,9 @@ final class GatewayLog {
         }
     }
 
-    /** Of those pieces, since they were ready at their senders. */
-    long longestWaitNanos() {
-        long now = env.nanos();
-        long[] longest = {0};
-        forEachUnanswered(piece -> longest[0] = Math.max(longest[0], now - piece.request.readyNanos));
-        return longest[0];
-    }
-
     /** The node may not serve. Where cuts are only slow, they still commit what it has let in, so that keeps its chance. */
     void refuseAll(String why) {
-        fail(env.nanos() - committedNanos < Debts.GRACE_NANOS ? PATIENCE_NANOS : 0, why);
+        fail(env.nanos() - committedNanos < TicketBook.GRACE_NANOS ? PATIENCE_NANOS : 0, why);
     }
 
     /** Comes before each beat too, which after a stall would let old writes apply as if they were new. */
@@ -258,7 +249,7 @@ final class GatewayLog {
 
     /** Without a log, a live write waits only while its sender still has the time to retry it elsewhere unnoticed. */
     private void turnAwayLive() {
-        while (live.waitNanos(env.nanos()) >= Debts.GRACE_NANOS / 3) {
+        while (live.waitNanos(env.nanos()) >= TicketBook.GRACE_NANOS / 3) {
             live.waiting
                     .removeFirst()
                     .turnAway("The node is out of touch with its cluster's leader. Try another node.");

@@ -26,7 +26,6 @@ final class Packers {
         seed = env.random().nextLong();
         packers = new Spares<>(() -> new Packer(seed), Packer::capacity, env.room());
         spareRows = new Spares<>(SortedRows::new, SortedRows::capacity, env.room());
-        // A node that stands by gets no cuts, and must tell which of the writes that it refuses are valid.
         newestCut = CutNotice.newBuilder().setSnapshot(env.wallMicros()).build();
     }
 
@@ -45,10 +44,17 @@ final class Packers {
         static final Bounds NONE = new Bounds(Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
-    /** Returns the valid writes, and notes the others in the reply. */
-    SortedRows pack(Writes request, boolean live, EncodedReply reply) {
+    /**
+     * Returns the valid writes of a live request. A node that refuses may have had no cut for long.
+     *
+     * @param time the snapshot time, or 0. Then no fix time counts as too far ahead.
+     */
+    SortedRows packRefused(Writes request, long time) {
+        CutNotice cut = newestCut.toBuilder()
+                .setSnapshot(time == 0 ? Long.MAX_VALUE / 2 : time)
+                .build();
         Packer packer = packers.take();
-        SortedRows rows = packer.pack(request, live, newestCut, Bounds.NONE, this::blank, reply)
+        SortedRows rows = packer.pack(request, true, cut, Bounds.NONE, this::blank, new EncodedReply(request, () -> 0))
                 .get(0);
         packers.give(packer);
         return rows;

@@ -5,6 +5,7 @@ import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
 import io.starling.cluster.shards.Masks;
+import io.starling.cluster.tickets.TicketBook;
 import org.jspecify.annotations.Nullable;
 
 /** Some writes that follow each other in a request. They all go into one batch, and share its fate. */
@@ -35,9 +36,8 @@ final class Piece {
 
     final int memoryBytes;
 
-    /** Null unless all its writes are debts already. */
-    @Nullable
-    Runnable payDebts;
+    /** Null unless it is live. */
+    TicketBook.@Nullable Entry ticket;
 
     /** Those whose rows the ledger has refused for a wrong handle, or behind another refusal. */
     long staleShards;

@@ -20,9 +20,6 @@ final class Request {
     /** When it left its sender, if its stamp tells, and else when it was let in. */
     final long sentNanos;
 
-    /** When it would have left, had the cluster given its sender the credit. */
-    final long readyNanos;
-
     final EncodedReply outcomes;
     final LedgerRefusals ledgerRefusals = new LedgerRefusals();
 
@@ -39,7 +36,6 @@ final class Request {
             Account account,
             Arrival arrival,
             Turn turn,
-            long readyNanos,
             long sentNanos,
             long nowNanos,
             EncodedReply outcomes,
@@ -47,25 +43,14 @@ final class Request {
         this.account = account;
         this.arrival = arrival;
         this.turn = turn;
-        this.readyNanos = readyNanos;
         this.sentNanos = sentNanos;
         this.admittedNanos = nowNanos;
         this.outcomes = outcomes;
         this.reply = reply;
     }
 
-    /** If its sender held it back, the time from then until it was let in. Else 0. */
-    long heldNanos() {
-        return readyNanos == sentNanos ? 0 : admittedNanos - readyNanos;
-    }
-
     boolean isLarge() {
         return large;
-    }
-
-    /** Whether its failure makes debts. A space at its rate could not pay them, and they would keep all others stale. */
-    boolean isOwed(long nowNanos) {
-        return isLive() && !account.isAtItsRate(nowNanos);
     }
 
     boolean isLive() {

@@ -1,10 +1,16 @@
 package io.starling.cluster.writes;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.starling.cluster.wire.ClearNotice;
+import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutNotice;
 import io.starling.model.Invariant;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between snapshots and times on this node's clock, so that no promise rests on clocks agreeing. A snapshot was
@@ -12,12 +18,16 @@ import java.util.Iterator;
  */
 final class SnapshotTimes {
     private static final int MOST_KEPT = 500;
+    private static final long UNKNOWN_AGE_NANOS = DAYS.toNanos(1);
     private static final String TRAILING = "The node is far behind the others of its cluster. Try another node.";
 
     private final ArrayDeque<Moment> heard = new ArrayDeque<>();
     private final ArrayDeque<Moment> asked = new ArrayDeque<>();
     private final Cut.Builder cut = Cut.newBuilder();
     private String cutOff = "";
+
+    /** The last cut that answered a beat was proposed at this snapshot time, and no earlier than then on this clock. */
+    private @Nullable Moment proposed;
 
     private record Moment(long snapshot, long nanos) {}
 
@@ -42,12 +52,33 @@ final class SnapshotTimes {
         while (!asked.isEmpty() && asked.getFirst().snapshot <= notice.getSettled()) {
             cut.setCoveredNanos(asked.removeFirst().nanos);
         }
+        if (notice.hasClear()) {
+            cut.setClear(timesOf(notice, nowNanos));
+        }
         return cut.setSnapshot(notice.getSnapshot())
                 .setClockGapMicros(notice.getClockGapMicros())
                 .setShedding(notice.getRefusing() || (notice.getNewCutter() && cut.getShedding()))
                 .setDoubtNanos(notice.getDoubtNanos())
                 .setCutOff(notice.getTrailing() ? TRAILING : cutOff)
                 .build();
+    }
+
+    private ClearTimes timesOf(CutNotice notice, long nowNanos) {
+        ClearNotice clear = notice.getClear();
+        if (notice.hasAskedNanos()) {
+            proposed = new Moment(clear.getTime(), notice.getAskedNanos() + clear.getAskedAgeNanos());
+        }
+        long agoNanos = proposed == null
+                ? UNKNOWN_AGE_NANOS
+                : Math.max(0, nowNanos - proposed.nanos - MICROSECONDS.toNanos(clear.getTime() - proposed.snapshot));
+        long madeNanos = nowNanos - agoNanos;
+        ClearTimes.Builder times = ClearTimes.newBuilder()
+                .setFrom(notice.getPrevious())
+                .setMadeNanos(madeNanos)
+                .setNanos(madeNanos - clear.getAgeNanos())
+                .setOverdue(clear.getOverdue());
+        clear.getAgesOfSpacesMap().forEach((space, ageNanos) -> times.putNanosOfSpaces(space, madeNanos - ageNanos));
+        return times.build();
     }
 
     /** The cuts from now on carry it. */

@@ -5,7 +5,6 @@ import io.starling.api.rows.FieldSet;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Write;
-import io.starling.cluster.debts.Debts.Owed;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.Handles;
 import io.starling.cluster.ledger.rows.IdBytes;
@@ -15,6 +14,7 @@ import io.starling.cluster.ledger.rows.SecretHash;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.spaces.Account;
+import io.starling.cluster.tickets.Owed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -115,16 +115,12 @@ final class SortedRows {
         return write(starts[shard] + row);
     }
 
-    /** Copies of some of the rows. */
-    List<Owed> pick(Sample sample) {
-        return pick(sample, Masks.ALL);
-    }
-
-    List<Owed> pick(Sample sample, long ofShards) {
+    /** Copies of the rows of some shards. */
+    List<Owed> pick(long ofShards) {
         List<Owed> picked = new ArrayList<>();
         var whole = new Row();
         for (int row = 0; row < count(); row++) {
-            if (sample.has(row) && Masks.has(ofShards, shards[order[row]])) {
+            if (Masks.has(ofShards, shards[order[row]])) {
                 whole.read(sheet, order[row]);
                 picked.add(new Owed(shards[order[row]], whole.spell(sheet.texts())));
             }

@@ -2,8 +2,8 @@ package io.starling.cluster.writes;
 
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.starling.cluster.cuts.ClusterClock;
 import io.starling.cluster.port.Stamp;
 
 /**
@@ -16,30 +16,20 @@ final class StampClock {
 
     private static final long FOREIGN_MS = DAYS.toMillis(30);
 
-    /** Snapshot time may be steered to run slower by one part in this many. */
-    private static final int SLEW_PARTS = 20;
+    private final ClusterClock clock = new ClusterClock();
 
     /** 0 until a cut has come. */
     private volatile long startMs;
 
-    /** Snapshot time less this node's monotonic time. */
-    private volatile long offsetMicros;
-
-    private long heardNanos;
-
-    /** A cut that was long on its way, or waited out a pause of this node, must not set the clock back. */
     void onCut(long cluster, long snapshot, long nowNanos) {
-        long heard = snapshot - NANOSECONDS.toMicros(nowNanos);
-        long least = offsetMicros - NANOSECONDS.toMicros(nowNanos - heardNanos) / SLEW_PARTS;
-        offsetMicros = startMs == 0 ? heard : Math.max(heard, least);
-        heardNanos = nowNanos;
+        clock.onTold(snapshot, nowNanos);
         startMs = 1L << START_BITS | (cluster * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - START_BITS);
     }
 
     /** 0 while it is not known. */
     long millis(long nowNanos) {
         long start = startMs;
-        return start == 0 ? 0 : start + (offsetMicros + NANOSECONDS.toMicros(nowNanos)) / 1000;
+        return start == 0 ? 0 : start + clock.micros(nowNanos) / 1000;
     }
 
     /** How long ago the attempt was sent, or 0 if its stamp does not tell. */

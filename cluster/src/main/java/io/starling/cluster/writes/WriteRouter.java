@@ -6,11 +6,11 @@ import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.debts.Debts;
-import io.starling.cluster.debts.Sieve;
 import io.starling.cluster.env.Actor;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.KeepAlives;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.Mail;
 import io.starling.cluster.ledger.ShardMap;
 import io.starling.cluster.port.Arrival;
@@ -22,6 +22,9 @@ import io.starling.cluster.port.Writes;
 import io.starling.cluster.reads.LedgerReads;
 import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.spaces.SpaceDesk;
+import io.starling.cluster.tickets.Sieve;
+import io.starling.cluster.tickets.Speakers;
+import io.starling.cluster.tickets.Voice;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
 import io.starling.cluster.wire.CutNotice;
@@ -30,6 +33,7 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.LedgerMessage;
 import io.starling.cluster.wire.Report;
 import io.starling.cluster.wire.View;
+import io.starling.cluster.wire.Word;
 import io.starling.model.SpacePrefix;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -47,11 +51,12 @@ public final class WriteRouter implements Actor, WritePort {
     private final Entrance entrance;
     private final Debts debts;
     private final Sieve sieve;
-    private final MissingWrites missing;
+    private final Voice voice;
+    private final FailedWrites failures;
+    private final Runnable wake;
     private final OfferedRate rate;
     private final RequestQueue requests;
     private final Credit credit;
-    private final HeldWrites held;
     private final CopyLinks links;
     private final CommonRows common;
     private final GatewayLog log;
@@ -62,37 +67,42 @@ public final class WriteRouter implements Actor, WritePort {
 
     private int growthLimit;
 
-    /** The log is known to have been open at this time. */
+    /** When a cut last said that the log is open. */
     private long openNanos;
 
-    /** Until then it takes the leader's word that results are stale anyway. */
-    private long staleUntilNanos;
+    private boolean wasPressing;
 
     private boolean ticking;
     private long tickDueNanos;
 
     public WriteRouter(Env env) {
         this.env = env;
-        staleUntilNanos = env.nanos();
+        openNanos = env.nanos();
         lease = new Lease(env::nanos);
         rate = new OfferedRate(env, TICK_NANOS);
-        debts = new Debts(env, () -> shardMap.shardsByNode().keySet());
+        debts = new Debts(env, () -> shardMap.shardsByNode().keySet(), this::sayBehind);
+        voice = new Voice(env);
         packers = new Packers(env);
-        sieve = new Sieve(env, debts, shardMap::copies, () -> growthLimit);
-        missing = new MissingWrites(debts, sieve, packers);
+        sieve = new Sieve(env, voice, shardMap::copies, () -> growthLimit);
         credit = new Credit(env.nanos());
-        held = new HeldWrites(credit, debts, sieve);
         requests = new RequestQueue(env, this::onArrivals);
         spaces = new SpaceDesk(env, shardMap);
         sources = new SourceDesk(env, lease, this::wantCut, spaces.accounts::isDeleted);
-        entrance = new Entrance(
-                env, new SpaceLimits(env, spaces.accounts, sources), lease, packers, requests, missing, held, credit);
+        failures = new FailedWrites(env, voice, spaces.accounts, packers);
+        var limits = new SpaceLimits(env, spaces.accounts, voice.book);
+        entrance = new Entrance(env, limits, lease, packers, requests, voice.book, failures, credit);
         links = new CopyLinks(env, this::followingRoundNanos);
         common = new CommonRows(env, lease, this::onArrivals);
         log = new GatewayLog(common, env, links, times, new BatchEncoder(env, packers.seed, times::newest), credit);
 
-        beats = new Beats(env, requests, log, times, sources, sieve, held);
+        beats = new Beats(env, requests, log, times, sources, voice);
         reads = new LedgerReads(env, shardMap, lease);
+        wake = () -> env.execute(this::reviewTickets);
+        wake.run();
+    }
+
+    public Voice voice() {
+        return voice;
     }
 
     public SpaceDesk spaces() {
@@ -124,7 +134,7 @@ public final class WriteRouter implements Actor, WritePort {
 
     @Override
     public void attach(Intake next) {
-        beats.attach(next);
+        voice.attach(next);
     }
 
     @Override
@@ -142,7 +152,7 @@ public final class WriteRouter implements Actor, WritePort {
 
     @Override
     public Tickets tickets() {
-        return new OwedTickets(env, spaces.accounts, debts, missing);
+        return failures;
     }
 
     @Override
@@ -197,12 +207,35 @@ public final class WriteRouter implements Actor, WritePort {
     private void onDebts(Address from, DebtMessage message) {
         if (message.getSealed().getNode().equals(env.self().node())) {
             log.onSealed(message.getSealed());
-        } else if (from.slot() == Address.LEDGER) {
-            sieve.onFindings(message);
+        } else if (from.slot() == Address.LEDGER || from.slot() == Address.AGENT) {
+            if (sieve.onFindings(from, message)) {
+                beats.wantBarrier();
+            }
         } else {
-            sieve.onHeard();
             debts.onMessage(from, message);
         }
+    }
+
+    private void reviewTickets() {
+        if (env.nanos() - openNanos > TICK_NANOS + Sieve.TICK_NANOS) {
+            log.expire();
+            log.forEachUnanswered(failures::onStranded);
+        }
+        sieve.tick();
+        Word word = voice.word(env.nanos());
+        debts.tell(env.level().current() < Level.SIX ? word : Word.getDefaultInstance());
+        boolean pressing = Speakers.isPressing(word);
+        if (pressing != wasPressing) {
+            beats.wantBarrier();
+        }
+        wasPressing = pressing;
+        if (!voice.book.sleeps(wake)) {
+            env.schedule(Sieve.TICK_NANOS, this::reviewTickets);
+        }
+    }
+
+    private void sayBehind(String space) {
+        spaces.accounts.named(space).ifPresent(account -> sources.sayBehind(account.number, true));
     }
 
     private void onReport(Report report) {
@@ -234,20 +267,22 @@ public final class WriteRouter implements Actor, WritePort {
         env.send(
                 new Address(env.self().node(), Address.QUERIES),
                 Envelope.newBuilder().setCut(cut).build());
-        staleUntilNanos = env.nanos() + (notice.getRefusing() ? Debts.GRACE_NANOS : 0);
+        voice.onNotice(notice);
+        openNanos = notice.getWriter().getSealed() ? openNanos : env.nanos();
         growthLimit = notice.getGrowthLimit();
-        openNanos = notice.getWriter().getSealed() ? openNanos : cut.getAskedNanos();
         log.onLimit(notice.getGrowthLimit());
         log.onRecord(notice.getWriter());
         if (notice.hasAskedNanos()) {
-            credit.onRoundTrip(env.nanos() - notice.getAskedNanos(), notice.getRefusing(), env.nanos());
+            credit.onRoundTrip(
+                    env.nanos() - notice.getAskedNanos(),
+                    notice.getRefusing() || notice.getClear().getOverdue(),
+                    env.nanos());
         }
         log.onNotice(notice);
         log.probeIfStuck();
         packers.onNotice(notice);
         entrance.onNotice(message.getCluster(), notice);
         lease.onCut(cut);
-        sieve.onTurn();
         reads.onCut(cut);
         spaces.onCut(cut);
         beats.onNotice(from, notice);
@@ -299,7 +334,6 @@ public final class WriteRouter implements Actor, WritePort {
 
     private void tick() {
         ticking = false;
-        sieve.onTurn();
         // After a pause of its own, the cuts that tell what became of its writes may be waiting to be read.
         if (env.nanos() - tickDueNanos < TICK_NANOS) {
             lease.refusal(env.nanos()).ifPresent(log::refuseAll);
@@ -307,16 +341,6 @@ public final class WriteRouter implements Actor, WritePort {
         log.expire();
         links.tick();
         log.probeIfStuck();
-        long now = env.nanos();
-        boolean mayBeSealed = now - openNanos > 2 * TICK_NANOS;
-        log.forEachUnanswered(piece -> {
-            credit.onWaited(now - piece.request.admittedNanos, now);
-            if (staleUntilNanos - now > 0) {
-                held.onWaiting(piece.request.readyNanos, now); // To name the writes would only fill the links further.
-            } else {
-                missing.onUnanswered(piece, now, TICK_NANOS, mayBeSealed);
-            }
-        });
         long perSecond = rate.report(entrance.takeOffered());
         boolean hasWork = !log.isIdle() || requests.bytes() > 0;
         if (hasWork) {

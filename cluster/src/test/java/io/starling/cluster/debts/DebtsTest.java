@@ -12,6 +12,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
 import java.util.List;
@@ -89,7 +90,6 @@ class DebtsTest {
     @Test
     void writesThatNobodyWaitsForMakeNothingStale() {
         var senders = new Senders(5);
-        senders.send(senders.victim, Kind.OBSTRUCTED, 0, request(report("car", 1)));
         senders.refuse(report("", 1), report("car", 1).toBuilder().setLat(91).build());
         senders.refuse(mark(Mark.newBuilder().addAdd("needs a key")));
         cutFromAllButTheLeader(senders);
@@ -143,26 +143,28 @@ class DebtsTest {
         senders.apply(writes);
         assertThat(senders.run(3000)).containsOnly(true);
 
+        senders.all.forEach(
+                node -> senders.world.network().lengthen(node, senders.victim, millis(Math.min(wayMs, 150))));
+        assertThat(senders.run(wayMs)).containsOnly(true);
         senders.apply(report("van", 1));
         senders.run(300);
         assertThat(senders.run(2000)).containsOnly(false);
     }
 
     @Test
-    void theLeaderRepeatsFewQuestionsThatAreStillOnTheirWay() {
+    void aNodeRepeatsFewQuestionsThatAreStillOnTheirWay() {
         var senders = new Senders(5);
         int[] questions = {0};
-        senders.all.forEach(node -> senders.world.network().narrow(senders.leader, node, 2));
+        senders.all.forEach(node -> senders.world.network().narrow(senders.victim, node, 2));
         senders.world.network().tap((from, to, message) -> {
-            questions[0] +=
-                    from.slot() == Address.SEQUENCER ? message.getDebts().getDebtsCount() : 0;
+            questions[0] += from.slot() == Address.WRITES ? message.getDebts().getDebtsCount() : 0;
             return message;
         });
         Write[] writes = fleet("car", 1000, 1);
         senders.refuse(writes);
         senders.apply(writes);
         senders.run(2000);
-        assertThat(questions[0]).isBetween(3 * writes.length, 9 * writes.length / 2);
+        assertThat(questions[0]).isBetween(writes.length, 9 * writes.length / 2);
     }
 
     @Test
@@ -354,18 +356,20 @@ class DebtsTest {
         assertThat(senders.run(5000)).containsOnly(true);
     }
 
-    /** The node cannot tell that this write came only at the end of its pause. */
+    /** The write may have come at the start of the pause. */
     @ParameterizedTest
-    @ValueSource(ints = {500, 2000})
-    void aWriteThatANodeRefusesAsItWakesHasTimeForItsRetry(int pauseMs) {
+    @ValueSource(ints = {400, 2000})
+    void aWriteThatANodeRefusesAsItWakesCountsFromItsArrival(int pauseMs) {
         var senders = new Senders(3);
         senders.world.node(senders.victim).pause();
         senders.run(pauseMs);
         var reply = senders.send(senders.victim, Kind.LIVE, pauseMs, request(report("car", 1)));
         senders.world.node(senders.victim).resume();
-        assertThat(senders.run(300)).containsOnly(false);
+        senders.run(60);
+        assertThat(senders.run(300)).containsOnly(true);
         assertThat(reply.get(0).getOutcomes(0)).isEqualTo(Outcome.REFUSED);
         senders.apply(report("car", 1));
+        senders.run(100);
         assertThat(senders.run(1000)).containsOnly(false);
     }
 
@@ -406,7 +410,7 @@ class DebtsTest {
     /** Its own copies have not got the retries yet when it is asked about them. */
     @ParameterizedTest
     @ValueSource(ints = {600, 3000, 9000})
-    void aNodeThatReturnsWithRefusalsWhoseRetriesHaveAppliedMakesNothingStale(int awayMs) {
+    void aNodeThatReturnsWithRefusalsWhoseRetriesHaveAppliedSoonFindsThem(int awayMs) {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));
         Runnable drive = () -> {
@@ -415,7 +419,24 @@ class DebtsTest {
         };
         assertThat(senders.run(awayMs, drive)).containsOnly(false);
         senders.world.network().heal();
+        senders.run(140);
         assertThat(senders.run(5000)).containsOnly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void atLevelFiveADebtStandsForTheOverdueTickets(boolean reachesTheLeader) {
+        var senders = new Senders(5, Level.FIVE);
+        if (!reachesTheLeader) {
+            senders.world.network().cut(senders.victim, senders.leader);
+        }
+        senders.refuse(report("car", 1));
+        assertThat(senders.run(380)).containsOnly(false);
+        senders.run(100);
+        assertThat(senders.run(3000)).containsOnly(true);
+        senders.apply(report("car", 1));
+        senders.run(400);
+        assertThat(senders.run(1000)).containsOnly(false);
     }
 
     private static void cutFromAllButTheLeader(Senders senders) {

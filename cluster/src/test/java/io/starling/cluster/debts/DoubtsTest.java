@@ -57,13 +57,14 @@ class DoubtsTest {
     }
 
     @Test
-    void theDoubtsOfASealedGatewayEndWhenItFallsSilent() {
+    void whatItHasToldOfCountsUntilItLapsesThoughItFallsSilent() {
         keepTheVictimSealed();
         senders.refuse(report("car", 1));
         run(200);
-        senders.apply(report("car", 1));
         senders.world.node(senders.victim).pause();
-        run(400);
+        run(9_800);
+        assertThat(senders.stale).isTrue();
+        run(1000);
 
         assertThat(senders.pongAgeNanos()).isLessThan(millis(100));
     }

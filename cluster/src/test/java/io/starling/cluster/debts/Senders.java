@@ -7,19 +7,23 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.node.WholeNodes;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.ClearAges;
 import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.wire.Cut;
+import io.starling.cluster.wire.View;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A cluster, callers that write to it, and a bystander's word on whether all results are stale. */
+/** A cluster, callers that write to it, and a bystander's word on whether tickets make results stale. */
 final class Senders {
     static final int STEP_MS = 20;
 
@@ -35,9 +39,16 @@ final class Senders {
     /** What the bystander's streams would know. */
     final Timeline timeline;
 
+    private Cut cut = Cut.getDefaultInstance();
+
     Senders(int count) {
+        this(count, Level.ofThisRelease());
+    }
+
+    Senders(int count, int level) {
         all = IntStream.range(0, count).mapToObj(node -> "n" + node).toList();
-        all.forEach(name -> nodes.start(name, all.subList(0, 3)));
+        all.forEach(name ->
+                nodes.start(name, all.subList(0, 3), 1, new Level("", Level.ofThisRelease(), level, next -> {})));
         world.runFor(millis(20_000));
         leader = nodes.status("n0").orElseThrow().getLeader();
         List<String> gateways = all.stream()
@@ -46,14 +57,16 @@ final class Senders {
         victim = gateways.get(0);
         bystander = gateways.get(1);
         timeline = new Timeline(world.node(bystander).env(Address.QUERIES), new Accounts());
+        timeline.lease.onView(View.getDefaultInstance());
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals(bystander)) {
-                stale = message.getCut().getShedding();
-                timeline.onCut(message.getCut());
+                cut = message.getCut();
+                timeline.onCut(cut);
             }
             debtBytes += message.getDebts().getSerializedSize();
             return message;
         });
+        world.runFor(millis(200));
     }
 
     /** How long ago the newest ping came that the bystander would answer. */
@@ -117,6 +130,11 @@ final class Senders {
         for (int ms = 0; ms < forMs; ms += STEP_MS) {
             beforeEachStep.run();
             world.runFor(millis(STEP_MS));
+            long nowNanos = nodes.ports(bystander).writes().nanos();
+            boolean isClear =
+                    !cut.hasClear() || nowNanos - cut.getClear().getMadeNanos() + ClearAges.of(cut) < millis(430);
+            stale = (cut.getShedding() || !isClear)
+                    && timeline.isStale(SpacePrefix.DEFAULT, timeline.newest(), nowNanos);
             marks.add(stale);
         }
         return marks;

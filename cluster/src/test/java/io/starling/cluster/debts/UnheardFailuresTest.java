@@ -1,23 +1,30 @@
 package io.starling.cluster.debts;
 
 import static com.google.common.base.Preconditions.checkState;
+import static io.starling.cluster.debts.Senders.fleet;
 import static io.starling.cluster.debts.Senders.mark;
 import static io.starling.cluster.debts.Senders.report;
 import static io.starling.cluster.debts.Senders.request;
+import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
+import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Tickets;
+import io.starling.cluster.port.WritePort;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results must be stale while they lack a failed live write, whatever its kind and wherever it failed. */
 class UnheardFailuresTest {
     @Test
-    @ExpectedToFail(
-            value = "late-3: a node that starts behind a broken link to the leader refuses writes unnoticed",
-            withExceptions = AssertionError.class)
     void aRefusalCountsAtANodeThatStartsBehindABrokenLink() {
         var senders = new Senders(5);
         senders.world.node(senders.victim).crash();
@@ -34,9 +41,6 @@ class UnheardFailuresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "late-5: a failed renewal counts as applied, so a claimed driver is offered as free",
-            withExceptions = AssertionError.class)
     void resultsAreStaleOnceAClaimHasRunOutForAFailedRenewal() {
         var senders = new Senders(3);
         Write claim = forThreeSeconds(Mark.newBuilder().addAdd("claimed").setKey("claim"));
@@ -48,6 +52,143 @@ class UnheardFailuresTest {
         senders.run(2500, () -> senders.refuse(renewal));
 
         assertThat(senders.run(500)).as("whether results are stale").containsOnly(true);
+    }
+
+    @Test
+    void aDeafNodeMakesResultsStaleOnlyWhileItRefusesThoughTheLeadMoves() {
+        var senders = new Senders(5);
+        others(senders).forEach(node -> senders.world.network().cut(node, senders.victim));
+        senders.run(1000);
+        senders.world.node(senders.leader).crash();
+        senders.nodes.start(senders.leader, senders.all.subList(0, 3));
+        senders.run(20_000);
+        assertThat(senders.run(1000)).containsOnly(false);
+
+        senders.refuse(report("car", 1));
+        senders.run(460);
+        assertThat(senders.run(9500)).containsOnly(true);
+        senders.run(1000);
+        assertThat(senders.run(1000)).containsOnly(false);
+    }
+
+    @Test
+    void aRefusalBehindSlowLinksCountsInTime() {
+        var senders = new Senders(5);
+        others(senders).forEach(node -> senders.world.network().lengthen(senders.victim, node, millis(550)));
+        senders.run(3000);
+
+        senders.refuse(report("car", 1));
+        senders.run(460);
+
+        assertThat(senders.run(1000)).containsOnly(true);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late-3: nobody waits for an idle node that stands by, so slow links delay its first word",
+            withExceptions = AssertionError.class)
+    void soDoesTheFirstOneAtANodeThatStandsBy() {
+        var senders = new Senders(10);
+        String standby =
+                senders.all.stream().filter(senders::standsBy).findFirst().orElseThrow();
+        senders.all.stream()
+                .filter(node -> !node.equals(standby))
+                .forEach(node -> senders.world.network().lengthen(standby, node, millis(700)));
+
+        senders.send(standby, Arrival.Kind.LIVE, 0, request(report("car", 1)));
+
+        assertThat(senders.run(500)).endsWith(true);
+    }
+
+    @Test
+    void oneSlowLinkToTheLeaderMakesNothingStale() {
+        var senders = new Senders(5);
+        senders.world.network().lengthen(senders.victim, senders.leader, millis(550));
+        senders.world.network().lengthen(senders.leader, senders.victim, millis(550));
+        senders.run(1000);
+
+        assertThat(senders.run(15_000)).containsOnly(false);
+    }
+
+    @Test
+    void aMissingWriteBehindManyThatHaveAppliedCountsInTime() {
+        var senders = new Senders(3);
+        Write[] cars = large(fleet("car", 200, 1));
+        senders.call(senders.bystander, request(cars));
+        others(senders).forEach(node -> senders.world.network().lengthen(node, senders.victim, millis(30)));
+        Stream.of(cars).forEach(senders::refuse);
+
+        senders.refuse(report("van", 1));
+        senders.run(460);
+
+        assertThat(senders.run(3000)).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {450, 9000})
+    void largeRefusalsPushNoEarlierOneOut(int count) {
+        var senders = new Senders(3);
+        Write car = large(report("car", 1))[0];
+        senders.refuse(report("van", 1));
+        senders.run(100);
+        IntStream.range(0, count).forEach(each -> senders.refuse(car));
+        senders.apply(car);
+        senders.run(360);
+
+        assertThat(senders.run(9000)).containsOnly(true);
+        assertThat(senders.run(2000)).endsWith(false);
+    }
+
+    @Test
+    void aWriteThatWaitedBehindItsSendersOtherTrafficCounts() {
+        var senders = new Senders(3);
+        senders.send(senders.victim, Arrival.Kind.OBSTRUCTED, 300, request(report("car", 1)));
+        senders.run(160);
+
+        assertThat(senders.run(1000)).containsOnly(true);
+    }
+
+    @Test
+    void noPongPassesTheRefusalOfANodeThatHasYetToJoin() {
+        var senders = new Senders(5);
+        senders.world.node(senders.victim).crash();
+        senders.world.network().cut(senders.leader, senders.victim);
+        senders.run(1000);
+        senders.nodes.start(senders.victim, senders.all.subList(0, 3));
+
+        senders.refuse(report("car", 1));
+
+        for (int ms = 0; ms < 500; ms += Senders.STEP_MS) {
+            assertThat(senders.pongAgeNanos()).isGreaterThanOrEqualTo(millis(ms));
+            senders.run(Senders.STEP_MS);
+        }
+    }
+
+    @Test
+    void aTicketCountsWhileItIsOpenAndForTenSecondsAfterItFails() {
+        var senders = new Senders(3);
+        WritePort port = senders.nodes.ports(senders.victim).writes();
+        port.tickets().open("another", port.nanos()).fail();
+        assertThat(senders.run(1000)).containsOnly(false);
+
+        Tickets.Ticket ticket = port.tickets().open("default", port.nanos());
+        senders.run(460);
+        assertThat(senders.run(12_000)).containsOnly(true);
+        ticket.fail();
+        assertThat(senders.run(10_000)).containsOnly(true);
+        assertThat(senders.run(1000)).endsWith(false);
+    }
+
+    private static Stream<String> others(Senders senders) {
+        return senders.all.stream().filter(node -> !node.equals(senders.victim));
+    }
+
+    private static Write[] large(Write... reports) {
+        var tags = Tags.newBuilder();
+        IntStream.range(0, 64).forEach(tag -> tags.addValues("%0120d".formatted(tag)));
+        return Stream.of(reports)
+                .map(each -> each.toBuilder().setTags(tags).build())
+                .toArray(Write[]::new);
     }
 
     private static Write forThreeSeconds(Mark.Builder mark) {

@@ -43,6 +43,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -108,7 +109,9 @@ final class LedgerCluster {
         border.spawn(Address.MANAGER, env -> new Manager(env, settings));
         Sequencer sequencer = border.spawn(Address.SEQUENCER, env -> new Sequencer(env, settings));
         border.spawn(Address.LEDGER, env -> new Ledger(env, node.heapBytes(), retention, Recorder::new));
-        border.spawn(Address.AGENT, env -> new Agent(env, settings, node, border, sequencer::log, () -> {}));
+        border.spawn(
+                Address.AGENT,
+                env -> new Agent(env, settings, node, border, sequencer::log, Optional.empty(), () -> {}));
     }
 
     private static NodeSettings settings(String name, String api, Set<Role> roles) {

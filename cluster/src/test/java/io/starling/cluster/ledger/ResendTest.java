@@ -79,7 +79,7 @@ class ResendTest {
         String victim = cluster.awaitHealth().getLeader().equals("d") ? "c" : "d";
         cluster.objects = 100_000;
         cluster.writesPerRequest = 200;
-        for (int stalls = 0; stalls < 30; stalls++) {
+        for (int stalls = 0; stalls < 80; stalls++) { // Its budget allows a burst in about 40 stalls.
             if (stalls == 20) {
                 pulled = 0;
                 delivered.clear();

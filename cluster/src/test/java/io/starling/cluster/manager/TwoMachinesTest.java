@@ -178,7 +178,7 @@ class TwoMachinesTest {
             var stale = new AtomicBoolean();
             cluster.world.network().tap((from, to, message) -> {
                 if (message.hasCut() && to.node().equals(name(0))) {
-                    stale.set(message.getCut().getShedding());
+                    stale.set(message.getCut().getClear().getOverdue());
                 }
                 return message;
             });
@@ -278,7 +278,7 @@ class TwoMachinesTest {
         void resultsAreStaleForUnderASecondUntilItStandsIn() {
             long[] staleNanos = {0, 0};
             cluster.world.network().tap((from, to, message) -> {
-                if (message.getCut().getShedding() && to.node().equals(name(0))) {
+                if (message.getCut().getClear().getOverdue() && to.node().equals(name(0))) {
                     staleNanos[0] = staleNanos[0] == 0 ? cluster.world.nanos() : staleNanos[0];
                     staleNanos[1] = cluster.world.nanos();
                 }

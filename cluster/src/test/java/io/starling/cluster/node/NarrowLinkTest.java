@@ -36,6 +36,7 @@ class NarrowLinkTest {
     private final Random random = new Random(1);
     private int largestBytes = Integer.MAX_VALUE;
     private boolean anotherGatewayIsBusy;
+    private boolean anyFailure;
 
     private record Reply(Outcome outcome, long waitNanos) {}
 
@@ -45,8 +46,10 @@ class NarrowLinkTest {
         gateway = nodes.status("a").orElseThrow().getLeader().equals("a") ? "b" : "a";
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals("c")) {
-                staleCuts.add(message.getCut().getShedding());
+                staleCuts.add(message.getCut().getClear().getOverdue());
             }
+            anyFailure |= message.getCuts().getBeat().getWord().getSpacesList().stream()
+                    .anyMatch(space -> space.getLeftNanos() > 0);
             return message.getSerializedSize() > largestBytes ? null : message;
         });
     }
@@ -139,7 +142,7 @@ class NarrowLinkTest {
     }
 
     @Test
-    void butNotForLaterWritesThatAreOnlySlow() {
+    void laterWritesThatAreOnlySlowDoNotCountAsFailed() {
         ALL.stream().filter(other -> !other.equals(gateway)).forEach(other -> {
             world.network().lengthen(gateway, other, millis(100));
             world.network().lengthen(other, gateway, millis(100));
@@ -148,7 +151,7 @@ class NarrowLinkTest {
         send(Kind.LIVE, 40_000, others);
         drive(7000 + GIVEN_UP_MS);
         assertThat(staleCuts).contains(true);
-        staleCuts.clear();
+        anyFailure = false;
         car.clear();
 
         drive(1000);
@@ -156,7 +159,7 @@ class NarrowLinkTest {
         assertThat(car)
                 .isNotEmpty()
                 .allMatch(reply -> reply.outcome == Outcome.APPLIED && reply.waitNanos > millis(150));
-        assertThat(staleCuts).containsOnly(false);
+        assertThat(anyFailure).isFalse();
     }
 
     @Test

@@ -50,7 +50,7 @@ class ReadinessTest {
         bystander = followers.get(1);
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals(bystander)) {
-                shedding = message.getCut().getShedding();
+                shedding = message.getCut().getClear().getOverdue();
                 coveredNanos = message.getCut().getCoveredNanos();
             }
             return message;
@@ -74,10 +74,22 @@ class ReadinessTest {
 
     @ParameterizedTest
     @ValueSource(ints = {250, 350, 1500})
-    void aGatewayThatFollowsTheCutsFarBehindIsUnreadyAndMakesNobodyStale(int eachWayMs) {
+    void aGatewayThatFollowsTheCutsFarBehindIsUnready(int eachWayMs) {
+        followFarBehind(eachWayMs, this::checkThatOnlyTheVictimIsUnready);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A slow gateway could not tell of a refusal in time, so it keeps all results stale",
+            withExceptions = AssertionError.class)
+    void oneThatFollowsThemFarBehindMakesNobodyStale() {
+        followFarBehind(250, this::checkThatOnlyTheVictimSuffers);
+    }
+
+    private void followFarBehind(int eachWayMs, Runnable check) {
         delay(eachWayMs);
         write(Arrival.Kind.LIVE, 2000 + 4 * eachWayMs, this::writeAtTheBystander);
-        write(Arrival.Kind.LIVE, 3000, this::checkThatOnlyTheVictimSuffers);
+        write(Arrival.Kind.LIVE, 3000, check);
         delay(0);
         world.runFor(millis(1000 + 4 * eachWayMs));
         assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
@@ -109,6 +121,11 @@ class ReadinessTest {
                 .anyMatch(problem -> problem.startsWith("Live writes that were sent to " + victim));
         writeAtTheBystander();
         world.runFor(millis(500));
+        assertThat(shedding)
+                .as("stale, as its next refusal would be told too late")
+                .isEqualTo(eachWayMs > 0);
+        delay(0);
+        world.runFor(millis(500 + 2 * eachWayMs));
         assertThat(shedding).isFalse();
     }
 
@@ -134,7 +151,7 @@ class ReadinessTest {
 
     @Test
     @ExpectedToFail(
-            value = "cluster-4: results stay fresh while a sender stays on a node that reaches no other",
+            value = "limit-21: results stay fresh while a sender stays on a node that reaches no other",
             withExceptions = AssertionError.class)
     void aSenderWhoStaysOnAnIsolatedGatewayMakesResultsStaleInTheEnd() {
         world.network().isolate(List.of(victim));
@@ -180,6 +197,19 @@ class ReadinessTest {
             @Values(booleans = {false, true}) boolean bothWays,
             @Values(booleans = {false, true}) boolean toTheLeader,
             @Values(ints = {1200, 1400}) int largestBytes) {
+        dropLargeMessages(bothWays, toTheLeader, largestBytes, toTheLeader);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A gateway that cannot ask about its failed writes keeps results stale until they lapse",
+            withExceptions = AssertionError.class)
+    void oneWhoseLinksAllDoSoMakesNobodyStale() {
+        dropLargeMessages(false, true, 1200, false);
+    }
+
+    private void dropLargeMessages(boolean bothWays, boolean toTheLeader, int largestBytes, boolean mayBeStale) {
+        Runnable check = mayBeStale ? this::checkThatOnlyTheVictimIsUnready : this::checkThatOnlyTheVictimSuffers;
         ALL.stream()
                 .filter(other -> !other.equals(victim) && (toTheLeader || !other.equals(leader)))
                 .forEach(other -> {
@@ -201,13 +231,14 @@ class ReadinessTest {
             writeAtTheBystander();
             world.runFor(millis(100));
             if (ms >= 2000) {
-                checkThatOnlyTheVictimSuffers();
+                check.run();
             }
         }
-        for (int ms = 0; ms < 10_000; ms += 20) {
-            checkThatOnlyTheVictimSuffers();
+        for (int ms = 0; ms < 11_000; ms += 20) {
+            check.run();
             world.runFor(millis(20));
         }
+        assertThat(shedding).isFalse();
         world.network().heal();
         world.runFor(millis(2000));
         assertThat(nodes.place(victim, ++seq)).isEqualTo(Outcome.APPLIED);
@@ -236,7 +267,6 @@ class ReadinessTest {
 
     @Test
     void writesThatKeepComingLateThroughANodeThatStandsByMakeResultsStale() {
-        write(Arrival.Kind.OBSTRUCTED, 1000, () -> assertThat(shedding).isFalse());
         write(Arrival.Kind.DELAYED, 1000, () -> {});
         assertThat(shedding).isTrue();
     }
@@ -297,9 +327,13 @@ class ReadinessTest {
     }
 
     private void checkThatOnlyTheVictimSuffers() {
+        checkThatOnlyTheVictimIsUnready();
+        assertThat(shedding).isFalse();
+    }
+
+    private void checkThatOnlyTheVictimIsUnready() {
         writeAtTheBystander();
         assertThat(nodes.ports(bystander).writes().nanos() - coveredNanos).isLessThan(millis(200));
-        assertThat(shedding).isFalse();
         assertThat(unready(victim)).isPresent();
         assertThat(unready(bystander)).isEmpty();
     }

@@ -14,19 +14,22 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchOfIdsTest {
     private static final long HEAP_BYTES = 128 << 20;
 
-    private final WholeNodes nodes = new WholeNodes();
-
     @Test
     @ExpectedToFail(
             value = "crash-25: a batch of queries by id makes all its answers before it looks for room",
             withExceptions = AssertionError.class)
     void aBatchIsRefusedUnlessItsAnswersFitTheHeap() {
+        LongStream.rangeClosed(1, 8).forEach(seed -> askForTooMuch(new WholeNodes(seed)));
+    }
+
+    private static void askForTooMuch(WholeNodes nodes) {
         nodes.world.node("a").heapBytes(HEAP_BYTES);
         nodes.start("a", List.of("a"));
         nodes.world.runFor(millis(5_000));

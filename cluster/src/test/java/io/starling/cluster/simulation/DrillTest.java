@@ -14,6 +14,9 @@ class DrillTest {
     private static final int STANDS_FOR = 1_000;
     private static final int FAULT_SECONDS = 3;
 
+    /** A node that was cut off tells of the writes that failed there, and then finds their retries in the ledger. */
+    static final int CHECK_MILLIS = 150;
+
     private static Drill fiveNodes() {
         return new Drill(1, new Layout(5), STANDS_FOR);
     }
@@ -37,7 +40,7 @@ class DrillTest {
     /** These are the machines that the sizing guide advises, and each client has enough queries for a stream to every gateway. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
-    void aLostLeaderAndItsReturnMakeNothingStaleOnEightCores(int seed) {
+    void aLostLeaderMakesNothingStaleOnEightCores(int seed) {
         assertCost(onEightCores(seed), "lose:leader", 0, 500);
     }
 
@@ -54,15 +57,17 @@ class DrillTest {
         List<Drill.Span> spans = drill.suffer(Mishap.parse(mishap), FAULT_SECONDS);
 
         assertThat(spans).hasSize(2).allSatisfy(span -> {
-            assertThat(span.waits().longestStale()).as("%s", span).isLessThanOrEqualTo(mostStaleMillis);
+            assertThat(span.waits().longestStale())
+                    .as("%s", span)
+                    .isLessThanOrEqualTo(Math.max(mostStaleMillis, span.equals(spans.get(0)) ? 0 : CHECK_MILLIS));
             assertThat(span.waits().longestWrite()).as("%s", span).isBetween(1L, mostWriteMillis);
             assertThat(span.waits().unapplied()).as("%s", span).isZero();
         });
     }
 
     @ParameterizedTest
-    @CsvSource({"lose:gateway", "lose:leader"})
-    void aNodeThatReturnsMakesNothingStale(String mishap) {
+    @CsvSource({"crash:gateway", "crash:leader"})
+    void aNodeThatReturnsWithoutFailedWritesMakesNothingStale(String mishap) {
         Drill.Span homecoming =
                 fiveNodes().suffer(Mishap.parse(mishap), FAULT_SECONDS).get(1);
 

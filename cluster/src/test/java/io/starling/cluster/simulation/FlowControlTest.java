@@ -52,9 +52,8 @@ class FlowControlTest {
         world.runFor(millis(15_000));
         network.tap((from, to, message) -> {
             if (message.hasCut()) {
-                staleCuts.add(message.getCut().getShedding());
-                doubtNanos =
-                        staleCuts.contains(true) ? doubtNanos : message.getCut().getDoubtNanos();
+                staleCuts.add(message.getCut().getClear().getOverdue());
+                doubtNanos = staleCuts.contains(true) ? doubtNanos : ClearAges.of(message.getCut());
             }
             anySealed |= message.getCuts().getNotice().getWriter().getSealed();
             return message;
@@ -240,13 +239,13 @@ class FlowControlTest {
     }
 
     @Test
-    void aClientWhoseOwnLinkIsTooNarrowMakesNobodyStale() {
+    void aClientWhoseOwnLinkIsTooNarrowMakesItsSpaceStale() {
         StarlingClient client = connect(Duration.ZERO);
         network.capacity(Cluster.CLIENTS, 5);
         write(client, 3);
         write(client, 2);
         assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
-        assertThat(staleCuts).containsOnly(false);
+        assertThat(staleCuts).containsOnly(true);
     }
 
     private void assertCalm() {

@@ -93,7 +93,7 @@ class HeldWritesTest {
         var doubts = new TreeMap<Long, Long>();
         world.network().tap((from, to, message) -> {
             if (message.hasCut()) {
-                doubts.put(message.getCut().getSnapshot(), message.getCut().getDoubtNanos());
+                doubts.put(message.getCut().getSnapshot(), ClearAges.of(message.getCut()));
             }
             return message;
         });
@@ -120,7 +120,7 @@ class HeldWritesTest {
                         .values())
                 .isNotEmpty()
                 .allSatisfy(doubtNanos -> assertThat(doubtNanos).isGreaterThan(millis(stallMillis - 10)));
-        assertThat(doubts.lastEntry().getValue()).isZero();
+        assertThat(doubts.lastEntry().getValue()).isLessThan(millis(10));
     }
 
     /** The gateway has answered nothing since the stall began, so only the open write can tell it how long that is. */
@@ -132,7 +132,7 @@ class HeldWritesTest {
         var doubtNanos = new LongAccumulator(Math::max, 0);
         long startNanos = world.nanos();
         world.network().tap((from, to, message) -> {
-            doubtNanos.accumulate(message.getCut().getDoubtNanos());
+            doubtNanos.accumulate(ClearAges.of(message.getCut()));
             return message.getLedger().hasOutcomes() ? null : message;
         });
 

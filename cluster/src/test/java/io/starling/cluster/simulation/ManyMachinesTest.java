@@ -97,7 +97,7 @@ class ManyMachinesTest {
         awaitStatus();
         LossDrill homecoming = startDrill(victims, 0);
         world.network().heal();
-        homecoming.requireFresh(victims.size() > NODES_EACH ? ZONE_RETURN_NANOS : RETURN_NANOS);
+        homecoming.requireFreshAfterAReturn(victims.size() > NODES_EACH ? ZONE_RETURN_NANOS : RETURN_NANOS);
         awaitStatus();
         assertThat(cluster.status().getNodesCount())
                 .as("nodes after the return")

@@ -110,8 +110,8 @@ class SpaceLimitsTest extends ThreeNodes {
     }
 
     @ParameterizedTest
-    @CsvSource({"maxIds, false", "writesPerSecond, false", "none, true"})
-    void aFailedWriteThatALimitKeepsOutAnywayMakesNoOtherSpaceStale(String limit, boolean stale) {
+    @CsvSource({"maxIds, false", "writesPerSecond, true", "none, true"})
+    void aFailedWriteMakesNoOtherSpaceStale(String limit, boolean stale) {
         put(
                 switch (limit) {
                     case "maxIds" -> named("own").setMaxIds(10);
@@ -127,7 +127,8 @@ class SpaceLimitsTest extends ThreeNodes {
         writes.write(reports(20, 30).build(), new Arrival(writes.nanos(), Arrival.Kind.OVERDUE), reply -> {});
         world.runFor(millis(1_500));
 
-        assertThat(query("b", "other").getStale()).isEqualTo(stale);
+        assertThat(query("b", "own").getStale()).isEqualTo(stale);
+        assertThat(query("b", "other").getStale()).isFalse();
     }
 
     @Test

@@ -26,9 +26,6 @@ class WritesToASpaceTest extends ThreeNodes {
     private long seq;
 
     @Test
-    @ExpectedToFail(
-            value = "late-1: writes that a space's rate refuses make its results stale for only half a second",
-            withExceptions = AssertionError.class)
     void resultsStayStaleWithoutTheWritesThatTheRateHasRefused() {
         put(named(SPACE).setWritesPerSecond(100));
         checkState(write("a", reports(0, 300)).getReason().contains("writesPerSecond"));

@@ -25,10 +25,4 @@ class CreditTest {
             assertThat(window.room()).isGreaterThan(10_000);
         }
     }
-
-    @Test
-    void andYetTheClusterIsToBlameForWhatItsSendersHoldBack() {
-        credit.onWaited(millis(350), millis(1400));
-        assertThat(credit.wasSlowSince(millis(1400))).isTrue();
-    }
 }

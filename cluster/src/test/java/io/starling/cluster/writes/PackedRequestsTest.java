@@ -19,9 +19,10 @@ import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
-import io.starling.cluster.debts.Debts.Owed;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.port.Writes;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.tickets.Owed;
 import io.starling.cluster.wire.CutNotice;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -166,9 +167,7 @@ class PackedRequestsTest {
         List<SortedRows> pieces =
                 packer.pack(request, true, cut, new Packers.Bounds(1000, 1 << 20), writes -> new SortedRows(), reply);
         return new Packed(
-                pieces.stream()
-                        .flatMap(piece -> piece.pick(Sample.ALL).stream())
-                        .toList(),
+                pieces.stream().flatMap(piece -> piece.pick(Masks.ALL).stream()).toList(),
                 pieces.stream()
                         .flatMap(piece -> IntStream.range(0, piece.count()).mapToObj(piece::write))
                         .toList(),

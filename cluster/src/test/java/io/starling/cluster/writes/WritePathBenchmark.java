@@ -184,7 +184,7 @@ final class WritePathBenchmark {
         requestBytes += packed.size();
         Writes request = Writes.of(WriteRequest.newBuilder().setPacked(packed).build());
         start = System.nanoTime();
-        SortedRows rows = packers.pack(request, true, new EncodedReply(request, () -> 0));
+        SortedRows rows = packers.packRefused(request, 0);
         charge(Stage.CHECK, start);
         return rows;
     }

@@ -136,6 +136,9 @@ final class Standings {
 
     /** The slower the best of the others is, the more the streams differ by chance, and the less a flight can gain. */
     private boolean isLeftBehind(WatchStream stream, long now) {
+        if (stream.outOfTouch) {
+            return streams.stream().anyMatch(other -> !other.outOfTouch && other.isFresh(now));
+        }
         long lagNanos = lagNanos(stream);
         boolean moves = loop.awakeNanos() - stream.reachedAwakeNanos < Front.LOST_NANOS
                 && pongLagNanos(stream) < Front.LOST_NANOS;

@@ -55,6 +55,7 @@ final class WatchStream extends Link {
     long reached;
 
     long reachedAwakeNanos;
+    boolean outOfTouch;
 
     /** How many queries leave it in one tick, or 0 while it is not being left. */
     int leavingPerTick;
@@ -324,6 +325,7 @@ final class WatchStream extends Link {
 
     private void onProgress(Progress progress) {
         boolean stale = progress.getStale() || frame.stale;
+        outOfTouch = progress.getOutOfTouch();
         coverage.onProgress(progress, stale, byNumber.length);
         if (!stale && progress.getSnapshot() > reached) {
             reached = progress.getSnapshot();

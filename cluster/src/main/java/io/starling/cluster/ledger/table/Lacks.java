@@ -8,8 +8,12 @@ import io.starling.cluster.ledger.rows.Row;
 public final class Lacks {
     private Lacks() {}
 
-    /** Whether the write would still change the table. One that it would refuse for memory or for its space, or call invalid, does not. */
-    public static boolean isMissing(Table table, Row row, byte[] bytes) {
+    /**
+     * False only if the table shows that it has the write, has no use for it, or would refuse it for memory or for its space.
+     *
+     * @param tried the snapshot time at which it was tried, or earlier
+     */
+    public static boolean isMissing(Table table, Row row, byte[] bytes, long tried) {
         int found = table.index.find(bytes, row.idOffset, row.idLength);
         if (table.spaces.refuses(found, row, bytes)) {
             return false;
@@ -23,8 +27,9 @@ public final class Lacks {
         return switch (row.op) {
             case Write.Op.UPDATE_VALUE -> lacksReport(table, found, row, bytes);
             case Write.Op.REMOVE_VALUE -> lacksRemoval(table, found, row);
-            case Write.Op.MARK_VALUE -> lacksKey(table, row, bytes);
-            default -> false;
+            case Write.Op.MARK_VALUE -> lacksMark(table, found, row, bytes, tried);
+            case Write.Op.FORGET_VALUE -> false; // It touches only ids that no result has.
+            default -> true;
         };
     }
 
@@ -58,11 +63,10 @@ public final class Lacks {
         return Version.of(row).isAfter(table.versions.of(Versions.Part.TAGS, found));
     }
 
-    /** A renewal needs no key. It leaves no trace to look for, and changes no result. */
-    private static boolean lacksKey(Table table, Row row, byte[] bytes) {
+    private static boolean lacksMark(Table table, int found, Row row, byte[] bytes, long tried) {
         KeyedMark keyed = KeyedMark.of(table, row, bytes, row.payload(bytes, Mark.parser()));
-        return keyed != null
-                && keyed.earlierUse() == null
-                && Growth.allowsKey(table, row, Growth.roomForKey(table, row, keyed.name));
+        return keyed == null
+                ? MarkEffects.lacksRenewal(table, found, row, bytes, tried)
+                : keyed.earlierUse() == null && Growth.allowsKey(table, row, Growth.roomForKey(table, row, keyed.name));
     }
 }

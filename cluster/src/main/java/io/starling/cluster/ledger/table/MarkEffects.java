@@ -183,6 +183,20 @@ final class MarkEffects {
         return labels.isAnyAnothers(mark.getAddList(), mark.getHolder()) ? Reason.HOLDER : Reason.NO_REASON;
     }
 
+    /** For a mark without a key: whether any mark would last longer, or still be there, had it applied at that time. */
+    static boolean lacksRenewal(Table table, int found, Row row, byte[] bytes, long tried) {
+        Mark mark = row.payload(bytes, Mark.parser());
+        if (mark.getDropCount() > 0 || !mark.getRenew()) {
+            return mark.getDropCount() > 0;
+        }
+        var labels = new LabelDraft(table.labels(found));
+        List<String> names = renewed(mark, labels);
+        boolean held = !names.isEmpty() && labels.heldBy(mark.getHolder()).containsAll(names);
+        return held
+                ? labels.renew(names, 0) < expiry(row, table.markClock.timeAt(tried))
+                : table.markExpiry.mayHaveExpiredSince(found, tried);
+    }
+
     private static List<String> renewed(Mark mark, LabelDraft labels) {
         return mark.getAddCount() > 0 ? mark.getAddList() : labels.heldBy(mark.getHolder());
     }

@@ -61,7 +61,7 @@ public final class Table implements ShardWatcher.Contents {
     long clockGapMicros;
 
     private int idsBeforeEntry;
-    private final MarkExpiry markExpiry = new MarkExpiry();
+    final MarkExpiry markExpiry = new MarkExpiry();
 
     /** The seed has no effect that can be seen from outside. */
     public Table(int shard, long hashSeed) {

@@ -6,10 +6,12 @@ import io.starling.cluster.cuts.Lease;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.sources.WatermarkTimes;
 import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.wire.ClearTimes;
 import io.starling.cluster.wire.Cut;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** What the cuts say of a snapshot: how far it is behind the newest, and how old the writes are that it may lack. */
@@ -34,6 +36,17 @@ public final class Timeline {
 
     private final LongArrayList doubtNanos = new LongArrayList();
 
+    /** For the newest cuts, since those of level 5 have none. */
+    private final ObjectArrayList<ClearCut> clear = new ObjectArrayList<>();
+
+    private ClearTimes newestClear = ClearTimes.getDefaultInstance();
+
+    /** A time has gone back of late, behind what pongs may have said. */
+    private long pongsMisleadUntilNanos;
+
+    /** Since when hosts have reported a snapshot, with no cut coming after that. */
+    private OptionalLong passedNanos = OptionalLong.empty();
+
     private long newestReported;
     /** The newest cut was made after this time. */
     private long askedNanos;
@@ -48,11 +61,13 @@ public final class Timeline {
     public Timeline(Env env, Accounts spaces) {
         this.spaces = spaces;
         this.env = env;
+        pongsMisleadUntilNanos = env.nanos();
         lease = new Lease(env::nanos);
     }
 
     public void onCut(Cut cut) {
         lease.onCut(cut);
+        passedNanos = OptionalLong.empty();
         shedding = cut.getShedding();
         askedNanos = cut.getFloor() != 0 ? cut.getAskedNanos() : env.nanos() - UNKNOWN_AGE_NANOS;
         lastShedding = shedding ? cut.getSnapshot() : lastShedding;
@@ -62,6 +77,7 @@ public final class Timeline {
             coveredNanos.removeElements(0, KEPT_CUTS / 2);
             watermarks.removeElements(0, KEPT_CUTS / 2);
             doubtNanos.removeElements(0, KEPT_CUTS / 2);
+            clear.removeElements(0, Math.max(0, clear.size() - snapshots.size()));
         }
         if (!snapshots.isEmpty()) {
             long gapNanos = MICROSECONDS.toNanos(cut.getSnapshot() - snapshots.getLong(snapshots.size() - 1));
@@ -72,10 +88,46 @@ public final class Timeline {
         coveredNanos.add(cut.hasCoveredNanos() ? cut.getCoveredNanos() : env.nanos() - UNKNOWN_AGE_NANOS);
         watermarks.add(new Watermarks(cut.getWatermarkFrom(), Map.copyOf(cut.getWatermarkNanosMap())));
         doubtNanos.add(cut.getDoubtNanos());
+        if (cut.hasClear()) {
+            onClear(cut.getClear());
+        }
+    }
+
+    /** A node that returns may tell of writes from before cuts that were clear without it. */
+    private void onClear(ClearTimes times) {
+        newestClear = times;
+        var newest = new ClearCut(times);
+        int last = clear.size() - 1;
+        for (int earlier = last; earlier >= 0; earlier--) {
+            long fallNanos = clear.get(earlier).lowerTo(newest);
+            if (fallNanos > WatermarkTimes.STALE_NANOS - STALE_NANOS) {
+                pongsMisleadUntilNanos = env.nanos() + 2 * WatermarkTimes.STALE_NANOS;
+            } else if (fallNanos == 0) {
+                break;
+            }
+        }
+        if (last >= 0 && snapshots.getLong(snapshots.size() - 2) == times.getFrom()) {
+            clear.set(last, new ClearCut(times));
+        }
+        clear.add(newest);
+    }
+
+    /** The cut has every live write of the space that was tried longer ago than this. At level 5 it is 0. */
+    private long clearAgeNanos(int space, int cut, long nowNanos) {
+        int index = cut - (snapshots.size() - clear.size());
+        return index < 0 ? 0 : nowNanos - clear.get(index).nanos(spaces.nameOf(space));
     }
 
     void onReported(long snapshot) {
         newestReported = Math.max(newestReported, snapshot);
+        if (passedNanos.isEmpty() && !snapshots.isEmpty() && snapshot > snapshots.topLong()) {
+            passedNanos = OptionalLong.of(env.nanos());
+        }
+    }
+
+    /** Pongs cannot show that in time, since those of all gateways wait for the writes that are stuck at this one. */
+    public boolean isOutOfTouch(long nowNanos) {
+        return nowNanos - passedNanos.orElse(nowNanos) > 2 * LEAST_GRACE_NANOS;
     }
 
     /** The newest snapshot that any host has reported. */
@@ -116,7 +168,9 @@ public final class Timeline {
                 : Math.max(
                         nowNanos - watermarkNanos(space, cut), nowNanos - watermarkNanos(space, snapshots.size() - 1));
         long ageNanos = ageNanos(snapshot, nowNanos);
-        long awaitedNanos = Math.max(sourcesNanos, cut < 0 ? 0 : ageNanos + doubtNanos.getLong(cut));
+        long triedNanos =
+                cut < 0 ? 0 : Math.max(ageNanos + doubtNanos.getLong(cut), clearAgeNanos(space, cut, nowNanos));
+        long awaitedNanos = Math.max(sourcesNanos, triedNanos);
         return nowNanos - Math.max(ageNanos, Math.min(awaitedNanos, WatermarkTimes.STALE_NANOS));
     }
 
@@ -137,7 +191,7 @@ public final class Timeline {
 
     /** Whether even the newest cut lacks writes. Then no choice of hosts makes any result fresh. */
     boolean lacksWrites(long nowNanos) {
-        return !snapshots.isEmpty() && (shedding || nowNanos - coveredNanos.topLong() > STALE_NANOS);
+        return !snapshots.isEmpty() && (isShedding() || nowNanos - coveredNanos.topLong() > STALE_NANOS);
     }
 
     /** Snapshots before this one are too old to be fresh. */
@@ -161,13 +215,19 @@ public final class Timeline {
     }
 
     /** Earlier snapshots are stale at every gateway, even at one that cannot say so any more. */
-    public long staleBefore() {
+    public long staleBefore(int space) {
+        int first = snapshots.size() - (pongsMisleadUntilNanos - env.nanos() > 0 ? clear.size() : 0);
+        for (int cut = snapshots.size() - 1; cut >= first; cut--) {
+            if (clearAgeNanos(space, cut, newestClear.getMadeNanos()) > STALE_NANOS) {
+                return Math.max(lastShedding, snapshots.getLong(cut));
+            }
+        }
         return lastShedding;
     }
 
     /** Whether the cluster refuses writes because it is overloaded. */
     public boolean isShedding() {
-        return shedding;
+        return shedding || newestClear.getOverdue();
     }
 
     /** The newest watermark counts too, since a source that was registered later may have been behind already. */
@@ -175,6 +235,7 @@ public final class Timeline {
         return cut >= 0
                 && snapshots.getLong(cut) >= lastShedding
                 && nowNanos - coveredNanos.getLong(cut) <= STALE_NANOS
+                && clearAgeNanos(space, cut, nowNanos) <= STALE_NANOS
                 && nowNanos - watermarkNanos(space, cut) <= WatermarkTimes.STALE_NANOS
                 && nowNanos - watermarkNanos(space, snapshots.size() - 1) <= WatermarkTimes.STALE_NANOS;
     }

@@ -199,7 +199,8 @@ final class Outlet {
             if (last && progress != null) {
                 long pong = pings.pong(timeline.answersPingsThrough(space, snapshot, nowNanos));
                 progress.setEverywhere(rest.getStale() && timeline.isStaleEverywhere(space, nowNanos));
-                progress.setStaleBefore(timeline.staleBefore());
+                progress.setOutOfTouch(timeline.isOutOfTouch(nowNanos));
+                progress.setStaleBefore(timeline.staleBefore(space));
                 rest.setProgress(
                         progress.setSnapshot(snapshot).setStale(rest.getStale()).setPong(pong));
             }

@@ -17,6 +17,7 @@ class LacksTest {
     private static final String CLAIM = "id:'car' op:MARK mark{add:'claimed' key:'k'}";
 
     private final TestTable table = new TestTable();
+    private long tried = 1;
 
     LacksTest() {
         table.write(CAR + "seq:2 tags{values:'free'}", CAR + "seq:5");
@@ -81,11 +82,26 @@ class LacksTest {
         aWriteIsMissingUntilItHasHadItsOutcome(write);
     }
 
+    @Test
+    void aRenewalIsMissingUnlessTheClaimLastsAsLongAsItWouldHaveMadeIt() {
+        String renewal = "id:'car' op:MARK ttl_seconds:9 mark{holder:'ride' renew:true}";
+        table.write("id:'car' op:MARK ttl_seconds:9 mark{add:'claimed' holder:'ride' key:'k'}");
+        tried = table.table.snapshot + 1;
+
+        aWriteIsMissingUntilItHasHadItsOutcome(renewal);
+
+        tried = table.table.snapshot + 8_000_000;
+        table.table.reach(tried + 2_000_000, null);
+        assertThat(isMissing(renewal)).as("one that would have saved the claim").isTrue();
+        tried = table.table.snapshot + 1;
+        assertThat(isMissing(renewal)).as("one that was too late anyway").isFalse();
+    }
+
     private boolean isMissing(String write) {
         byte[] bytes = TestTable.spell(List.of(TestTable.parse(write))).toByteArray();
         var row = new Row();
         row.limit = table.limit;
         row.readDebt(bytes);
-        return Lacks.isMissing(table.table, row, bytes);
+        return Lacks.isMissing(table.table, row, bytes, tried);
     }
 }

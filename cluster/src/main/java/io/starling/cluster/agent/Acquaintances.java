@@ -1,0 +1,65 @@
+package io.starling.cluster.agent;
+
+import io.starling.cluster.env.Border;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.tickets.Herald;
+import io.starling.cluster.wire.View;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Whom a node can give its word. It remembers them, so that it is heard after a restart before it has heard anybody. */
+final class Acquaintances implements Herald.Audience {
+    private final Env env;
+    private final Border border;
+    private final Leadership leadership;
+
+    /** The other ledger nodes, and this node if it is a gateway. */
+    private final NamesFile file;
+
+    Acquaintances(Env env, Border border, Leadership leadership) {
+        this.env = env;
+        this.border = border;
+        this.leadership = leadership;
+        file = new NamesFile(env, "witnesses");
+    }
+
+    /** Only for a node with a public port. */
+    void onView(View view) {
+        Set<String> names = new TreeSet<>();
+        view.getShardsList().forEach(shard -> names.addAll(shard.getReplicasList()));
+        names.remove(env.self().node());
+        if (view.getStandby().isEmpty()) {
+            names.add(env.self().node());
+        }
+        file.save(List.copyOf(names));
+    }
+
+    /** A node that has never joined does not know its cluster's level. Release 0.6.0 ignores a word. */
+    @Override
+    public boolean takesWords() {
+        return env.level().current() >= Level.SIX
+                || (!border.hasJoined() && env.level().newest() >= Level.SIX);
+    }
+
+    @Override
+    public boolean isGateway() {
+        return file.names().contains(env.self().node());
+    }
+
+    @Override
+    public Optional<String> leader() {
+        return leadership.leader();
+    }
+
+    @Override
+    public Collection<String> witnesses() {
+        return Stream.concat(leadership.known(), file.names().stream())
+                .distinct()
+                .toList();
+    }
+}

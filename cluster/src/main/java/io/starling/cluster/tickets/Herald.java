@@ -1,0 +1,140 @@
+package io.starling.cluster.tickets;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Timer;
+import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Echo;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Word;
+import io.starling.cluster.wire.WordMessage;
+import java.util.Collection;
+import java.util.Optional;
+
+/**
+ * Says a node's word while no beats are known to carry it: to the leader, and without that one's echo to every witness too.
+ * It waits for no answer, so a node that hears nobody is still heard.
+ *
+ * <p>A node that is no gateway speaks only while it has had tickets of late. Among a thousand, some node is always late.
+ */
+public final class Herald {
+    static final long PERIOD_NANOS = MILLISECONDS.toNanos(40);
+
+    /** So the witnesses are told well before {@link Speakers#SILENCE_NANOS} have passed. */
+    private static final long ECHO_NANOS = 5 * PERIOD_NANOS / 2;
+
+    /** The time that the intake gets to look at its sockets, if nobody has asked it for long. */
+    private static final long LOOK_NANOS = MILLISECONDS.toNanos(2);
+
+    /** What the node knows of its cluster. */
+    public interface Audience {
+        /** False at level 5, where debts stand in for words. */
+        boolean takesWords();
+
+        /** By its view, or by its last one if it has just started. */
+        boolean isGateway();
+
+        Optional<String> leader();
+
+        Collection<String> witnesses();
+    }
+
+    private final Env env;
+    private final Voice voice;
+    private final Audience audience;
+    private final Timer timer;
+    private final Runnable wake;
+
+    private boolean awaited;
+    private boolean looking;
+    private long echoedNanos;
+    private String contact = "";
+
+    public Herald(Env env, Voice voice, Audience audience) {
+        this.env = env;
+        this.voice = voice;
+        this.audience = audience;
+        timer = new Timer(env, this::tick);
+        wake = () -> env.execute(this::review);
+        echoedNanos = env.nanos() - ECHO_NANOS;
+        wake.run();
+    }
+
+    /** What the audience says may have changed. */
+    public void review() {
+        if (!timer.isSet()) {
+            timer.setAt(env.nanos());
+        }
+    }
+
+    public void onPoll(String leader, long time) {
+        voice.clock.onTold(time, env.nanos());
+        contact = voice.echoedUntilNanos() - env.nanos() > 0 ? leader : contact;
+        review();
+    }
+
+    public void onEcho(Address from, Echo echo) {
+        if (echo.getIncarnation() == env.incarnation() && !from.equals(env.self())) {
+            voice.clock.onTold(echo.getTime(), env.nanos());
+            contact = from.node();
+            if (from.slot() == Address.SEQUENCER && echo.getSaidNanos() - echoedNanos > 0) {
+                echoedNanos = echo.getSaidNanos();
+            }
+        }
+    }
+
+    /** Has the node that answered last put the sieve's question to the copies. */
+    public void ask(DebtMessage question) {
+        if (!contact.isEmpty() && audience.takesWords()) {
+            env.send(
+                    new Address(contact, Address.AGENT),
+                    Envelope.newBuilder()
+                            .setDebts(question.toBuilder().setDebtor(env.self().node()))
+                            .build());
+        }
+    }
+
+    private void tick() {
+        long now = env.nanos();
+        if (!audience.takesWords()) {
+            return;
+        } else if (!audience.isGateway() && voice.book.sleeps(wake)) {
+            if (awaited) {
+                say(voice.word(now).toBuilder().setLast(true).build());
+            }
+            awaited = false;
+            return;
+        }
+        awaited = true;
+        if (voice.echoedUntilNanos() - now > 0) {
+            timer.setAt(voice.echoedUntilNanos());
+            return;
+        }
+        long handedNanos = voice.intake().handedNanos();
+        looking = !looking && now - handedNanos > ECHO_NANOS;
+        timer.setAt(now + (looking ? LOOK_NANOS : PERIOD_NANOS));
+        if (!looking) {
+            say(voice.word(handedNanos));
+        }
+    }
+
+    private void say(Word word) {
+        var message = WordMessage.newBuilder().addWords(word);
+        audience.leader().ifPresent(node -> Witness.send(env, new Address(node, Address.SEQUENCER), message));
+        if (env.nanos() - echoedNanos >= ECHO_NANOS) {
+            audience.witnesses().forEach(node -> Witness.send(env, new Address(node, Address.AGENT), message));
+            if (Speakers.isOverdue(word)) {
+                warnGateways(env);
+            }
+        }
+    }
+
+    /** This node has an overdue write, and there may be no leader to say so. */
+    public static void warnGateways(Env env) {
+        env.send(
+                new Address(env.self().node(), Address.QUERIES),
+                Envelope.newBuilder().setDebts(DebtMessage.getDefaultInstance()).build());
+    }
+}

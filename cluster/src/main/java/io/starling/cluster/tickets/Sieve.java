@@ -1,0 +1,227 @@
+package io.starling.cluster.tickets;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Traffic;
+import io.starling.cluster.tickets.TicketBook.Question;
+import io.starling.cluster.wire.Debt;
+import io.starling.cluster.wire.DebtMessage;
+import io.starling.cluster.wire.Envelope;
+import io.starling.cluster.wire.Unpaid;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
+
+/**
+ * Asks the copies about failed writes, and closes the tickets of those that a retry has applied elsewhere. That is all that
+ * rests on it: while it is slow or cut off, results are stale.
+ */
+public final class Sieve {
+    public static final long TICK_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final int MOST_ASKED_BYTES = 128 << 10;
+
+    /** While nothing is found the ledger may be overloaded, so it is asked again about only so many in a tick. */
+    private static final int PROBES = 8;
+
+    /** So asking speeds up only while most are found, and costs about as much as the refused writes did. */
+    public static final int ASKS_PER_FIND = 2;
+
+    /** Each space has its own, so that writes which stay missing in one hold up no other. */
+    private static final class Window {
+        final String space;
+
+        /** Those whose last question had had time for its answer at the last tick, oldest first. */
+        final ArrayDeque<Asked> overdue = new ArrayDeque<>();
+
+        int bytes;
+
+        Window(String space) {
+            this.space = space;
+        }
+    }
+
+    private static final class Asked {
+        final long token;
+        final Question question;
+        final Window window;
+        long askedNanos;
+        long answeredNanos;
+
+        Asked(long token, Question question, Window window, long nowNanos) {
+            this.token = token;
+            this.question = question;
+            this.window = window;
+            answeredNanos = nowNanos;
+        }
+    }
+
+    private final Env env;
+    private final Voice voice;
+    private final IntFunction<List<String>> copies;
+    private final IntSupplier growthLimit;
+
+    /** It has a witness ask, for a node that reaches no copy. */
+    private final Address agent;
+
+    private final Map<String, Window> windows = new TreeMap<>();
+    private final Map<Long, Asked> asked = new LinkedHashMap<>();
+
+    /** For each way of asking, the number of its last find. The newest is asked first. */
+    private final Map<Address, Long> finds = new HashMap<>();
+
+    private final Map<Address, DebtMessage.Builder> questions = new LinkedHashMap<>();
+    private long found;
+    private long lastToken;
+
+    /** @param copies gives the nodes that keep a shard */
+    public Sieve(Env env, Voice voice, IntFunction<List<String>> copies, IntSupplier growthLimit) {
+        this.env = env;
+        this.voice = voice;
+        this.copies = copies;
+        this.growthLimit = growthLimit;
+        agent = new Address(env.self().node(), Address.AGENT);
+        lastToken = env.incarnation();
+    }
+
+    public void tick() {
+        long now = env.nanos();
+        List<String> spaces = voice.book.spacesWithFailures();
+        windows.keySet().retainAll(Set.copyOf(spaces));
+        spaces.forEach(
+                space -> windows.computeIfAbsent(space, Window::new).overdue.clear());
+        List<Asked> all = new ArrayList<>(asked.values());
+        all.sort(Comparator.comparing(each -> each.question.ticket(), TicketBook.OLDEST_FIRST));
+        for (Asked each : all) {
+            if (each.question.ticket().isClosed()) {
+                forget(each);
+            } else if (now - each.askedNanos >= TICK_NANOS) {
+                each.window.overdue.add(each);
+            }
+        }
+        for (Window window : windows.values()) {
+            if (isWorthAsking(window)) {
+                takeOverdue(window, Math.max(1, PROBES / windows.size())).forEach(this::probe);
+                askAboutMore(window);
+            }
+        }
+        flush();
+    }
+
+    /** Returns whether a ticket has closed. */
+    public boolean onFindings(Address from, DebtMessage findings) {
+        for (Unpaid unpaid : findings.getUnpaidList()) {
+            Asked each = asked.get(unpaid.getToken());
+            if (each != null && !from.node().equals(agent.node())) { // The node's own copy may be cut off with it.
+                each.answeredNanos = env.nanos();
+            }
+        }
+        boolean closed = false;
+        Map<Window, Integer> counts = new LinkedHashMap<>();
+        for (long token : findings.getPaidList()) {
+            Asked each = asked.get(token);
+            if (each != null) {
+                forget(each);
+                voice.book.onFound(each.question);
+                closed |= each.question.ticket().isClosed();
+                counts.merge(each.window, ASKS_PER_FIND, Integer::sum);
+                finds.put(from.slot() == Address.AGENT ? agent : from, ++found);
+            }
+        }
+        counts.forEach((window, count) -> {
+            if (isWorthAsking(window)) {
+                takeOverdue(window, count).forEach(this::askTheBest);
+                askAboutMore(window);
+            }
+        });
+        flush();
+        return closed;
+    }
+
+    /** Sends a question, unless the link is full. */
+    static void put(Env env, Address to, DebtMessage.Builder question) {
+        if (env.hasRoom(to, Traffic.LIVE)) {
+            env.send(to, Envelope.newBuilder().setDebts(question).build());
+        }
+    }
+
+    /** No answer matters while the space stays stale anyway, and the writes need what a check would take. */
+    private boolean isWorthAsking(Window window) {
+        return voice.clock.micros(env.nanos()) != 0 && !voice.book.isStaleAnyway(window.space);
+    }
+
+    private void forget(Asked each) {
+        asked.remove(each.token);
+        each.window.bytes -= each.question.write().row().size();
+    }
+
+    private List<Asked> takeOverdue(Window window, int most) {
+        List<Asked> taken = new ArrayList<>();
+        while (taken.size() < most && !window.overdue.isEmpty()) {
+            Asked each = window.overdue.remove();
+            if (asked.containsKey(each.token)) {
+                taken.add(each);
+            }
+        }
+        return taken;
+    }
+
+    private void askAboutMore(Window window) {
+        while (window.bytes <= MOST_ASKED_BYTES / Math.max(1, windows.size())) {
+            Question question = voice.book.nextQuestion(window.space);
+            if (question == null) {
+                return;
+            }
+            var next = new Asked(++lastToken, question, window, env.nanos());
+            asked.put(next.token, next);
+            window.bytes += question.write().row().size();
+            askTheBest(next);
+        }
+    }
+
+    /** Asks all copies, so that one which is lost or behind costs no time. */
+    private void probe(Asked about) {
+        boolean isUnanswered = env.nanos() - about.answeredNanos >= 2 * TICK_NANOS;
+        waysFor(about).stream()
+                .filter(way -> isUnanswered || !way.equals(agent))
+                .forEach(way -> ask(way, about));
+    }
+
+    private void askTheBest(Asked about) {
+        ask(Collections.max(waysFor(about), Comparator.comparing(way -> finds.getOrDefault(way, 0L))), about);
+    }
+
+    private List<Address> waysFor(Asked about) {
+        List<Address> ways = new ArrayList<>();
+        copies.apply(about.question.write().shard()).forEach(node -> ways.add(new Address(node, Address.LEDGER)));
+        ways.add(agent);
+        return ways;
+    }
+
+    private void ask(Address way, Asked about) {
+        about.askedNanos = env.nanos();
+        questions
+                .computeIfAbsent(way, unused -> DebtMessage.newBuilder().setGrowthLimit(growthLimit.getAsInt()))
+                .addDebts(Debt.newBuilder()
+                        .setToken(about.token)
+                        .setShard(about.question.write().shard())
+                        .setRow(about.question.write().row())
+                        .setTried(voice.clock.micros(about.question.ticket().triedNanos)));
+    }
+
+    private void flush() {
+        questions.forEach((way, question) -> put(env, way, question));
+        questions.clear();
+    }
+}

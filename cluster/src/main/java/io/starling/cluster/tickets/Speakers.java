@@ -1,0 +1,197 @@
+package io.starling.cluster.tickets;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.starling.cluster.state.ClusterState;
+import io.starling.cluster.wire.ClearCommit;
+import io.starling.cluster.wire.ClearNotice;
+import io.starling.cluster.wire.NodeRecord;
+import io.starling.cluster.wire.SpaceWord;
+import io.starling.cluster.wire.Word;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The newest word of each process, from which the leader works out up to when a cut is clear. It waits for every node that has
+ * spoken, member or not, until that has been silent to it and to all witnesses. Such a node may be dead. The failures that it has
+ * told of still count until they lapse.
+ *
+ * <p>Every voter keeps the words that it has witnessed, so that as a new leader it need not wait for the old one's silence.
+ */
+public final class Speakers {
+    /** Long enough for a node to turn to the witnesses, and short enough that losing one makes nothing stale. */
+    static final long SILENCE_NANOS = MILLISECONDS.toNanos(180);
+
+    /** If cuts are further apart, the leader may have been the one that did not listen. */
+    private static final long LISTENING_NANOS = MILLISECONDS.toNanos(120);
+
+    private record Speaking(String node, long incarnation) {}
+
+    private static final class Speaker {
+        final Word word;
+        final long arrivedNanos;
+
+        /** Whether the word only stands in for one, so that any real one is newer. */
+        final boolean assumed;
+
+        long heardNanos;
+        boolean late;
+        boolean failing;
+
+        Speaker(Word word, long arrivedNanos, boolean assumed) {
+            this.word = word;
+            this.arrivedNanos = arrivedNanos;
+            this.assumed = assumed;
+            heardNanos = arrivedNanos;
+        }
+
+        /** Nothing but its arrival dates the word of a process that has never heard from its cluster. */
+        long ageNanos(long time, long nowNanos) {
+            long byTime = word.getSaidTime() == 0 ? 0 : MICROSECONDS.toNanos(time - word.getSaidTime());
+            return Math.max(nowNanos - arrivedNanos, byTime);
+        }
+
+        boolean isAwaited(long nowNanos) {
+            return !word.getLast() && nowNanos - heardNanos < SILENCE_NANOS;
+        }
+    }
+
+    private final Map<Speaking, Speaker> speakers = new LinkedHashMap<>();
+    private long ledNanos;
+    private long plannedNanos;
+    private boolean inherited;
+
+    public Speakers(long nowNanos) {
+        ledNanos = nowNanos;
+    }
+
+    /** Whether the word itself shows a write that a fault has made late. */
+    static boolean isOverdue(Word word) {
+        return word.getSpacesList().stream()
+                .anyMatch(space -> !space.getLimited() && space.getAgeNanos() >= TicketBook.GRACE_NANOS);
+    }
+
+    /** Whether some ticket is so close to making results stale that news of it must not wait for an idle cut. */
+    public static boolean isPressing(Word word) {
+        return word.getSpacesList().stream().anyMatch(space -> space.getAgeNanos() >= TicketBook.GRACE_NANOS / 2);
+    }
+
+    /** This node has just heard from the leader. Those who have missed its cuts since then have told the voters. */
+    public void onLed(long nowNanos) {
+        ledNanos = nowNanos;
+    }
+
+    public void onElected() {
+        inherited = false;
+        plannedNanos = ledNanos;
+        speakers.values().removeIf(speaker -> ledNanos - speaker.arrivedNanos > SILENCE_NANOS);
+    }
+
+    /** Returns whether a cut should tell of it at once. */
+    public boolean onWord(Word word, long nowNanos) {
+        var process = new Speaking(word.getNode(), word.getIncarnation());
+        Speaker before = speakers.get(process);
+        if (before == null) {
+            speakers.values().removeIf(speaker -> nowNanos - speaker.heardNanos > 2 * TicketBook.LAPSE_NANOS);
+        } else if (!before.assumed && word.getSaidNanos() - before.word.getSaidNanos() <= 0) {
+            return false;
+        }
+        var next = new Speaker(word, nowNanos, false);
+        next.late = before != null && before.late;
+        next.failing = before != null && before.failing;
+        speakers.put(process, next);
+        return (!next.failing && isOverdue(word)) || (before != null && isPressing(before.word) && !isPressing(word));
+    }
+
+    /** A gateway that is heard, but says no word, makes results stale. */
+    public void onSignOfLife(String gateway, long incarnation, long nowNanos) {
+        Speaker speaker = speakers.get(new Speaking(gateway, incarnation));
+        if (speaker != null && speaker.isAwaited(nowNanos)) {
+            speaker.heardNanos = nowNanos;
+        }
+    }
+
+    /** Takes the cut's snapshot time, and fills in what the next leader needs. */
+    public ClearNotice.Builder plan(ClusterState state, ClearCommit.Builder commit, long time, long nowNanos) {
+        if (inherited) {
+            long deafNanos = Math.max(0, nowNanos - plannedNanos - LISTENING_NANOS);
+            speakers.values().stream()
+                    .filter(speaker -> deafNanos > 0 && speaker.isAwaited(plannedNanos))
+                    .forEach(speaker -> speaker.heardNanos += Math.min(deafNanos, nowNanos - speaker.heardNanos));
+        } else {
+            inherit(state);
+        }
+        plannedNanos = nowNanos;
+        ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time);
+        speakers.values().forEach(speaker -> add(speaker, notice, commit, nowNanos));
+        commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
+        return notice;
+    }
+
+    /** The nodes that made the last cut stale. */
+    public List<String> late() {
+        return nodes(speaker -> speaker.late);
+    }
+
+    /** Those of them that have told of an overdue write. */
+    public List<String> failing() {
+        return nodes(speaker -> speaker.failing);
+    }
+
+    private List<String> nodes(Predicate<Speaker> test) {
+        return speakers.values().stream()
+                .filter(test)
+                .map(speaker -> speaker.word.getNode())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private static void add(Speaker speaker, ClearNotice.Builder notice, ClearCommit.Builder commit, long nowNanos) {
+        boolean awaited = speaker.isAwaited(nowNanos);
+        long wordAgeNanos = speaker.ageNanos(notice.getTime(), nowNanos);
+        long ageNanos = awaited ? wordAgeNanos + speaker.word.getAgeNanos() : 0;
+        notice.setAgeNanos(Math.max(notice.getAgeNanos(), ageNanos));
+        speaker.failing = false;
+        Word.Builder kept = null;
+        for (SpaceWord space : speaker.word.getSpacesList()) {
+            long leftNanos = space.getLeftNanos() - (nowNanos - speaker.arrivedNanos);
+            if (awaited || leftNanos > 0) {
+                long ownNanos = wordAgeNanos + space.getAgeNanos();
+                String name = space.getName();
+                notice.putAgesOfSpaces(name, Math.max(ownNanos, notice.getAgesOfSpacesOrDefault(name, 0)));
+                speaker.failing |= !space.getLimited() && ownNanos >= TicketBook.GRACE_NANOS;
+                kept = kept == null
+                        ? commit.addWordsBuilder().mergeFrom(speaker.word).clearSpaces()
+                        : kept;
+                kept.addSpaces(space.toBuilder().setLeftNanos(Math.max(0, leftNanos)));
+            }
+        }
+        speaker.late = speaker.failing || ageNanos >= TicketBook.GRACE_NANOS;
+        notice.setOverdue(notice.getOverdue() || speaker.late);
+    }
+
+    /** The last leader's words count as heard when that leader last was. */
+    private void inherit(ClusterState state) {
+        inherited = true;
+        ClearCommit last = state.commit().getClear();
+        last.getWordsList().forEach(word -> onWord(word, plannedNanos));
+        for (NodeRecord gateway : state.configuration().gateways()) {
+            Word word = Word.newBuilder()
+                    .setNode(gateway.getPeer().getNode())
+                    .setIncarnation(gateway.getPeer().getIncarnation())
+                    .setSaidTime(
+                            state.commit().hasClear()
+                                    ? last.getTime()
+                                    : state.commit().getSettled())
+                    .build();
+            speakers.putIfAbsent(
+                    new Speaking(word.getNode(), word.getIncarnation()),
+                    new Speaker(word, state.commit().hasClear() ? plannedNanos : ledNanos, true));
+        }
+    }
+}

@@ -1,0 +1,296 @@
+package io.starling.cluster.tickets;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Stamp;
+import io.starling.cluster.wire.Word;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's tickets. A failed one without rows is <i>blind</i>, and can only lapse. Those that there is no room for are merged
+ * into one of that kind for their space, so nothing is ever pushed out. Any thread may call it.
+ */
+public final class TicketBook {
+    /** A retry has this long to apply. The rest of the promised 500 ms is for the way to the subscribers. */
+    public static final long GRACE_NANOS = MILLISECONDS.toNanos(400);
+
+    /** A sender who has not tried again for 10 s has given the write up. A later ticket takes over without a gap. */
+    public static final long LAPSE_NANOS = SECONDS.toNanos(10) + Stamp.LATE_NANOS;
+
+    /** Younger tickets that have not failed count for all spaces, which keeps the usual word short. */
+    private static final long USUAL_NANOS = GRACE_NANOS / 4;
+
+    private static final long MOST_BYTES = 64 << 20;
+    private static final int ROOM_PARTS = 16;
+    private static final int OVERHEAD_BYTES = 200;
+
+    static final Comparator<Entry> OLDEST_FIRST = (one, other) -> one.triedNanos != other.triedNanos
+            ? Long.signum(one.triedNanos - other.triedNanos)
+            : Long.compare(one.number, other.number);
+
+    private final Env env;
+    private final long mostBytes;
+    private final Map<String, Page> pages = new TreeMap<>();
+    private final List<Runnable> sleepers = new ArrayList<>();
+    private long numbered;
+    private long bytes;
+
+    /** The tickets of one space. It stays until it has been empty for as long as a ticket takes to lapse. */
+    private static final class Page {
+        final TreeSet<Entry> open = new TreeSet<>(OLDEST_FIRST);
+        final TreeSet<Entry> failed = new TreeSet<>(OLDEST_FIRST);
+
+        /** Those with rows that the sieve has yet to take. */
+        final TreeSet<Entry> unasked = new TreeSet<>(OLDEST_FIRST);
+
+        /** The failed ones again. */
+        final TreeSet<Entry> lapsing = new TreeSet<>((one, other) -> one.lapseNanos != other.lapseNanos
+                ? Long.signum(one.lapseNanos - other.lapseNanos)
+                : Long.compare(one.number, other.number));
+
+        @Nullable
+        Entry overflow;
+
+        long bytes;
+        long usedNanos;
+        long limitedUntilNanos;
+    }
+
+    /** A ticket, as in {@link io.starling.cluster.port.Tickets}. */
+    public final class Entry {
+        private final Page page;
+        private final long number = ++numbered;
+        final long triedNanos;
+        private long lapseNanos;
+        private volatile boolean failed;
+        private volatile boolean closed;
+        private @Nullable OwedRows rows;
+        private int charged;
+
+        private Entry(Page page, long triedNanos) {
+            this.page = page;
+            this.triedNanos = triedNanos;
+        }
+
+        public void close() {
+            TicketBook.this.close(this);
+        }
+
+        /** Makes it blind, until this time. */
+        public void fail(long untilNanos) {
+            TicketBook.this.fail(this, null, untilNanos);
+        }
+
+        /** Takes all its writes that may be missing. */
+        public void fail(List<Owed> writes, long untilNanos) {
+            TicketBook.this.fail(this, new OwedRows(writes), untilNanos);
+        }
+
+        public boolean hasFailed() {
+            return failed;
+        }
+
+        public boolean isClosed() {
+            return closed;
+        }
+    }
+
+    /** A write that the ledger should be asked about. */
+    record Question(Entry ticket, Owed write) {}
+
+    public TicketBook(Env env) {
+        this.env = env;
+        mostBytes = Math.min(MOST_BYTES, env.room().limitBytes() / ROOM_PARTS);
+    }
+
+    public synchronized Entry open(String space, long triedNanos) {
+        return open(pageOf(space), triedNanos);
+    }
+
+    /** The space's own limits have just refused writes. */
+    public synchronized void onLimited(String space) {
+        pageOf(space).limitedUntilNanos = env.nanos() + LAPSE_NANOS;
+    }
+
+    /** If not, rows of this size need not be read. */
+    public synchronized boolean hasRoom(String space, int size) {
+        return hasRoom(pageOf(space), size);
+    }
+
+    /** Unless the book has been used lately, it returns true, and runs the task when it next is. The task must not wait. */
+    public synchronized boolean sleeps(Runnable wake) {
+        dropLapsed(env.nanos());
+        return pages.isEmpty() && (sleepers.contains(wake) || sleepers.add(wake));
+    }
+
+    /** Adds the tickets to a word, whose age so far is that of the unread writes. */
+    synchronized void describe(Word.Builder word) {
+        long now = word.getSaidNanos();
+        dropLapsed(now);
+        pages.forEach((space, page) -> {
+            long ageNanos = Math.max(ageNanos(page.open, now), ageNanos(page.failed, now));
+            if (page.failed.isEmpty() && ageNanos < USUAL_NANOS) {
+                word.setAgeNanos(Math.max(word.getAgeNanos(), ageNanos));
+            } else {
+                word.addSpacesBuilder()
+                        .setName(space)
+                        .setAgeNanos(ageNanos)
+                        .setLeftNanos(leftNanos(page, now))
+                        .setLimited(page.limitedUntilNanos - now > 0);
+            }
+        });
+    }
+
+    synchronized List<String> spacesWithFailures() {
+        dropLapsed(env.nanos());
+        return pages.entrySet().stream()
+                .filter(page -> !page.getValue().failed.isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Whether the space stays stale for now, whatever is found. */
+    synchronized boolean isStaleAnyway(String space) {
+        Page page = pages.get(space);
+        long now = env.nanos();
+        return page != null
+                && (ageNanos(page.open, now) >= GRACE_NANOS
+                        || (page.overflow != null && page.overflow.lapseNanos - now > 2 * GRACE_NANOS));
+    }
+
+    /** Gives each of the space's failed writes once, oldest first. */
+    synchronized @Nullable Question nextQuestion(String space) {
+        Page page = pages.get(space);
+        Entry ticket = page == null ? null : page.unasked.pollFirst();
+        if (ticket == null || ticket.rows == null) {
+            return null;
+        }
+        var question = new Question(ticket, ticket.rows.next());
+        if (ticket.rows.hasNext()) {
+            ticket.page.unasked.add(ticket);
+        }
+        return question;
+    }
+
+    synchronized void onFound(Question question) {
+        if (question.ticket.rows != null && question.ticket.rows.onFound()) {
+            close(question.ticket);
+        }
+    }
+
+    /** An overdue ticket that is still open fails if its node falls silent. */
+    private static long leftNanos(Page page, long nowNanos) {
+        if (ageNanos(page.open, nowNanos) >= GRACE_NANOS) {
+            return LAPSE_NANOS;
+        }
+        return page.failed.isEmpty() ? 0 : page.lapsing.last().lapseNanos - nowNanos;
+    }
+
+    private static long ageNanos(SortedSet<Entry> tickets, long nowNanos) {
+        return tickets.isEmpty() ? 0 : Math.max(0, nowNanos - tickets.first().triedNanos);
+    }
+
+    private Page pageOf(String space) {
+        Page page = pages.get(space);
+        if (page == null) {
+            page = new Page();
+            page.limitedUntilNanos = env.nanos();
+            pages.put(space, page);
+            sleepers.forEach(Runnable::run);
+            sleepers.clear();
+        }
+        page.usedNanos = env.nanos();
+        return page;
+    }
+
+    private Entry open(Page page, long triedNanos) {
+        var ticket = new Entry(page, triedNanos);
+        page.open.add(ticket);
+        return ticket;
+    }
+
+    /** A space leaves a quarter of what the others have left it. */
+    private boolean hasRoom(Page page, int size) {
+        return 4 * (page.bytes + size) <= 3 * (mostBytes - bytes + page.bytes);
+    }
+
+    private synchronized void fail(Entry ticket, @Nullable OwedRows rows, long lapseNanos) {
+        Page page = ticket.page;
+        int size = OVERHEAD_BYTES + (rows == null ? 0 : rows.bytes());
+        if (ticket.closed || ticket.failed) {
+            return;
+        } else if (rows != null && !rows.hasNext()) {
+            close(ticket);
+        } else if (hasRoom(page, size)) {
+            markFailed(ticket, lapseNanos);
+            ticket.rows = rows;
+            ticket.charged = size;
+            charge(page, size);
+            if (rows != null) {
+                page.unasked.add(ticket);
+            }
+        } else {
+            overflow(ticket, lapseNanos);
+        }
+    }
+
+    private void overflow(Entry ticket, long lapseNanos) {
+        Page page = ticket.page;
+        markFailed(ticket, lapseNanos);
+        Entry before = (page.overflow == null || page.overflow.closed) ? ticket : page.overflow;
+        Entry merged = open(page, before.triedNanos + Math.min(0, ticket.triedNanos - before.triedNanos));
+        markFailed(merged, lapseNanos + Math.max(0, before.lapseNanos - lapseNanos));
+        close(before);
+        close(ticket);
+        page.overflow = merged;
+    }
+
+    private void markFailed(Entry ticket, long lapseNanos) {
+        ticket.failed = true;
+        ticket.lapseNanos = lapseNanos;
+        ticket.page.open.remove(ticket);
+        ticket.page.failed.add(ticket);
+        ticket.page.lapsing.add(ticket);
+    }
+
+    private synchronized void close(Entry ticket) {
+        if (!ticket.closed) {
+            ticket.closed = true;
+            ticket.rows = null;
+            ticket.page.open.remove(ticket);
+            ticket.page.usedNanos = env.nanos();
+            if (ticket.failed) {
+                ticket.page.failed.remove(ticket);
+                ticket.page.lapsing.remove(ticket);
+                ticket.page.unasked.remove(ticket);
+                charge(ticket.page, -ticket.charged);
+            }
+        }
+    }
+
+    private void dropLapsed(long nowNanos) {
+        for (Page page : pages.values()) {
+            while (!page.failed.isEmpty() && nowNanos - page.lapsing.first().lapseNanos >= 0) {
+                close(page.lapsing.first());
+            }
+        }
+        pages.values()
+                .removeIf(page ->
+                        page.open.isEmpty() && page.failed.isEmpty() && nowNanos - page.usedNanos > LAPSE_NANOS);
+    }
+
+    private void charge(Page page, int size) {
+        page.bytes += size;
+        bytes += size;
+        env.room().charge(size);
+    }
+}

@@ -1,0 +1,58 @@
+package io.starling.cluster.tickets;
+
+import io.starling.cluster.cuts.ClusterClock;
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Intake;
+import io.starling.cluster.wire.CutNotice;
+import io.starling.cluster.wire.Word;
+
+/** Makes a node's word. Two actors share it, so that the word still leaves if one is stuck. Any thread may call it. */
+public final class Voice {
+    public final ClusterClock clock = new ClusterClock();
+    public final TicketBook book;
+
+    private final Env env;
+    private volatile Intake intake;
+    private volatile long echoedUntilNanos;
+
+    public Voice(Env env) {
+        this.env = env;
+        book = new TicketBook(env);
+        intake = env::nanos;
+        echoedUntilNanos = env.nanos();
+    }
+
+    public void attach(Intake next) {
+        intake = next;
+    }
+
+    public Intake intake() {
+        return intake;
+    }
+
+    /** Takes an earlier answer of {@link Intake#handedNanos}. Words are made one at a time, so their times give their order. */
+    public synchronized Word word(long handedNanos) {
+        long now = env.nanos();
+        Word.Builder word = Word.newBuilder()
+                .setNode(env.self().node())
+                .setIncarnation(env.incarnation())
+                .setSaidNanos(now)
+                .setSaidTime(clock.micros(now))
+                .setAgeNanos(Math.max(0, now - handedNanos));
+        book.describe(word);
+        return word.build();
+    }
+
+    /** The beat that answers this cut is echoed by the next. */
+    public void onNotice(CutNotice notice) {
+        clock.onTold(Math.max(notice.getSnapshot(), notice.getClear().getTime()), env.nanos());
+        if (notice.hasAskedNanos()) {
+            echoedUntilNanos = notice.getAskedNanos() + 2 * notice.getClear().getPeriodNanos() + Herald.PERIOD_NANOS;
+        }
+    }
+
+    /** Until then the beats are known to get the word to the leader in time. */
+    long echoedUntilNanos() {
+        return echoedUntilNanos;
+    }
+}

@@ -1,0 +1,95 @@
+package io.starling.cluster.writes;
+
+import io.starling.cluster.env.Env;
+import io.starling.cluster.port.Stamp;
+import io.starling.cluster.port.Tickets;
+import io.starling.cluster.port.Writes;
+import io.starling.cluster.shards.Masks;
+import io.starling.cluster.spaces.Accounts;
+import io.starling.cluster.tickets.TicketBook;
+import io.starling.cluster.tickets.Voice;
+
+/** Gives tickets the rows of the live writes that have not applied here. Any thread may call it. */
+final class FailedWrites implements Tickets {
+    private final Env env;
+    private final Voice voice;
+    private final Accounts accounts;
+    private final Packers packers;
+
+    FailedWrites(Env env, Voice voice, Accounts accounts, Packers packers) {
+        this.env = env;
+        this.voice = voice;
+        this.accounts = accounts;
+        this.packers = packers;
+    }
+
+    @Override
+    public Ticket open(String space, long triedNanos) {
+        TicketBook.Entry ticket = voice.book.open(space, triedNanos);
+        return new Ticket() {
+            @Override
+            public void close() {
+                ticket.close();
+            }
+
+            @Override
+            public void fail() {
+                ticket.fail(env.nanos() + TicketBook.LAPSE_NANOS);
+            }
+
+            @Override
+            public void fail(Writes writes) {
+                accounts.named(space)
+                        .ifPresentOrElse(
+                                account -> onRefused(ticket, space, writes.inSpace(account.number), env.nanos()),
+                                this::fail);
+            }
+        };
+    }
+
+    /** Not all of the request was let in, so its writes have yet to be checked. */
+    void onRefused(String space, Writes request, long triedNanos, long failedNanos) {
+        onRefused(voice.book.open(space, triedNanos), space, request, failedNanos);
+    }
+
+    private void onRefused(TicketBook.Entry ticket, String space, Writes request, long failedNanos) {
+        long lapseNanos = failedNanos + TicketBook.LAPSE_NANOS;
+        if (voice.book.hasRoom(space, request.bytes())) {
+            request.admitOnly(request.count(), request.whyNotAll());
+            SortedRows rows = packers.packRefused(request, voice.clock.micros(env.nanos()));
+            ticket.fail(rows.pick(Masks.ALL), lapseNanos);
+            packers.recycle(rows, request.count());
+        } else {
+            ticket.fail(lapseNanos);
+        }
+    }
+
+    /** The piece waits at a node that is out of touch, so its sender may have had it applied elsewhere. */
+    void onStranded(Piece piece) {
+        if (piece.ticket != null && !piece.ticket.hasFailed()) {
+            piece.ticket.fail(piece.rows.pick(Masks.ALL), env.nanos() + TicketBook.LAPSE_NANOS);
+        }
+    }
+
+    /**
+     * Takes a live piece that has its outcomes.
+     *
+     * @param byLedger if not, they are all {@code refused} or {@code unknown}
+     */
+    void onAnswered(Piece piece, TicketBook.Entry ticket, boolean byLedger, long nowNanos) {
+        // If the request was too long on its way here, its sender's next one is presumably on that way now. But if the
+        // ledger had it all already, the sender has found a quicker way.
+        long wayNanos = piece.request.arrival.earliestNanos() - piece.request.sentNanos;
+        if (wayNanos > Stamp.LATE_NANOS && piece.broughtNews()) {
+            voice.book
+                    .open(piece.request.account.name(), piece.request.sentNanos)
+                    .fail(nowNanos + Math.min(wayNanos + TicketBook.GRACE_NANOS, TicketBook.LAPSE_NANOS));
+        }
+        long failedShards = byLedger ? piece.staleShards : Masks.ALL;
+        if (failedShards == 0) {
+            ticket.close();
+        } else {
+            ticket.fail(piece.rows.pick(failedShards), nowNanos + TicketBook.LAPSE_NANOS);
+        }
+    }
+}
