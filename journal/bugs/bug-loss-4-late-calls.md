@@ -30,9 +30,10 @@ and repeats a rejected call was considered and left out: its first attempt may h
 **Cost.** One read before each such call, and level 6. Of two differing calls for one name at once, one can fail. A put over
 HTTP without `seen` waits 50 ms. The catalog's head grows by up to 0.8 MB.
 
-**Left open.** A request with neither `seen` nor an id equals a new one if it is late on its way to the node. Writes and
-changes of fences have no `seen`, so a late copy reaches the next space of the name. That fix was not tried.
+**Left open.** A request with neither `seen` nor an id equals a new one if it is late on its way to the node. A write
+is refused if its stamp is older than its space. Unstamped writes and changes of fences say nothing of the kind, so a late
+copy reaches the next space of the name. That fix was not tried.
 
 **Tests.** `LateCallsTest` delivers calls again at random later times, across a power cut. Also
-`RemadeSpaceTest.noReportAppliesAfterTheDeletion` and `BalancerTest.aNumberedPostAppliesOnceAndNeverAfterALaterOne`.
+`RemadeSpaceTest.noReportAppliesAfterTheDeletion`, `aLateCopyOfAStampedWriteDoesNotReachTheNextSpace` and `BalancerTest.aNumberedPostAppliesOnceAndNeverAfterALaterOne`.
 `RemadeSpaceTest.aLateCopyOfAFenceDoesNotReachTheNextSpace` is expected to fail.

@@ -19,7 +19,9 @@ public record Arrival(long earliestNanos, Kind kind) {
         /** Live, but it waited behind its sender's own unread replies or other traffic. */
         OBSTRUCTED,
         /** Live, but results were called fresh while it waited at a node that stands by. */
-        DELAYED
+        DELAYED,
+        /** It was sent before its space was made, and may be meant for a former one of that name. */
+        OLDER_THAN_SPACE
     }
 
     public static Arrival live(long earliestNanos) {
@@ -37,6 +39,8 @@ public record Arrival(long earliestNanos, Kind kind) {
             case LIVE, BULK -> Optional.empty();
             case OVERDUE -> Optional.of("The writes waited too long at this gateway. Send them again, or to another.");
             case DELAYED -> Optional.of("The writes waited too long at the node that passed them on. Send them again.");
+            case OLDER_THAN_SPACE ->
+                Optional.of("The writes were sent before their space was made. Send them again, with a new stamp.");
             case OBSTRUCTED ->
                 Optional.of("The writes waited behind unread replies or other traffic on their connection. Send them"
                         + " again, read the replies, and give live writes a connection of their own.");

@@ -53,7 +53,7 @@ public final class SpaceGateway implements SpacePort {
                 .map(account -> account.number == SpacePrefix.DEFAULT
                         ? ofDefault
                         : new Ports(
-                                new SpaceWrites(writes, account),
+                                new SpaceWrites(writes, account, admin),
                                 new SpaceQueries(queries, account, this),
                                 admin,
                                 fences(account.number),

@@ -5,6 +5,7 @@ import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
 import io.starling.api.v1.Watermark;
+import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
@@ -12,6 +13,7 @@ import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
+import io.starling.cluster.writes.StampClock;
 import io.starling.cluster.writes.WriteRouter;
 import io.starling.model.SpacePrefix;
 import java.util.Optional;
@@ -21,15 +23,21 @@ import java.util.function.Consumer;
 final class SpaceWrites implements WritePort {
     private final WriteRouter router;
     private final Account account;
+    private final AdminPort node;
 
-    SpaceWrites(WriteRouter router, Account account) {
+    SpaceWrites(WriteRouter router, Account account, AdminPort node) {
         this.router = router;
         this.account = account;
+        this.node = node;
     }
 
     @Override
     public void write(Writes writes, Arrival arrival, Consumer<ByteString> reply) {
-        router.write(writes.inSpace(account.number), arrival, reply);
+        boolean isOlder = writes.count() > 0 && StampClock.isBefore(writes.stamp(), node.cluster(), account.made());
+        router.write(
+                writes.inSpace(account.number),
+                isOlder ? new Arrival(arrival.earliestNanos(), Arrival.Kind.OLDER_THAN_SPACE) : arrival,
+                reply);
     }
 
     @Override

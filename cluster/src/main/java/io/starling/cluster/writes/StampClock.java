@@ -10,7 +10,7 @@ import io.starling.cluster.port.Stamp;
  * The clock by which senders stamp their attempts. It follows snapshot time, so all gateways agree on it. Its start is
  * years apart for each cluster, so a stamp from any other clock gives itself away. Any thread may read it.
  */
-final class StampClock {
+public final class StampClock {
     /** Keeps all times exact in a JSON number. */
     private static final int START_BITS = 50;
 
@@ -23,7 +23,17 @@ final class StampClock {
 
     void onCut(long cluster, long snapshot, long nowNanos) {
         clock.onTold(snapshot, nowNanos);
-        startMs = 1L << START_BITS | (cluster * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - START_BITS);
+        startMs = startOf(cluster);
+    }
+
+    /** Whether the attempt's stamp tells that it was sent before this snapshot of the cluster. */
+    public static boolean isBefore(Stamp stamp, long cluster, long snapshot) {
+        long leadMs = startOf(cluster) + snapshot / 1000 - stamp.sentMs();
+        return leadMs > 0 && leadMs < FOREIGN_MS;
+    }
+
+    private static long startOf(long cluster) {
+        return 1L << START_BITS | (cluster * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - START_BITS);
     }
 
     /** 0 while it is not known. */

@@ -23,6 +23,7 @@ import io.starling.cluster.port.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,8 +136,26 @@ class RemadeSpaceTest extends ThreeNodes {
     }
 
     @Test
+    void aLateCopyOfAStampedWriteDoesNotReachTheNextSpace() {
+        var request = WriteRequest.newBuilder().setSent(in("b", FLEET).writes().stampTime());
+        request.addWritesBuilder().setId("late").setSeq(1).setLon(14).setLat(52);
+        Supplier<Outcome> attempt =
+                () -> nodes.<WriteReply>ask(reply -> in("c", FLEET).writes().write(request.build(), reply::done))
+                        .orElseThrow()
+                        .getOutcomes(0);
+        assertThat(attempt.get()).isEqualTo(Outcome.APPLIED);
+        remake();
+        long rightAfter = in("b", FLEET).writes().stampTime();
+
+        assertThat(attempt.get()).isEqualTo(Outcome.REFUSED);
+
+        request.setSent(rightAfter);
+        assertThat(attempt.get()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "a write or a change of fences does not say which space of its name it means",
+            value = "a change of fences does not say which space of its name it means",
             withExceptions = AssertionError.class)
     void aLateCopyOfAFenceDoesNotReachTheNextSpace() {
         var put = FenceOp.newBuilder();
