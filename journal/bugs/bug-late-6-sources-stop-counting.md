@@ -14,3 +14,5 @@
 Bookmarks stay with the voters alone, so after such a recovery `ingest` stops until its group is reset.
 
 **Tests.** `AfterADisasterTest.aSourceStillCountsAfterARecoveryWithoutAVoter` and `theSourceOfASpaceThatARecoveryLosesDoesNotPassToTheNext`, and `IngestBacklogIT.aRunThatOnlyCatchesUpLeavesTheSourceOfALastingOne`.
+
+**The independent try** found that an interrupted `--until-caught-up` left a source that no lasting run spoke for, so its space stayed stale. Each kind of run now reports to the other's source (`aLastingRunSpeaksForTheSourceOfAnInterruptedCatchUp`).

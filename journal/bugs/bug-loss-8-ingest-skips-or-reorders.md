@@ -26,3 +26,6 @@ A forgotten id takes about 12 bytes instead of 4. The bounds on that memory in `
 **On real processes,** two readers and a forwarder went through growth from two partitions to three and five in backlogs, and through kills of each, of two nodes and of the broker. All 24,000 events reached Kafka in order.
 
 **Tests.** `IngestSpaceIT.aGroupThatHasReadIntoOneSpaceIsRefusedForAnother`, `IngestTopicsIT.appliesTheRecordsOfKeysThatMoveInTheirOrder`, `IngestGapsIT.aNewGroupReadsACompactedTopicOnlyOnceTheGapIsAccepted`, `HorizonTest.aReturnInABacklogAppliesThoughOtherForgottenIdsHadHigherSeqs`, `TimeOrderTest`, `BatchesTest`, `TopicsTest`, and the new cases of `PartitionsTest` and `ReaderTest`.
+
+**The independent try** found that a record from a fast clock holds back those behind it, so that the merge reorders other producers' records. That is open.
+Judging a partition by its earliest held record would only move the fault to slow clocks. A merge by each key's `seq` has not been tried.

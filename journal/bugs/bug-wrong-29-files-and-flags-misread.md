@@ -18,3 +18,5 @@ Comparing a row's width with the others' would not have been enough, since an od
 **Cost.** A file whose rows end in a separator that its header lacks is now refused if it has tags, fields, or an unused column before a used one. The message says how to mend it.
 
 **Tests.** `refusesAShiftedRowWhoseLastColumnIsEmpty`, `aCommaIsTheDecimalSignOfFieldsBesideDecimalCommas` and `refusesOptionsOfCsvForJsonLines` in `TracesTest`, `MainTest.aNumberWithAUnitIsRefused`, and `FenceFileTest`.
+
+**The independent try** shifted a row by unquoted decimal commas in its coordinates. Between commas, a whole coordinate now forbids spare values too.

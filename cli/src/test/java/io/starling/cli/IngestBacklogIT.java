@@ -3,6 +3,9 @@ package io.starling.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.SourceStatus;
+import io.starling.client.ClientOptions;
+import io.starling.client.SourceLag;
+import io.starling.client.StarlingClient;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
@@ -143,5 +146,24 @@ class IngestBacklogIT extends WithKafka {
         starling.run(ingest + " --until-caught-up");
 
         assertThat(sources()).extracting(SourceStatus::getName).contains(lasting);
+    }
+
+    @Test
+    void aLastingRunSpeaksForTheSourceOfAnInterruptedCatchUp() throws Exception {
+        upWithTopic(1);
+        Process first = starling.start(ingest);
+        until(first, () -> !sources().isEmpty());
+        String left = sources().get(0).getName() + "/until-caught-up";
+        try (var interrupted = StarlingClient.connect(ClientOptions.servers("127.0.0.1:" + starling.port))) {
+            interrupted.sources().report(() -> List.of(SourceLag.of(left, Duration.ofHours(1))));
+            until(first, () -> sources().size() == 2);
+        }
+        first.destroy();
+        first.waitFor();
+
+        Process next = starling.start(ingest);
+        until(next, () -> !isStale());
+
+        assertThat(sources()).hasSize(2);
     }
 }

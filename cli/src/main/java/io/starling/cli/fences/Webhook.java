@@ -40,7 +40,7 @@ public final class Webhook implements Sink {
             throw new BadInput(
                     "--webhook must be a URL that begins with http:// or https:// and a host. With https://, its name must have no underscore");
         }
-        this.url = url;
+        this.url = URI.create(url.toASCIIString());
         System.setProperty(
                 "sun.net.http.allowRestrictedHeaders", "true"); // Or some, such as Origin, are dropped unseen.
         headers.put("Content-Type", "application/x-ndjson");

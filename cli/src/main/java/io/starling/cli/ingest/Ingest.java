@@ -75,11 +75,12 @@ public final class Ingest {
             throws IOException {
         List<String> topics = live ? found.kafka().topics : List.of();
         Map<String, String> lasting = Maps.toMap(topics, found::sourceOf);
-        Map<String, String> sources = untilCaughtUp ? Maps.toMap(topics, found::passingSourceOf) : lasting;
+        Map<String, String> passing = Maps.toMap(topics, found::passingSourceOf);
+        Map<String, String> sources = untilCaughtUp ? passing : lasting;
         var lag = new Lag();
         var calls = new ClusterCalls(stopped);
         var bookmarks = new Bookmarks(client.sources(), found::sourceOf, calls);
-        try (var vouching = new Vouching(sources, lasting, lag, client, calls, sayBehind)) {
+        try (var vouching = new Vouching(sources, untilCaughtUp ? lasting : passing, lag, client, calls, sayBehind)) {
             Tally tally = readUntil(
                     found,
                     client,

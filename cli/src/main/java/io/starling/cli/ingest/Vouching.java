@@ -22,7 +22,7 @@ final class Vouching implements AutoCloseable {
 
     private final Map<String, String> sourceByTopic;
 
-    /** Those of the group's lasting runs, if they are registered. This run reports to them too, but never ends them. */
+    /** Those of the group's other kind of run, if they are registered. This run reports to them too, but never ends them. */
     private final Map<String, String> borrowed;
 
     private final Lag lag;
@@ -35,7 +35,7 @@ final class Vouching implements AutoCloseable {
     /** @param sayBehind connects a client that is behind until it is closed */
     Vouching(
             Map<String, String> sourceByTopic,
-            Map<String, String> lastingByTopic,
+            Map<String, String> otherByTopic,
             Lag lag,
             StarlingClient client,
             ClusterCalls calls,
@@ -46,8 +46,7 @@ final class Vouching implements AutoCloseable {
         this.calls = calls;
         List<String> registered = registered();
         reported = Map.copyOf(Maps.filterValues(sourceByTopic, registered::contains));
-        borrowed = Map.copyOf(Maps.filterValues(
-                lastingByTopic, source -> registered.contains(source) && !sourceByTopic.containsValue(source)));
+        borrowed = Map.copyOf(Maps.filterValues(otherByTopic, registered::contains));
         unnamed = reported.equals(sourceByTopic) ? null : sayBehind.get();
         client.sources().report(this::lags);
     }

@@ -41,7 +41,9 @@ final class RowWidths {
                     row.size(), header.width());
         }
         // A shifted row whose last column is empty looks like one with a spare separator at its end.
-        int most = mayShift ? Math.min(named, narrowest) : Integer.MAX_VALUE;
+        int most = mayShift || mayBeSplit(row, Column.LAT) || mayBeSplit(row, Column.LON)
+                ? Math.min(named, narrowest)
+                : Integer.MAX_VALUE;
         boolean onlySeparators = row.stream().skip(named).allMatch(String::isBlank);
         if (row.size() > most || !onlySeparators) {
             throw BadInput.of(
@@ -51,5 +53,11 @@ final class RowWidths {
                     BadInput.quote(header.format().getDelimiterString()),
                     onlySeparators ? ", or end the header and all rows with as many separators" : "");
         }
+    }
+
+    /** An unquoted decimal comma leaves a whole number. */
+    private boolean mayBeSplit(CSVRecord row, Column coordinate) {
+        return header.format().getDelimiterString().equals(",")
+                && !header.cell(row, coordinate).contains(".");
     }
 }

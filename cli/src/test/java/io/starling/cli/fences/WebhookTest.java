@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.FenceEvent;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,8 +16,11 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledForJreRange;
+import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class WebhookTest {
@@ -26,7 +30,7 @@ class WebhookTest {
     @ParameterizedTest
     @ValueSource(strings = {"Transfer-Encoding: chunked", "Content-Length: 2"})
     void a204CountsThoughItAnnouncesABody(String header) throws Exception {
-        assertThat(post("", "204 No Content\r\n" + header)).contains("POST /in HTTP/1.1");
+        assertThat(post("", "204 No Content\r\n" + header)).contains("POST /k%C3%B6ln HTTP/1.1");
     }
 
     @Test
@@ -40,6 +44,13 @@ class WebhookTest {
     void noOtherStatusCounts(int status) {
         assertThatThrownBy(() -> post("", status + " Not here\r\nLocation: /login\r\nContent-Length: 0"))
                 .hasMessageContaining("status " + status);
+    }
+
+    @Test
+    @EnabledForJreRange(max = JRE.JAVA_19)
+    @ExpectedToFail(value = "hang-32: an interim 103 is taken for the answer", withExceptions = IOException.class)
+    void earlyHintsArePassedOver() throws Exception {
+        assertThat(post("", "103 Early Hints\r\n\r\nHTTP/1.1 204 No Content")).isNotEmpty();
     }
 
     /** Returns the head of the request. */
@@ -56,7 +67,7 @@ class WebhookTest {
                 }
             });
             new Thread(head).start();
-            new Webhook(URI.create("http://" + login + "127.0.0.1:" + server.getLocalPort() + "/in"), List.of())
+            new Webhook(URI.create("http://" + login + "127.0.0.1:" + server.getLocalPort() + "/köln"), List.of())
                     .deliver(EVENTS);
             return head.get();
         }

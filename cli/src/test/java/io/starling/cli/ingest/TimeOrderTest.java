@@ -117,6 +117,19 @@ class TimeOrderTest {
         assertThat(take()).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "loss-8: a record from a fast clock holds back the earlier ones behind it",
+            withExceptions = AssertionError.class)
+    void aFastClockReordersNoOtherProducersRecords() {
+        fetch(OLD, 20_000, 10);
+        fetch(ADDED, 20);
+        endsAt(OLD, 2);
+        endsAt(ADDED, 1);
+
+        assertThat(take()).containsSubsequence(10L, 20L);
+    }
+
     private void fetch(TopicPartition partition, long... times) {
         long offset = fetched.get(partition);
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();

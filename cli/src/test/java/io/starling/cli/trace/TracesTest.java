@@ -439,6 +439,7 @@ class TracesTest {
                 "id,time,km,lat,lon,fault~a,1711036805,999,52.5,13.4,~a,1711036806,1,002,52.5,13.4,~",
                 "id,time,km,lat,lon,fault~~a,1711036806,1,002,52.5,13.4,~",
                 "id,time,km,lat,lon,~a,1711036805,999,52.5,13.4~a,1711036806,1,002,52.5,13.4~",
+                "id,time,lat,lon,speed,heading~~a,1711036806,52,5,13,3,,~",
                 "id,time,lat,lon,tags,fault~~a,1711036806,52.5,13.4,free,van,~"
             })
     void refusesAShiftedRowWhoseLastColumnIsEmpty(String csv) {

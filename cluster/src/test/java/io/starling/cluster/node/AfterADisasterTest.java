@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.VouchReply;
 import io.starling.api.v1.VouchRequest;
@@ -11,9 +12,35 @@ import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.SpacePort;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must still be there once all nodes have restarted, or most are lost. */
 class AfterADisasterTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourceStillCountsAfterARecoveryWithoutAVoter(boolean restarts) {
+        var cluster = new Disaster(1, 4);
+        WholeNodes nodes = cluster.nodes;
+        vouch(nodes, nodes.ports("a"), vouch(nodes, nodes.ports("a"), 0));
+        ClusterStatus before = cluster.awaitWhole("a", 4);
+        checkState(before.getSourcesCount() == 1);
+        String survivor = before.getNodesList().stream()
+                .filter(node -> !node.getVoter())
+                .findAny()
+                .orElseThrow()
+                .getName();
+
+        cluster.leaveOnly(survivor);
+        if (restarts) {
+            cluster.world.node(survivor).powerLoss();
+            cluster.start(survivor);
+        }
+        cluster.recover(survivor);
+
+        assertThat(nodes.status(survivor).orElseThrow().getSourcesList()).hasSize(1);
+    }
+
     @Test
     void theSourceOfASpaceThatARecoveryLosesDoesNotPassToTheNext() {
         var cluster = new Disaster(1, 3);
