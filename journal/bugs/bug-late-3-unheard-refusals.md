@@ -1,0 +1,37 @@
+# A node's refusals never reached the leader
+
+**Found by** the independent tests of freshness and of histories, run by a model, on real processes. Known 3 and 17 are the same kind.
+
+**How it showed.** Results stayed fresh without refused writes when their node was behind a broken, one-way or slow link, or had just started. That lasted as long as the fault.
+
+**Cause.** The design failed open. A debt had to be made, reach the right leader and be found unpaid, and a sealed gateway was taken for dead.
+
+**Fix.** Results are stale unless proved fresh: see the package `tickets`. It acts from level 6 on. At level 5 one debt stands for a node's overdue tickets, and goes the old, unsafe way.
+
+- A word is dated by the node's own lower bound on snapshot time, which it carries forward when it hears nothing. So a deaf node costs 10 s after its last refusal, and not more.
+- Every voter keeps the words that it has witnessed, so an election adds no wait for the old leader's silence.
+- A witness also asks the copies for a node that reaches none.
+
+The first version left queries stale in 8 of 15 drills with one broken link, against 2 before. The Java client had noticed such a gateway by its pongs falling behind, and now all pongs wait for the writes that are stuck there.
+Checking those writes early and refusing them sooner did not mend that. Progress now says `out_of_touch`, and 5 of 5 drills had nothing stale.
+
+**Cost.** Seconds for which a pinging subscriber was stale, in one run each. Five nodes shared five cores, one sender wrote 20 reports a second and failed over after 200 ms, and the fault hit its gateway, a follower, for 4 s.
+
+| Fault | Before: fault, return | After: fault, return |
+|---|---|---|
+| Killed | 0, 0 | 0, 0 |
+| Frozen | 0, 0 | 0, 0 |
+| Cut off | 0, 0 | 0, 0.01 |
+
+- In simulated drills under load, a cut-off node's return costs 67 to 104 ms, while it finds its failed writes in the ledger.
+- A gateway that is heard but very slow keeps all results stale. With 550 ms on every link out, no other node can tell within 500 ms whether it has refused a write, so nothing sound avoids that. Slow links inward alone do the same here, which a more exact clock could avoid.
+- A node that falls silent just after telling of a failure keeps that space stale for 10 s.
+- Throughput was not measured.
+
+**What is left.** Nobody waits for an idle node that stands by, so slow links delay its first word. The word of a process that has heard nothing yet is dated by its arrival. Words go through one witness at most.
+The rule of first tries still fails in seeds 9, 12 and 15 of 83 runs, so its case in `SimulationTest` stays expected to fail.
+
+**limit-21.** The argument holds. Take two runs, one in which an idle node dies, and one in which it is cut off from all and then refuses a write whose sender tells nobody else. All other nodes get the same messages in both, so they answer alike, and the first must be fresh within 2 s.
+Likewise, an unstamped write that waited in a balancer gives the node the same bytes at the same time as one sent later. The argument covers neither a node that anybody hears nor a client that reaches another node. `ReadinessTest` and `BalancerTest` keep the cases.
+
+**Tests.** `UnheardFailuresTest`, whose case of a starting node was expected to fail before. Five of the six scripts pass unchanged. The one with a slow link waits for fresh results before each try, and passes with a pause of 5 s in that place.
