@@ -1,5 +1,6 @@
 package io.starling.cluster.node;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,7 @@ import io.starling.api.v1.Space;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OnlyDefaultTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -32,6 +34,26 @@ class OnlyDefaultTest {
             nodes.world.runFor(millis(10));
             assertThat(ALL).noneMatch(this::hasOnlyDefault);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "hole-22: a node that is cut off believes for ever that there is no other space",
+            withExceptions = AssertionError.class)
+    void aNodeThatIsCutOffStopsDenyingOtherSpaces() {
+        ALL.forEach(node -> nodes.start(node, ALL));
+        nodes.world.runFor(millis(5000));
+        checkState(hasOnlyDefault("c"));
+        nodes.world.network().isolate(List.of("c"));
+        nodes.world.runFor(millis(5000));
+
+        var space = Space.newBuilder().setName("secret").build();
+        checkState(nodes.<Space>ask(reply -> nodes.ports("a").spaces().put(space, reply, reply::unavailable))
+                .isPresent());
+        nodes.world.runFor(millis(60_000));
+        checkState(!hasOnlyDefault("a"));
+
+        assertThat(hasOnlyDefault("c")).isFalse();
     }
 
     private boolean hasOnlyDefault(String node) {

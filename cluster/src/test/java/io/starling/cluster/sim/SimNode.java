@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ public final class SimNode implements Platform {
     private long heapBytes = 4L << 30;
     private boolean powerless;
     private boolean diskFull;
+    private BooleanSupplier diskUsedUp = () -> false;
     long clockErrorMicros;
     long minLaneNanos = 100_000;
     long maxLaneNanos = 1_000_000;
@@ -278,7 +280,14 @@ public final class SimNode implements Platform {
     /** One actor's folder. */
     public SimDisk disk(int slot) {
         return disks.computeIfAbsent(
-                slot, unused -> new SimDisk(() -> diskFull, file -> world.beforeRemoval.accept(this, file)));
+                slot,
+                unused -> new SimDisk(
+                        () -> diskFull || diskUsedUp.getAsBoolean(), file -> world.beforeRemoval.accept(this, file)));
+    }
+
+    /** The disk is full while the node's files have this many bytes. */
+    public void diskBytes(long bytes) {
+        diskUsedUp = () -> disks.values().stream().mapToLong(SimDisk::bytes).sum() >= bytes;
     }
 
     /** While the disk is full, a write that would grow a file fails. */

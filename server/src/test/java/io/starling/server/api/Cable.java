@@ -13,10 +13,11 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A way to a port that can hold all bytes back, as a network does that has lost a link. */
 final class Cable implements AutoCloseable {
-    /** What was read while it was cut. */
+    /** What was read while it was cut, and each piece that stalled. */
     final BlockingQueue<String> held = new LinkedBlockingQueue<>();
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -34,6 +35,9 @@ final class Cable implements AutoCloseable {
 
     /** A larger piece is lost, and so is all that follows it on its connection. */
     volatile int largestBytes = Integer.MAX_VALUE;
+
+    /** Such a piece never arrives, nor does what follows it on its connection. */
+    volatile Predicate<String> stallsAt = piece -> false;
 
     Cable(int toPort) throws IOException {
         start(() -> {
@@ -72,6 +76,10 @@ final class Cable implements AutoCloseable {
                 String piece = new String(bytes, 0, count, ISO_8859_1);
                 if (ByteBuffer.wrap(bytes).getInt() == GatewayLink.OPENING) {
                     isLink.set(true);
+                }
+                if (stallsAt.test(piece)) {
+                    held.add(piece);
+                    return;
                 }
                 if (mended.getCount() > 0) {
                     held.add(piece);

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cluster.port.AdminPort.Duty;
 import java.net.Socket;
@@ -13,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that stands by loses its gateway. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -50,6 +52,37 @@ class LostGatewayTest {
                         .isEqualTo("default 1");
             } finally {
                 thawed.countDown();
+            }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late-4: a write whose own connection to a healthy gateway stalls counts only on arrival",
+            withExceptions = AssertionError.class)
+    void aWriteCountsThoughOnlyItsOwnConnectionStalls() throws Exception {
+        try (var node = new Served(near.ports());
+                var gateway = new Served(far.ports());
+                var cable = new Cable(gateway.port)) {
+            near.outage = Optional.of("stands by");
+            near.duty = new Duty(false, List.of("127.0.0.1:" + cable.port()));
+            far.clock = near.clock;
+            checkState(node.raw("GET /readyz HTTP/1.1\r\n\r\n").contains("200 OK"));
+            cable.stallsAt = piece -> piece.contains(UPDATE);
+
+            try (Socket caller = node.connect()) {
+                caller.getOutputStream()
+                        .write(Served.rawPost("/v1/write", UPDATE).getBytes(ISO_8859_1));
+                checkState(cable.held.take().contains(UPDATE));
+                var twoSeconds = new CountDownLatch(100);
+                cable.onLinkPiece = () -> {
+                    near.nowNanos.addAndGet(TimeUnit.MILLISECONDS.toNanos(20));
+                    twoSeconds.countDown();
+                };
+                twoSeconds.await();
+                checkState(far.writes.get() == 0 && far.refusals.isEmpty());
+
+                assertThat(Iterables.concat(near.tickets, far.tickets)).contains("default opened");
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Circle;
@@ -9,6 +10,7 @@ import io.starling.api.v1.StoredObject;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every backup must restore, and take nothing from the objects that live. */
 class RestoredBackupsTest {
@@ -100,6 +102,24 @@ class RestoredBackupsTest {
                 .hasSameSizeAs(fences)
                 .isEqualTo(first.object("car").getVisitsList());
         assertThat(second.steps.events).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-6: between unrelated clusters, a reused id without a fix time loses to a higher seq",
+            withExceptions = AssertionError.class)
+    void anUnrelatedBackupLeavesTheNextObjectWithItsId() {
+        first.write(REPORT + 8, REMOVAL + 9);
+        BackedUpTable.Backup backup = first.backup();
+        first.forget();
+        second.write(REPORT + 1);
+        checkState(backup.objects().size() == 1 && second.object("car").getPlaced());
+
+        second.restore(backup);
+
+        assertThat(second.object("car"))
+                .extracting(StoredObject::getPlaced, StoredObject::getSeq)
+                .containsExactly(true, 1L);
     }
 
     private static String claim(String ride) {

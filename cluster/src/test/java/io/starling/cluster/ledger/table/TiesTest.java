@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.DUPLICATE;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of two different writes with one version, the first stays. */
 class TiesTest {
@@ -67,5 +69,47 @@ class TiesTest {
             table.write(REPORT + "seq:%d tags{values:'%d'}".formatted(seq, seq));
             assertThat(table.object("car").getTagsList()).containsExactly(String.valueOf(seq));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-13: a tie over 62 seqs below the newest also blocks all older late writes",
+            withExceptions = AssertionError.class)
+    void aLateWriteBeforeTwoDistantTiesStillCounts() {
+        checkState(table.write(REPORT + "seq:5", REMOVAL + "seq:5", REPORT + "seq:67", REMOVAL + "seq:67")
+                .equals(List.of(APPLIED, SUPERSEDED, APPLIED, SUPERSEDED)));
+        table.write(REPORT + "seq:2 tags{values:'free'}");
+        checkState(table.object("car").getTagsList().equals(List.of("free")));
+        checkState(table.write(REPORT + "seq:68", REMOVAL + "seq:68").equals(List.of(APPLIED, SUPERSEDED)));
+
+        table.write(REPORT + "seq:3 tags{values:'busy'}");
+
+        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-13: a losing write that first comes after its rival was overtaken passes as late",
+            withExceptions = AssertionError.class)
+    void aLoserChangesNothingThoughItFirstComesAfterANewerReport() {
+        checkState(table.write(REPORT + "seq:4 tags{values:'taxi'}", REPORT + "seq:5", REPORT + "seq:6")
+                .equals(List.of(APPLIED, APPLIED, APPLIED)));
+        checkState(table.object("car").getTagsList().equals(List.of("taxi")));
+
+        table.write(REMOVAL + "seq:5");
+
+        assertThat(table.object("car").getTagsList()).containsExactly("taxi");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "wrong-28: two reports that differ only in future fix times are called duplicate",
+            withExceptions = AssertionError.class)
+    void aReportWithAnotherFutureFixTimeIsNoDuplicate() {
+        String report = REPORT + "seq:7 fix_time:";
+        long nowMillis = table.snapshot / 1000;
+        checkState(table.write(report + (nowMillis + 5000)).equals(List.of(APPLIED)));
+
+        assertThat(table.write(report + (nowMillis + 9000))).containsExactly(SUPERSEDED);
     }
 }
