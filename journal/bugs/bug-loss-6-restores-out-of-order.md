@@ -24,3 +24,21 @@ Noting a rewind in the horizon at the present time kept later backups out.
 **What is left.** Backups of 0.6.0 do not name their ancestors, nor does a restore below level 6 note any. Those of one cluster are still ordered by their snapshots. Between unrelated clusters, the higher version of a report wins, unless a fix time shows a reused id.
 
 **Tests.** `RandomBackupsTest` restores 300 seeded histories with `forget` in any order, and through further backups. It and `RestoredBackupsTest` fail with the rules of level 5. `RestoresTest` has fences and limits on real nodes.
+
+## What broke this fix
+
+**Found by** the independent test of the fixes for backups, run by a model, on real processes. Each restore but the fifth exited with 0.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A backup's deleted fence deleted one that the new cluster had got later. | Versions of unrelated spaces were compared. | A restore deletes no live fence. It names it. | `RestoresTest` |
+| The backup by 0.6.0 of a remade space ended all that the former space's backup had brought. | It lacks `made`, so it covered both spaces. | Unless it is of `default`, it stands only for itself. | `RestoresTest` |
+| After `recover`, a driver whose id was reused in the lost time stayed out. | Only another space's backup could lower a version. | So can a later report from the lost time. | `BackupsAfterRecoveryTest` |
+| After `recover`, two backups left a lifted ban in a new space. | Every space counted as their own. | `made` must match. | `BackupsAfterRecoveryTest` |
+| A backup from before `recover` revived an id that a later one lacked. | Exports do not name the former cluster as an ancestor. | Open. | The same, expected to fail |
+| A ban that was restored before `upgrade` outlasted a later backup. | Below level 6 no source is noted. | Open. | The same, expected to fail |
+
+**Cost.** A fence does not note its backup. So one that an older backup brought, or whose deletion `recover` lost, is now named and must be deleted by hand. `RestoresTest` expected the deletion, and now expects the name.
+Backups by 0.6.0 of a space other than `default` are merged, so a later one ends nothing by lacking it.
+
+**Also left.** A file's fence with a higher version replaces a later one (`RestoresTest`, expected to fail). The command lists the live fences first, so it can still delete one that is put while it writes fences.

@@ -11,3 +11,11 @@
 An invalid object or fence is named, and stops no other. `--check` runs the rules of writes on objects and keys. All this is in the command, so it holds for the backups of 0.6.0.
 
 **Cost.** The command checks each object once more. A restore takes at least half of a space's rate, so a fleet that needs more sees refusals meanwhile.
+
+## What broke this fix
+
+**Found by** the independent test of the fixes for backups, run by a model, on real processes. An older backup's `maxIds` stopped every restore of a newer one, because limits came last even when they rose.
+
+**Fix.** Restored limits that the file will replace are lifted first. They keep their time, so a repeat still replaces them. `RestoresTest` shows it.
+
+**Cost.** Such a space has no limits until the restore has run to its end.

@@ -55,6 +55,9 @@ public final class Restore {
         OLD_FENCE(
                 "Left out the fence %s: it may have been deleted after the backup, over 30 days ago",
                 "To put back fences that the cluster may have deleted, run it again with --add-forgotten."),
+        LIVE_FENCE(
+                "Kept the fence %s: the file has it as deleted, but it may have been put since",
+                "To remove a fence that the file has as deleted, run `starling fences delete`."),
         INVALID("Cannot restore %s", "All but the invalid entries of the file can be restored.");
 
         public final String remedy;
@@ -170,7 +173,7 @@ public final class Restore {
         boolean mayBeDeleted = target.status.getSnapshot() - backup.snapshot() >= FenceRules.DELETION_MICROS
                 && (target.wrote(saved.id) || !target.isEmpty())
                 && !overruled.contains(Cause.FORGOTTEN);
-        Map<String, Long> present = mayBeDeleted ? versionsOfFences() : Map.of();
+        Map<String, Long> present = saved.fences.isEmpty() ? Map.of() : versionsOfFences();
         for (ExportPart part : saved.fences) {
             List<FenceOp> ops = BackupFile.fences(part);
             if (mayBeDeleted) {
@@ -180,10 +183,24 @@ public final class Restore {
                         .filter(fence -> present.getOrDefault(fence.getName(), -1L) < fence.getVersion())
                         .forEach(fence -> leftOut.add(new LeftOut(Cause.OLD_FENCE, fence.getName())));
             } else {
-                fences.send(ops, progress);
+                fences.send(sparing(present, ops), progress);
             }
         }
         return fences;
+    }
+
+    /** Leaves out the deletions that would end a live fence. A name's versions start again in each space, so it may be the newer. */
+    private List<FenceOp> sparing(Map<String, Long> present, List<FenceOp> ops) {
+        List<FenceOp> harmless = new ArrayList<>();
+        for (FenceOp op : ops) {
+            Long live = op.hasDelete() ? present.get(op.getDelete().getName()) : null;
+            if (live != null && live <= op.getDelete().getVersion()) {
+                leftOut.add(new LeftOut(Cause.LIVE_FENCE, op.getDelete().getName()));
+            } else {
+                harmless.add(op);
+            }
+        }
+        return harmless;
     }
 
     private Map<String, Long> versionsOfFences() {

@@ -18,31 +18,53 @@ public final class RestoredLimits {
         DISPUTED
     }
 
+    private record Decision(Choice choice, Space present, Space saved) {}
+
     private RestoredLimits() {}
+
+    /** Lifts the limits of an earlier backup that {@link #put} will replace, so that they hold nothing up. They keep their time. */
+    public static void liftOutdated(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
+        for (Decision each : decide(admin, all, backup)) {
+            if (each.choice == Choice.TAKE && each.present.getLimitsRestored()) {
+                admin.spaces()
+                        .put(Space.newBuilder()
+                                .setName(each.present.getName())
+                                .setRestoredFrom(each.present.getLimitsChanged())
+                                .build())
+                        .join();
+            }
+        }
+    }
 
     /** Returns the spaces that keep limits which may be outdated. */
     public static List<String> put(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
+        List<String> disputed = new ArrayList<>();
+        for (Decision each : decide(admin, all, backup)) {
+            if (each.choice == Choice.TAKE) {
+                admin.spaces().put(each.saved).join();
+            } else if (each.choice == Choice.DISPUTED) {
+                disputed.add(each.present.getName());
+            }
+        }
+        return disputed;
+    }
+
+    private static List<Decision> decide(StarlingClient admin, Collection<SavedSpace> all, BackupFile.Summary backup) {
         var target = new Target(admin.status().join());
         Map<String, Space> spaces = Maps.uniqueIndex(admin.spaces().list().join(), Space::getName);
-        List<String> disputed = new ArrayList<>();
+        List<Decision> decisions = new ArrayList<>();
         for (SavedSpace saved : all) {
             Space present = spaces.get(saved.space.getName());
             if (present == null || (target.cluster == backup.cluster() && present.getMade() <= backup.snapshot())) {
                 continue;
             }
             long changed = saved.space.getLimitsChanged() != 0 ? saved.space.getLimitsChanged() : backup.snapshot();
-            Choice choice = choose(present, saved.space, changed);
-            if (choice == Choice.TAKE) {
-                admin.spaces()
-                        .put(SpaceRules.limitsOf(saved.space).toBuilder()
-                                .setRestoredFrom(target.ordersBackups() ? changed : 0)
-                                .build())
-                        .join();
-            } else if (choice == Choice.DISPUTED) {
-                disputed.add(present.getName());
-            }
+            Space limits = SpaceRules.limitsOf(saved.space).toBuilder()
+                    .setRestoredFrom(target.ordersBackups() ? changed : 0)
+                    .build();
+            decisions.add(new Decision(choose(present, saved.space, changed), present, limits));
         }
-        return disputed;
+        return decisions;
     }
 
     /** Takes the snapshot by which the backup's were set. */

@@ -83,6 +83,7 @@ public final class RestoreCommand implements Callable<Integer> {
             Set<String> present = ServerOptions.await(admin.spaces().list()).stream()
                     .map(Space::getName)
                     .collect(Collectors.toSet());
+            RestoredLimits.liftOutdated(admin, saved, summary);
             for (SavedSpace each : saved) {
                 String name = each.space.getName();
                 if (!present.contains(name)) {

@@ -5,15 +5,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A backup file of one given part. */
+/** A backup file of given parts. */
 public final class HandMadeBackup {
     private HandMadeBackup() {}
 
-    public static Path write(Path folder, ExportPart part) throws IOException {
+    public static Path write(Path folder, ExportPart... parts) throws IOException {
         Path file = folder.resolve("hand-made.backup");
         try (var out = Files.newOutputStream(file)) {
             var backup = new BackupFile(out);
-            backup.add(part);
+            for (ExportPart part : parts) {
+                backup.add(part);
+            }
             backup.finish();
         }
         return file;

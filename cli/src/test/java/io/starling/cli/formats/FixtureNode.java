@@ -73,8 +73,12 @@ final class FixtureNode implements AutoCloseable {
         return StarlingClient.connect(options().space(space));
     }
 
+    String address() {
+        return "127.0.0.1:" + server.address().getPort();
+    }
+
     private ClientOptions options() {
-        return ClientOptions.servers("127.0.0.1:" + server.address().getPort())
+        return ClientOptions.servers(address())
                 .pinned(true)
                 .timeout(PATIENCE)
                 .retryFor(PATIENCE);
@@ -82,6 +86,10 @@ final class FixtureNode implements AutoCloseable {
 
     /** All parts of an export, as one. */
     ExportPart export() throws InterruptedException {
+        return export(client);
+    }
+
+    static ExportPart export(StarlingClient client) throws InterruptedException {
         var all = ExportPart.newBuilder();
         try (var export = client.export()) {
             for (ExportPart part = export.next(); part != null; part = export.next()) {

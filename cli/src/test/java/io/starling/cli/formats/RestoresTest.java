@@ -17,6 +17,7 @@ import io.starling.cli.backup.Restore.Cause;
 import io.starling.cli.backup.Restore.LeftOut;
 import io.starling.cli.backup.RestoredLimits;
 import io.starling.cli.backup.SavedSpace;
+import io.starling.cli.remote.RestoreCommand;
 import io.starling.client.Queries;
 import io.starling.client.Writes;
 import io.starling.model.FenceRules;
@@ -28,6 +29,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /** Backups of real nodes, restored as by the command. */
 class RestoresTest {
@@ -68,12 +71,94 @@ class RestoresTest {
             second.client.spaces().put(COURIERS).join();
             assertThat(restore(second, older)).isEmpty();
             assertThat(second.client.spaces().list().join()).anyMatch(Space::hasMaxIds);
+            assertThat(restore(second, newer)).extracting(LeftOut::id).containsExactly(TOLL.getName());
+            second.client.fences().delete(TOLL.getName(), 2).join();
             for (Path file : List.of(newer, older)) {
                 assertThat(restore(second, file)).isEmpty();
                 assertAllHasEnded(second);
             }
             assertThat(second.export().getOrigins(0).getAncestors(0).getSnapshot())
                     .isEqualTo(BackupFile.read(newer, part -> {}).snapshot());
+        }
+    }
+
+    @Test
+    void aRestoredDeletionKeepsOutAnOlderBackupsFenceButEndsNoLiveOne() throws Exception {
+        Path older = folder.resolve("older");
+        Path newer = folder.resolve("newer");
+        Fence stadium = TOLL.toBuilder().setName("stadium").build();
+        try (var first = new FixtureNode(folder.resolve("first"))) {
+            first.client.fences().put(TOLL).join();
+            Backups.save(first.client, older, progress -> {});
+            first.client.fences().put(stadium).join();
+            first.client.fences().delete(stadium.getName(), 2).join();
+            first.client.fences().delete(TOLL.getName(), 2).join();
+            Backups.save(first.client, newer, progress -> {});
+        }
+        try (var second = new FixtureNode(folder.resolve("second"))) {
+            second.client.fences().put(stadium).join();
+
+            assertThat(restore(second, newer)).extracting(LeftOut::id).containsExactly("stadium");
+            assertThat(restore(second, older)).isEmpty();
+            assertThat(second.client.fences().list("").join()).extracting(Fence::getName).containsExactly("stadium");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-6: a backup's fence with a higher version replaces one that was put later elsewhere",
+            withExceptions = AssertionError.class)
+    void aBackupsFenceReplacesNoLaterOne() throws Exception {
+        Path file = folder.resolve("backup");
+        try (var first = new FixtureNode(folder.resolve("first"))) {
+            first.client.fences().put(TOLL.toBuilder().setVersion(2).build()).join();
+            Backups.save(first.client, file, progress -> {});
+        }
+        try (var second = new FixtureNode(folder.resolve("second"))) {
+            second.client.fences().put(TOLL.toBuilder().setChannel("later").build()).join();
+            restore(second, file);
+
+            assertThat(second.client.fences().list("").join()).extracting(Fence::getChannel).containsExactly("later");
+        }
+    }
+
+    @Test
+    void aBackupThatMayBeOfARemadeSpaceEndsNothingOfTheFormer() throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            node.client.spaces().put(COURIERS).join();
+            long snapshot = node.export().getSnapshot() - 1000;
+            for (String id : List.of("former", "later")) {
+                var last = ExportPart.newBuilder().setCluster(7).setSnapshot(snapshot++).setSpace(COURIERS.getName());
+                var object = StoredObject.newBuilder().setId(id).setSeq(1).setPlaced(true).setReported(last.getSnapshot());
+                Path file = HandMadeBackup.write(folder, last.clone().clearSpace().addObjects(object).build(), last.build());
+                assertThat(command(node, file)).isZero();
+            }
+            try (var couriers = node.connect(COURIERS.getName())) {
+                assertThat(FixtureNode.export(couriers).getObjectsList())
+                        .filteredOn(StoredObject::getPlaced)
+                        .extracting(StoredObject::getId)
+                        .containsOnly("former", "later");
+            }
+        }
+    }
+
+    @Test
+    void anOlderBackupsLimitsHoldUpNoNewerOne() throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            long snapshot = node.export().getSnapshot() - 1000;
+            for (int ids : List.of(1, 2000)) {
+                var times = ExportPart.newBuilder().setCluster(7).setSnapshot(snapshot++);
+                var objects = times.clone().setSpace(COURIERS.getName());
+                for (int id = 0; id < ids; id++) {
+                    objects.addObjectsBuilder().setId("bike" + id).setSeq(1).setPlaced(true).setReported(times.getSnapshot());
+                }
+                ExportPart spaces = times.addSpaces(COURIERS.toBuilder().setMaxIds(ids)).build();
+                assertThat(command(node, HandMadeBackup.write(folder, spaces, objects.build()))).isZero();
+            }
+            try (var couriers = node.connect(COURIERS.getName())) {
+                assertThat(FixtureNode.export(couriers).getObjectsCount()).isEqualTo(2000);
+            }
+            assertThat(node.client.spaces().list().join()).extracting(Space::getMaxIds).contains(2000L);
         }
     }
 
@@ -113,6 +198,10 @@ class RestoresTest {
             assertThat(restore(node, file, Cause.FORGOTTEN)).isEmpty();
             assertThat(node.client.fences().list("").join()).hasSize(1);
         }
+    }
+
+    private static int command(FixtureNode node, Path file) {
+        return new CommandLine(new RestoreCommand()).execute(file.toString(), "--server", node.address());
     }
 
     private static void assertAllHasEnded(FixtureNode node) throws InterruptedException {

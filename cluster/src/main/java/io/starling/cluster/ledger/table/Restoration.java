@@ -31,7 +31,7 @@ final class Restoration {
     /** Whether the object will have only what other spaces' backups have reported. */
     private final boolean restored;
 
-    /** Whether those data give way as a whole, whatever their versions. */
+    /** Whether its reported data give way as a whole, whatever their versions. */
     private final boolean anew;
 
     /** Whether this space's channels may have told of the object. */
@@ -47,7 +47,7 @@ final class Restoration {
         Version held = found == IdIndex.ABSENT ? Version.NONE : record().version();
         boolean wasRestored = found == IdIndex.ABSENT || record().isRestored();
         isNewer = found == IdIndex.ABSENT || Version.ofReport(stored).isAfter(held);
-        anew = standing == Standing.LATER && wasRestored;
+        anew = (standing == Standing.LATER && wasRestored) || (standing == Standing.OWN && wasReusedInLostTime(rank));
         boolean mayHaveEnded = !anew
                 && (standing == Standing.KNOWN
                         || RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.ofReport(stored))
@@ -136,6 +136,11 @@ final class Restoration {
             return draft.build();
         });
         return outlasts;
+    }
+
+    /** Whether the backup's report is the later without a higher version, and from a time that {@code recover} has lost. */
+    private boolean wasReusedInLostTime(Losses.Rank rank) {
+        return !isNewer && stored.hasSeq() && record().applied() < Math.min(stored.getReported(), rank.outdates());
     }
 
     /** Whether the table's report has the lower version, but is the later. Its id has then been forgotten and used again. */

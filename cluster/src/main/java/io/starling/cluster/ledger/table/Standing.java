@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.v1.BackupId;
 import io.starling.api.v1.StoredObject;
 
 /**
@@ -20,7 +21,7 @@ enum Standing {
     static Standing of(StoredObject stored, Provenance object, Lineage restored, Losses losses) {
         Lineage sources = sourcesOf(stored);
         Lineage here = Lineage.of(stored.getTarget());
-        if (!stored.hasBackup() || losses.wasThis(stored.getCluster())) {
+        if (!stored.hasBackup() || (losses.wasThis(stored.getCluster()) && isOfTargetsSpace(stored))) {
             return OWN;
         } else if (here.covers(sources)) {
             return lineageOf(stored).covers(restored) ? OWN : KNOWN;
@@ -28,6 +29,13 @@ enum Standing {
             return KNOWN;
         }
         return !object.sources.isEmpty() && lineageOf(stored).covers(object.sources) ? LATER : UNRELATED;
+    }
+
+    /** A recovery changes every origin, but not when a space was made. A backup that does not know that gives its snapshot. */
+    private static boolean isOfTargetsSpace(StoredObject stored) {
+        BackupId backup = stored.getBackup();
+        long made = stored.getTarget().getMade();
+        return backup.getMade() == backup.getSnapshot() ? made <= backup.getMade() : made == backup.getMade();
     }
 
     static Lineage sourcesOf(StoredObject stored) {

@@ -21,7 +21,10 @@ import java.util.stream.Stream;
 final class BackedUpTable {
     final FencedTable steps = new FencedTable();
 
-    private final long cluster;
+    /** When its space was made. */
+    long made;
+
+    private long cluster;
     private final long[] clock;
 
     record Backup(BackupId id, List<BackupId> ancestors, List<StoredObject> objects) {}
@@ -51,6 +54,13 @@ final class BackedUpTable {
         write("op:FORGET forget{gone_seconds:60}");
     }
 
+    /** Takes the other's place under a new id, and lacks what that has taken since this one's last step. */
+    void recoverFrom(BackedUpTable lost) {
+        steps.rows.table.noteLoss(List.of(lost.cluster), steps.rows.snapshot, clock[0] + 1000);
+        write();
+        cluster = ++clock[0];
+    }
+
     StoredObject object(String id) {
         write();
         return steps.rows.object(id);
@@ -76,6 +86,7 @@ final class BackedUpTable {
     Set<String> restore(Backup backup) {
         StoredObject origin = StoredObject.newBuilder()
                 .setExported(backup.id.getSnapshot())
+                .setCluster(backup.id.getOrigin())
                 .setBackup(backup.id)
                 .addAllAncestors(backup.ancestors)
                 .setTarget(id(Long.MAX_VALUE))
@@ -109,6 +120,6 @@ final class BackedUpTable {
     }
 
     private BackupId id(long snapshot) {
-        return BackupId.newBuilder().setOrigin(cluster).setSnapshot(snapshot).build();
+        return BackupId.newBuilder().setOrigin(cluster).setMade(made).setSnapshot(snapshot).build();
     }
 }
