@@ -59,7 +59,8 @@ public final class SavedSpace {
             String trueName = summary.space().isEmpty() ? name : summary.space();
             // Early backups name no cluster, or do not tell a space from a former one of its name. Each of them
             // stands only for itself.
-            boolean namesItsSpace = summary.cluster() != 0 && (origin.getMade() != 0 || trueName.equals(SpaceRules.DEFAULT));
+            boolean namesItsSpace =
+                    summary.cluster() != 0 && (origin.getMade() != 0 || trueName.equals(SpaceRules.DEFAULT));
             long made = namesItsSpace ? origin.getMade() : summary.snapshot();
             saved.id = Target.idOf(summary.cluster(), trueName, made, summary.snapshot());
             saved.ancestors = origin.getAncestorsList();

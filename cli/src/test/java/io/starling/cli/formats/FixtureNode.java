@@ -78,10 +78,7 @@ final class FixtureNode implements AutoCloseable {
     }
 
     private ClientOptions options() {
-        return ClientOptions.servers(address())
-                .pinned(true)
-                .timeout(PATIENCE)
-                .retryFor(PATIENCE);
+        return ClientOptions.servers(address()).pinned(true).timeout(PATIENCE).retryFor(PATIENCE);
     }
 
     /** All parts of an export, as one. */

@@ -100,7 +100,9 @@ class RestoresTest {
 
             assertThat(restore(second, newer)).extracting(LeftOut::id).containsExactly("stadium");
             assertThat(restore(second, older)).isEmpty();
-            assertThat(second.client.fences().list("").join()).extracting(Fence::getName).containsExactly("stadium");
+            assertThat(second.client.fences().list("").join())
+                    .extracting(Fence::getName)
+                    .containsExactly("stadium");
         }
     }
 
@@ -115,10 +117,15 @@ class RestoresTest {
             Backups.save(first.client, file, progress -> {});
         }
         try (var second = new FixtureNode(folder.resolve("second"))) {
-            second.client.fences().put(TOLL.toBuilder().setChannel("later").build()).join();
+            second.client
+                    .fences()
+                    .put(TOLL.toBuilder().setChannel("later").build())
+                    .join();
             restore(second, file);
 
-            assertThat(second.client.fences().list("").join()).extracting(Fence::getChannel).containsExactly("later");
+            assertThat(second.client.fences().list("").join())
+                    .extracting(Fence::getChannel)
+                    .containsExactly("later");
         }
     }
 
@@ -128,9 +135,17 @@ class RestoresTest {
             node.client.spaces().put(COURIERS).join();
             long snapshot = node.export().getSnapshot() - 1000;
             for (String id : List.of("former", "later")) {
-                var last = ExportPart.newBuilder().setCluster(7).setSnapshot(snapshot++).setSpace(COURIERS.getName());
-                var object = StoredObject.newBuilder().setId(id).setSeq(1).setPlaced(true).setReported(last.getSnapshot());
-                Path file = HandMadeBackup.write(folder, last.clone().clearSpace().addObjects(object).build(), last.build());
+                var last = ExportPart.newBuilder()
+                        .setCluster(7)
+                        .setSnapshot(snapshot++)
+                        .setSpace(COURIERS.getName());
+                var object = StoredObject.newBuilder()
+                        .setId(id)
+                        .setSeq(1)
+                        .setPlaced(true)
+                        .setReported(last.getSnapshot());
+                Path file = HandMadeBackup.write(
+                        folder, last.clone().clearSpace().addObjects(object).build(), last.build());
                 assertThat(command(node, file)).isZero();
             }
             try (var couriers = node.connect(COURIERS.getName())) {
@@ -150,15 +165,23 @@ class RestoresTest {
                 var times = ExportPart.newBuilder().setCluster(7).setSnapshot(snapshot++);
                 var objects = times.clone().setSpace(COURIERS.getName());
                 for (int id = 0; id < ids; id++) {
-                    objects.addObjectsBuilder().setId("bike" + id).setSeq(1).setPlaced(true).setReported(times.getSnapshot());
+                    objects.addObjectsBuilder()
+                            .setId("bike" + id)
+                            .setSeq(1)
+                            .setPlaced(true)
+                            .setReported(times.getSnapshot());
                 }
-                ExportPart spaces = times.addSpaces(COURIERS.toBuilder().setMaxIds(ids)).build();
-                assertThat(command(node, HandMadeBackup.write(folder, spaces, objects.build()))).isZero();
+                ExportPart spaces =
+                        times.addSpaces(COURIERS.toBuilder().setMaxIds(ids)).build();
+                assertThat(command(node, HandMadeBackup.write(folder, spaces, objects.build())))
+                        .isZero();
             }
             try (var couriers = node.connect(COURIERS.getName())) {
                 assertThat(FixtureNode.export(couriers).getObjectsCount()).isEqualTo(2000);
             }
-            assertThat(node.client.spaces().list().join()).extracting(Space::getMaxIds).contains(2000L);
+            assertThat(node.client.spaces().list().join())
+                    .extracting(Space::getMaxIds)
+                    .contains(2000L);
         }
     }
 

@@ -120,6 +120,10 @@ final class BackedUpTable {
     }
 
     private BackupId id(long snapshot) {
-        return BackupId.newBuilder().setOrigin(cluster).setMade(made).setSnapshot(snapshot).build();
+        return BackupId.newBuilder()
+                .setOrigin(cluster)
+                .setMade(made)
+                .setSnapshot(snapshot)
+                .build();
     }
 }
