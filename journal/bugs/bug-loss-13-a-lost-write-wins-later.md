@@ -17,3 +17,9 @@ An exact list among the labels was rejected. It would give each such object a se
 And a write that first comes after its rival was overtaken cannot be told from a late one, unless that rival set the tags or fields.
 
 **Tests.** `RepeatedWritesTest` and `TiesTest` failed without the fix.
+
+## What broke this fix
+
+**Found by** the independent test of the fixes for visits and repeats, run by a model, on real processes.
+
+After a restore into a new cluster the replayed removal won again, since backups lacked `Ties`. The restore of level 6, which came after the tested commit, exports and joins them, and the case passes with it.

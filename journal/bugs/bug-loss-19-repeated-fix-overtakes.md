@@ -11,3 +11,9 @@
 **Cost.** Two more columns for a repeated or late report within one body.
 
 **Test.** `SuccessionTest.aReportNamesItsObjectsNewestEarlierOneAcrossPiecesButNotAcrossRequests`. It had expected no predecessor for such reports, and so held the bug in place.
+
+## What broke this fix
+
+**Found by** the independent test of the fixes for visits and repeats, run by a model, on real processes.
+
+The newest report before a fix could be an invalid one of a forgotten id, which let all later fixes overtake. The file of wrong-28 has the fix.

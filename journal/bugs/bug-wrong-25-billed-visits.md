@@ -22,3 +22,16 @@ Dwells and new fences still go by the report's plain expiry. That is what querie
 **Tests.** Each row has a case in `BilledVisitsTest` that fails with the rules of level 5. So do all seeds of `RandomFencesTest.eventsHaveTheirTimesAndChannelsThroughManyOutages`.
 Its model, `FenceOracle`, had copied most of these mistakes from the code. It now follows the documents, with a plain set of outages, and keeps the old rules only for steps below level 6. The simulation holds whole clusters to it.
 `starling verify` demanded negative waits. It now reports them, unless the cluster may have been at level 5.
+
+## What broke these fixes
+
+**Found by** the independent test of the fixes for visits and repeats, run by a model, on real processes.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A change of channel sent cabs that were within `leaveAfterSeconds` to the end of the queue. | `Judge.meetNext` began a new visit only for those inside. | The visit moves to the new channel with its place and its wait. |
+| After the upgrade, a leave by expiry came 25 s late. | `MarkClock` put all downtime of level 5 just before the upgrade. | It ends when the last downtime did. A table without fences does not know that, and gives no credit, like level 5. |
+| `starling verify` accepted negative waits. | It did not record the cluster's level. | It does. |
+
+`BilledVisitsTest` has cases for the first two that failed without the fixes. `FenceOracle` had copied both mistakes. `VerifyIT` covers the third.
+A fix from before the last outage of level 5 can still get credit for earlier outages, at most its age when that last one began.

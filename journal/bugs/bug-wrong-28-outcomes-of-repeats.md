@@ -18,3 +18,15 @@ All but the deadline act from level 6 on.
 
 **A first version called a true retry `superseded`,** if a gap between the clocks had opened since its first attempt. A seed of the simulation showed that. Fix times are now compared as they were sent, and not at all if the stored one was moved.
 `RepeatedWritesTest.aRetryIsADuplicateThoughTheClocksGapHasChanged` covers it.
+
+## What broke these fixes
+
+**Found by** the independent test of the fixes for visits and repeats, run by a model, on real processes.
+
+**A car that was never forgotten had its newest tags called invalid,** after a large `forget` of others. Every late report now asked the horizon, whose merged run matches any id.
+Now an id that gets a slot notes when its earlier lives had ended, if the horizon knows any. The merged run counts for it only up to then. That costs 8 bytes a slot in pages that have such an id, and one look at the horizon for each new id.
+Below level 6 nothing was noted, so for merged ids from then the rule of level 5 stays. `HorizonTest.forgettingOthersKeepsOutOnlyWhatIsFromAnObjectsEarlierLife` failed without the fix.
+
+**One left-over fix of a forgotten id cost 96 of 160 tolls.** It had the body's highest `seq`, so all later fixes named it, and as it was invalid none waited for a refused one.
+Now a report also names the highest version that was taken after the one it follows, and waits for that if the first is invalid. Ordering by fix time alone was rejected, since a clock that steps back would then let fixes overtake.
+That costs two columns where fix times run against the versions. If two left-over fixes do so among themselves, the lines after them are refused until they are sent without the invalid ones. `SuccessionTest` and `OvertakingTest` have the cases.

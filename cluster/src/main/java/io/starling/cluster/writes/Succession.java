@@ -19,6 +19,7 @@ final class Succession {
     /** A body of which the ledger has refused more objects loses its rest, so that they need not be kept. */
     private static final int MOST_REFUSED = 1 << 16;
 
+    private static final long NO_FIX = Long.MAX_VALUE;
     private static final int CELLS_PER_ROW = 8;
 
     private final long[] prints = new long[1024];
@@ -37,19 +38,29 @@ final class Succession {
                 if (hasVersion(sheet, row)) {
                     long epoch = sheet.get(Columns.EPOCH, row, 0);
                     long seq = sheet.get(Columns.SEQ, row, 0);
-                    long fixMillis = level >= Level.SIX ? sheet.get(Columns.FIX_MILLIS, row) : Sheet.ABSENT;
-                    OpenReports.Report earlier = open.add(
+                    long fixMillis = level >= Level.SIX ? sheet.get(Columns.FIX_MILLIS, row, NO_FIX) : NO_FIX;
+                    OpenReports.Earlier earlier = open.add(
                             piece.print(row),
                             new OpenReports.Report(epoch, seq, fixMillis, fate, piece.firstWrite() + row));
                     if (earlier != null) {
-                        sheet.set(BatchLegend.AFTER_EPOCH, row, earlier.epoch());
-                        sheet.set(BatchLegend.AFTER_SEQ, row, earlier.seq());
-                        if (earlier.fixMillis() != Sheet.ABSENT) {
-                            sheet.set(BatchLegend.AFTER_FIX_MILLIS, row, earlier.fixMillis());
-                        }
+                        name(earlier, sheet, row);
                     }
                 }
             }
+        }
+    }
+
+    private static void name(OpenReports.Earlier earlier, Sheet sheet, int row) {
+        OpenReports.Report newest = earlier.newest();
+        sheet.set(BatchLegend.AFTER_EPOCH, row, newest.epoch());
+        sheet.set(BatchLegend.AFTER_SEQ, row, newest.seq());
+        if (newest.fixMillis() != NO_FIX) {
+            sheet.set(BatchLegend.AFTER_FIX_MILLIS, row, newest.fixMillis());
+        }
+        OpenReports.Report rival = earlier.rival();
+        if (rival != null) {
+            sheet.set(BatchLegend.ELSE_AFTER_EPOCH, row, rival.epoch());
+            sheet.set(BatchLegend.ELSE_AFTER_SEQ, row, rival.seq());
         }
     }
 

@@ -50,6 +50,7 @@ public final class FenceOracle {
     private long down;
     private long gap;
     private long upSince;
+    private long knownUpSince;
     private boolean belowSix;
 
     private static final class Tracked {
@@ -99,9 +100,9 @@ public final class FenceOracle {
     /** Its changes of fences follow, and then its writes. */
     public void step(Step step) {
         if (belowSix) {
-            // An upgraded table knows how long the earlier outages were, but not when.
+            // An upgraded table knows how long the earlier outages were, and when the last one since the first fence ended.
             outages.clear();
-            outages.add(Range.closedOpen(snapshot - down, snapshot));
+            outages.add(Range.closedOpen(knownUpSince - down, knownUpSince));
         }
         snapshot = step.getSnapshot();
         belowSix = step.getLevel() < Level.SIX;
@@ -109,6 +110,7 @@ public final class FenceOracle {
         down += step.getDownMicros();
         outages.add(Range.closedOpen(snapshot - step.getDownMicros(), snapshot));
         served = snapshot - down;
+        knownUpSince = step.getDownMicros() > 0 && !names.isEmpty() ? snapshot : knownUpSince;
         upSince = step.getDownMicros() > 0 ? snapshot : upSince;
         for (Tracked object : objects.values()) {
             fire(object);
@@ -138,9 +140,18 @@ public final class FenceOracle {
             boolean there = holds && object.expires > snapshot;
             if (visit != null && !belowSix && !visit.channel.equals(fence.getChannel())) {
                 leave(object, event(object, name, Kind.LEAVE, Reason.FENCE));
-                if (there) {
-                    enter(object, event(object, name, Kind.ENTER, Reason.FENCE));
-                    object.visits.get(name).snapshot -= snapshot % 1000;
+                long awaySince = visit.leave == null ? object.lapses : visit.outsideSince;
+                boolean mayReturn = matches
+                        && (holds || visit.leave != null)
+                        && served - awaySince < Math.round(fence.getLeaveAfterSeconds() * 1e6);
+                if (there || mayReturn) {
+                    visit.entered = snapshot / 1000;
+                    visit.snapshot = visit.entered * 1000;
+                    visit.channel = fence.getChannel();
+                    visit.dwelt = false;
+                    visit.leave = there ? null : visit.leave;
+                    object.visits.put(name, visit);
+                    add(visit.channel, event(object, name, Kind.ENTER, Reason.FENCE));
                 }
             } else if (visit == null && there) {
                 enter(object, event(object, name, Kind.ENTER, Reason.FENCE));

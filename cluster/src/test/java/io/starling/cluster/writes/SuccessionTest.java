@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SuccessionTest {
+    private static final long NOW_MILLIS = 1_700_000_000_000L;
+
     private final Packer packer = new Packer(1);
 
     @Test
@@ -37,28 +39,58 @@ class SuccessionTest {
                 .containsExactly(ABSENT, 1L, 2L);
     }
 
-    /** Takes reports as an id and a digit, and returns the seq that each must follow. */
+    @Test
+    void aReportAlsoNamesTheNewestThatWasTakenAfterOneThatMayBeForgotten() {
+        assertThat(rivals(Turn.first(), new LedgerRefusals(), "a8@1", "a1@5", "a2@7", "a3@6", "a9@2", "a4@8", "a5@9"))
+                .containsExactly(ABSENT, ABSENT, 1L, 2L, 3L, 3L, 4L);
+        assertThat(rivals(Turn.first(), new LedgerRefusals(), "a1", "a2", "a9@1", "a3", "a4"))
+                .containsExactly(ABSENT, ABSENT, ABSENT, 2L, 3L);
+    }
+
+    @Test
+    void aRefusedReportIsRememberedThoughAHigherOneWasNotRefused() {
+        Turn first = Turn.first().next();
+        var answered = new LedgerRefusals();
+        link(first, answered, "a9@1", "a1@5", "b9@1", "b1@5");
+        answered.add(1);
+        answered.onAnswered();
+
+        assertThat(rivals(first.next(), new LedgerRefusals(), "a2@6", "b2@6")).containsExactly(1L, ABSENT);
+    }
+
     private List<Long> link(Turn turn, LedgerRefusals fate, String... reports) {
+        return linked(BatchLegend.AFTER_SEQ, turn, fate, reports);
+    }
+
+    private List<Long> rivals(Turn turn, LedgerRefusals fate, String... reports) {
+        return linked(BatchLegend.ELSE_AFTER_SEQ, turn, fate, reports);
+    }
+
+    /** Takes reports as an id, a digit and perhaps @ and a fix time, and returns what each gets in this column. */
+    private List<Long> linked(int column, Turn turn, LedgerRefusals fate, String... reports) {
         var request = WriteRequest.newBuilder();
         for (String report : reports) {
-            request.addWrites(Write.newBuilder()
+            Write.Builder write = request.addWritesBuilder()
                     .setId(report.substring(0, 1))
-                    .setSeq(Long.parseLong(report.substring(1)))
+                    .setSeq(Long.parseLong(report.substring(1, 2)))
                     .setLon(13)
-                    .setLat(52));
+                    .setLat(52);
+            if (report.contains("@")) {
+                write.setFixTime(NOW_MILLIS + Long.parseLong(report.substring(3)));
+            }
         }
         Writes writes = Writes.of(request.build());
         List<SortedRows> pieces = packer.pack(
                 writes,
                 true,
-                CutNotice.getDefaultInstance(),
+                CutNotice.newBuilder().setSnapshot(1000 * NOW_MILLIS).build(),
                 new Packers.Bounds(2, 1 << 20),
                 count -> new SortedRows(),
                 new EncodedReply(writes, () -> 0));
         packer.succession.link(pieces, turn, fate, Level.ofThisRelease());
         return pieces.stream()
                 .flatMap(piece -> IntStream.range(0, piece.writes())
-                        .mapToObj(row -> piece.sheet().get(BatchLegend.AFTER_SEQ, row)))
+                        .mapToObj(row -> piece.sheet().get(column, row)))
                 .toList();
     }
 }

@@ -149,6 +149,7 @@ final class Failover implements Route {
         status = newest;
         var clock = ClusterStatus.newBuilder()
                 .setSnapshot(status.getSnapshot())
+                .setLevel(status.getLevel())
                 .setClockGapMicros(status.getClockGapMicros())
                 .addAllDowntimes(status.getDowntimesList());
         long now = loop.nowMicros();

@@ -255,7 +255,7 @@ final class Judge {
         }
     }
 
-    /** Each channel gets whole visits. So a change of channel ends one, and begins another that keeps its place. */
+    /** Each channel gets whole visits. So a change of channel ends one, and begins another that keeps its place and its wait to leave. */
     private void meetNext(Edition edition) {
         Edition last = edition.previous();
         int visit = exact && edition.shape != null ? visits.find(slot, edition.fence) : Visits.NONE;
@@ -263,14 +263,19 @@ final class Judge {
             meet(edition);
             return;
         }
-        long arrived = visits.snapshot(visit);
-        int ordinal = visits.ordinal(visit);
-        leave(visit, last, Reason.FENCE, new Sighting(state, snapshot / 1000));
-        meet(edition);
-        int next = visits.find(slot, edition.fence);
-        if (next != Visits.NONE) {
-            visits.setArrival(next, arrived, ordinal, visits.enteredMillis(next), Visits.REBEGUN | flagsOf(edition));
+        var sighting = new Sighting(state, snapshot / 1000);
+        boolean stays = matches(edition)
+                && (visits.has(visit, Visits.LEAVING) || contains(edition, state.lonE7, state.latE7))
+                && (isInside(edition) || leaveDue(visit, edition) > served);
+        if (!stays) {
+            leave(visit, last, Reason.FENCE, sighting);
+            return;
         }
+        writeLeave(visit, last, Reason.FENCE, sighting);
+        int flags = Visits.REBEGUN | (visits.flags(visit) & Visits.LEAVING);
+        visits.setArrival(visit, visits.snapshot(visit), visits.ordinal(visit), snapshot / 1000, flags);
+        write(edition, event(edition, Kind.ENTER, Reason.FENCE, sighting));
+        meet(edition);
     }
 
     private void meet(Edition edition) {
@@ -551,8 +556,14 @@ final class Judge {
         return edition.dwellMicros == ObjectState.NEVER ? 0 : Visits.DWELLS;
     }
 
-    /** Whatever ends the wait of one that has moved out, its leave describes the first report outside. */
     private void leave(int visit, Edition edition, Reason reason, Sighting sighting) {
+        writeLeave(visit, edition, reason, sighting);
+        visits.remove(visit);
+        unarmed |= visits.first(slot) == Visits.NONE;
+    }
+
+    /** Whatever ends the wait of one that has moved out, its leave describes the first report outside. */
+    private void writeLeave(int visit, Edition edition, Reason reason, Sighting sighting) {
         Visits.Departure departure = exact ? visits.departure(visit) : null;
         write(
                 visit,
@@ -560,8 +571,6 @@ final class Judge {
                 departure == null
                         ? event(edition, Kind.LEAVE, reason, sighting)
                         : event(edition, Kind.LEAVE, Reason.MOVED, departure.sighting()));
-        visits.remove(visit);
-        unarmed |= visits.first(slot) == Visits.NONE;
     }
 
     private FenceEvent.Builder event(Edition edition, Kind kind, Reason reason, Sighting sighting) {

@@ -167,6 +167,11 @@ public final class TableFences {
         active = !arrears.isEmpty() || (judge.seen > 0 && judge.editions.hasShapes());
     }
 
+    /** The end of the last downtime since the first fence was put, or 0. */
+    public long upSince() {
+        return judge.upSince;
+    }
+
     /** Follows the expiry of marks. The catalog has applied the step's common rows, if it has any. */
     public void beforeRows(long step, boolean hasCommonRows, OptionalInt growthLimit) {
         chores.fireTimers();

@@ -30,7 +30,12 @@ public final class BatchLegend {
     /** From level 6: the fix time of the report with that version, which tells whether it was invalid. */
     public static final int AFTER_FIX_MILLIS = AFTER_SEQ + 1;
 
+    // If it was, the object must have reached this version instead.
+    public static final int ELSE_AFTER_EPOCH = AFTER_FIX_MILLIS + 1;
+    public static final int ELSE_AFTER_SEQ = ELSE_AFTER_EPOCH + 1;
+
     public static final long COLUMNS = WriteRows.COLUMNS
+            | Columns.mask(ELSE_AFTER_EPOCH, ELSE_AFTER_SEQ)
             | Columns.mask(AFTER_EPOCH, AFTER_SEQ, AFTER_FIX_MILLIS, Columns.HANDLE, Columns.MOST_IDS);
 
     // Far above what a gateway sends, so that its bounds can change without a new format.

@@ -173,7 +173,10 @@ public final class Applier {
         if (row.follows(RowRule.HORIZON_OF_REUSED_IDS) && sheet.has(BatchLegend.AFTER_FIX_MILLIS, i)) {
             long fixTime = inSnapshotTime(sheet.get(BatchLegend.AFTER_FIX_MILLIS, i), table);
             if (ReportEffects.isBehindHorizon(table, row, sheet.texts(), fixTime, earlier)) {
-                return false;
+                if (!sheet.has(BatchLegend.ELSE_AFTER_SEQ, i)) {
+                    return false;
+                }
+                earlier = new Version(sheet.get(BatchLegend.ELSE_AFTER_EPOCH, i, 0), sheet.get(BatchLegend.ELSE_AFTER_SEQ, i));
             }
         }
         return slot == IdIndex.ABSENT

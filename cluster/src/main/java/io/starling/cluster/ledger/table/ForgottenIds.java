@@ -98,6 +98,10 @@ final class ForgottenIds {
         return bySpace.values().stream().reduce(Bounds.NONE, Bounds::max).goneBy;
     }
 
+    long goneBelowSixBy() {
+        return bounds(ANY_SPACE).goneBy;
+    }
+
     /** Whether the id may be among these, and may have outlasted this time and this version. */
     boolean mayOutlast(long idHash, int space, Horizon.Of what, long micros, Version version) {
         boolean unversionedMay = bounds(ANY_SPACE).reach(what, micros, version);

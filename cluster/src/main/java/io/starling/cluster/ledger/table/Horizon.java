@@ -70,9 +70,23 @@ final class Horizon {
 
     /** Whether the table may have forgotten something about the row's id that is no older than this time and version. */
     boolean hides(Row row, byte[] bytes, Of what, long micros, Version version) {
+        return hidesFrom(0, row, bytes, what, micros, version);
+    }
+
+    /** The same for a report, by the ids that are still told apart. */
+    boolean hidesByName(Row row, byte[] bytes, long micros, Version version) {
+        return hidesFrom(1, row, bytes, Of.REPORT, micros, version);
+    }
+
+    /** For an id that the table lacks: when every earlier object with it had gone, or 0 if there was none. */
+    long earlierLivesEnd(Row row, byte[] bytes) {
+        return goneBy > 0 && hides(row, bytes, Of.REPORT, 0, Version.NONE) ? goneBy : 0;
+    }
+
+    private boolean hidesFrom(int firstRun, Row row, byte[] bytes, Of what, long micros, Version version) {
         long hash = IdBytes.longHash(bytes, row.idOffset, row.idLength, SEED);
         int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
-        for (int run = 0; run < runs.size(); run++) {
+        for (int run = firstRun; run < runs.size(); run++) {
             if (runs.get(run).mayOutlast(hash, space, what, micros, version)) {
                 return true;
             }
@@ -83,6 +97,11 @@ final class Horizon {
     /** No id that it has forgotten reported after this snapshot. */
     long goneBy() {
         return goneBy;
+    }
+
+    /** The same for the merged ids that were forgotten below level 6, where nothing was noted of one that came back. */
+    long goneBelowSixBy() {
+        return runs.get(0).goneBelowSixBy();
     }
 
     /** Before this snapshot an earlier release had the table, and may have forgotten anything. 0 if none had. */

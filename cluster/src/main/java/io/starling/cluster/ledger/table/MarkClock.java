@@ -31,13 +31,17 @@ record MarkClock(long downMicros, List<Resumption> resumptions) {
         return head.setDownMicros(downMicros).addAllResumptions(resumptions);
     }
 
-    /** Takes the snapshot of the step before. Below level 6 only the sum is kept, which counts as one downtime up to the upgrade. */
-    MarkClock after(long last, Step step) {
+    /**
+     * Below level 6 only the sum is kept. The upgrade counts it as one downtime.
+     *
+     * @param upSince when the last downtime ended. Without fences a table has 0, so that all of it lies in the far past.
+     */
+    MarkClock after(long upSince, Step step) {
         long down = downMicros + step.getDownMicros();
         if (step.getLevel() < Level.SIX) {
             return down == downMicros ? this : new MarkClock(down);
         }
-        MarkClock before = resumptions.isEmpty() && downMicros > 0 ? resumedAt(last, downMicros) : this;
+        MarkClock before = resumptions.isEmpty() && downMicros > 0 ? resumedAt(upSince, downMicros) : this;
         return down == downMicros ? before : before.resumedAt(step.getSnapshot(), down);
     }
 

@@ -109,9 +109,7 @@ final class ReportEffects {
             join.takeFields(Version.of(row), row.fields);
         }
         if (join.hasTaken() && !losesTie(table, slot, row)) {
-            boolean mayBeForgotten = row.follows(RowRule.HORIZON_OF_REUSED_IDS)
-                    || (row.hasPayload && table.versions.of(Part.TAGS, slot).equals(Version.NONE))
-                    || (row.hasFields && table.versions.ofFields(slot).equals(Version.NONE));
+            boolean mayBeForgotten = row.follows(RowRule.HORIZON_OF_REUSED_IDS) || bringsAFirstPart(table, slot, row);
             if (mayBeForgotten && isBehindHorizon(table, row, bytes)) {
                 exceptions.invalid(RowResult.Fault.FORGOTTEN);
                 return;
@@ -296,9 +294,32 @@ final class ReportEffects {
 
     /** For any report of the row's id. One without a fix time never is, since it looks just like the first of a new object. */
     static boolean isBehindHorizon(Table table, Row row, byte[] bytes, long fixTime, Version version) {
-        return row.follows(RowRule.HORIZON)
-                && fixTime != Row.NO_FIX_TIME
-                && table.horizon.hides(row, bytes, Horizon.Of.REPORT, fixTime * 1000 - CLOCK_LEAD_MICROS, version);
+        if (!row.follows(RowRule.HORIZON) || fixTime == Row.NO_FIX_TIME) {
+            return false;
+        }
+        long micros = fixTime * 1000 - CLOCK_LEAD_MICROS;
+        return table.horizon.hides(row, bytes, Horizon.Of.REPORT, micros, version)
+                && (!isAfterEarlierLives(table, row, bytes, micros)
+                        || table.horizon.hidesByName(row, bytes, micros, version));
+    }
+
+    /** Whether the table has the row's id, and knows of no earlier object with it that lasted until then. */
+    private static boolean isAfterEarlierLives(Table table, Row row, byte[] bytes, long micros) {
+        int found = table.index.find(bytes, row.idOffset, row.idLength);
+        return row.follows(RowRule.HORIZON_OF_REUSED_IDS)
+                && found != IdIndex.ABSENT
+                && micros > table.versions.earlierLivesEnd(found)
+                && (micros > table.horizon.goneBelowSixBy() || hasVersionsFor(table, found, row));
+    }
+
+    /** Whether the object has a place, and a version for each part of the row. Level 5 then never asks the horizon. */
+    private static boolean hasVersionsFor(Table table, int slot, Row row) {
+        return table.pages.record(slot).state() == ObjectRecord.PLACED && !bringsAFirstPart(table, slot, row);
+    }
+
+    private static boolean bringsAFirstPart(Table table, int slot, Row row) {
+        return (row.hasPayload && table.versions.of(Part.TAGS, slot).equals(Version.NONE))
+                || (row.hasFields && table.versions.ofFields(slot).equals(Version.NONE));
     }
 
     /** The labels that the row would leave, or null if there is no room for those and for its fields. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.fences.TableFences;
@@ -148,7 +149,7 @@ public final class Table implements ShardWatcher.Contents {
             reach(last, null); // A replay has not done so yet, and the downtime must save no mark that had expired.
             snapshot = markExpiry.isEmpty() ? snapshot : next.getSnapshot();
         }
-        markClock = markClock.after(last, next);
+        markClock = markClock.after(fences.upSince(), next);
         fences.onStep(last, next, markClock.timeAt(next.getSnapshot()), markClock.downMicros());
         keys.onStep(last, next, markClock);
         clockGapMicros = next.getClockGapMicros();
@@ -246,6 +247,9 @@ public final class Table implements ShardWatcher.Contents {
         index.add(slot);
         ids++;
         spaces.count(slot, 1);
+        if (row.follows(RowRule.HORIZON_OF_REUSED_IDS)) {
+            versions.setEarlierLivesEnd(slot, horizon.earlierLivesEnd(row, bytes));
+        }
         followed.onNewId(slot);
         return slot;
     }

@@ -38,14 +38,17 @@ final class Versions {
     private static final int TIE_COLUMN = 8;
     private static final int TIE_FLOOR_COLUMN = 10;
 
-    /** The last, and the only one that is no part of a version. */
+    /** From here on they are no part of a version. */
     private static final int TIE_BITS_COLUMN = 12;
+
+    /** A page has it apart from the others. */
+    private static final int EARLIER_LIVES_COLUMN = COLUMNS;
 
     /**
      * A version takes two: how far its epoch is below the record's, which is seldom anything, and its seq plus one. Their order
      * is part of the disk format.
      */
-    private final SlotColumn[] columns = new SlotColumn[COLUMNS];
+    private final SlotColumn[] columns = new SlotColumn[COLUMNS + 1];
 
     private final IntFunction<ObjectRecord> records;
 
@@ -119,6 +122,15 @@ final class Versions {
         write(TIE_COLUMN, slot, ties.newest());
         write(TIE_FLOOR_COLUMN, slot, ties.floor());
         columns[TIE_BITS_COLUMN].set(slot, ties.below());
+    }
+
+    /** What {@link Horizon#earlierLivesEnd} said when the id got its slot. Whatever was forgotten since was another id. */
+    long earlierLivesEnd(int slot) {
+        return columns[EARLIER_LIVES_COLUMN].get(slot);
+    }
+
+    void setEarlierLivesEnd(int slot, long snapshot) {
+        columns[EARLIER_LIVES_COLUMN].set(slot, snapshot);
     }
 
     /** Whether a report or removal with this version is known to have applied. */
@@ -210,6 +222,9 @@ final class Versions {
 
     /** Adds to the slot's row of {@link PageRows} the epoch and the seq of each version that is kept. */
     void save(int slot, long epoch, Sheet sheet, int row) {
+        if (earlierLivesEnd(slot) != 0) {
+            sheet.set(PageRows.EARLIER_LIVES_END, row, earlierLivesEnd(slot));
+        }
         if (columns[TIE_BITS_COLUMN].get(slot) != 0) {
             sheet.set(PageRows.FIRST_VERSION + TIE_BITS_COLUMN, row, columns[TIE_BITS_COLUMN].get(slot));
         }
@@ -223,6 +238,7 @@ final class Versions {
     }
 
     void load(int slot, Sheet sheet, int row) {
+        setEarlierLivesEnd(slot, sheet.get(PageRows.EARLIER_LIVES_END, row, 0));
         columns[TIE_BITS_COLUMN].set(slot, sheet.get(PageRows.FIRST_VERSION + TIE_BITS_COLUMN, row, 0));
         for (int column = 0; column < TIE_BITS_COLUMN; column += 2) {
             int epochs = PageRows.FIRST_VERSION + column;

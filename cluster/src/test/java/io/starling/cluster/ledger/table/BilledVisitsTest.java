@@ -98,6 +98,51 @@ class BilledVisitsTest {
                 .containsExactly(60_000L, 60_000L);
     }
 
+    @ParameterizedTest
+    @CsvSource({"lon:2 lat:2, true", "lon:2 lat:2, false", "lon:1 lat:1 ttl_seconds:1, true", "lon:1 lat:1 ttl_seconds:1, false"})
+    void aMemberThatMayYetReturnKeepsItsPlaceThroughAChangeOfChannel(String absence, boolean returns) {
+        put(gate.setLeaveAfterSeconds(60));
+        report(1000, "seq:1 lon:1 lat:1");
+        table.take(table.after(1000).build(), List.of(), List.of(TestTable.parse("id:'van' seq:1 lon:1 lat:1")));
+        report(1000, "seq:2 " + absence);
+        pass(30 * SECOND);
+
+        put(gate.setVersion(2).setChannel("trial"));
+        table.reload();
+        if (returns) {
+            report(1000, "seq:3 lon:1 lat:1");
+        }
+        pass(31 * SECOND);
+
+        TableFences fences = table.rows.table.fences;
+        assertThat(fences.arrivals(Objects.requireNonNull(fences.named("gate"))))
+                .map(Arrival::slot)
+                .containsExactlyElementsOf(returns ? List.of(0, 1) : List.of(1));
+        assertThat(kindsOn("tolls")).containsExactly(ENTER, ENTER, LEAVE, LEAVE);
+        assertThat(kindsOn("trial")).isEqualTo(returns ? List.of(ENTER, ENTER) : List.of(ENTER, ENTER, LEAVE));
+    }
+
+    @ParameterizedTest(name = "there were fences during the outage: {0}")
+    @CsvSource({"true", "false"})
+    void theUpgradeGivesAFixNoCreditForAnOutageBeforeIt(boolean fenced) {
+        Fence.Builder far = gate.clone().setName("far").setCircle(gate.getCircle().toBuilder().setLon(5));
+        table.take(
+                table.after(1000).setLevel(5).build(),
+                fenced ? List.of(FenceOp.newBuilder().setPut(far).build()) : List.of(),
+                List.of());
+        table.take(table.after(30 * SECOND).setLevel(5).setDownMicros(30 * SECOND).build(), List.of(), List.of());
+        table.take(
+                table.after(SECOND).setLevel(5).build(),
+                List.of(),
+                List.of(TestTable.parse("id:'car' seq:1 lon:1 lat:1 ttl_seconds:40")));
+        table.take(table.after(22 * SECOND).setLevel(5).build(), List.of(), List.of());
+
+        put(gate);
+
+        assertThat(pass(17 * SECOND)).isEmpty();
+        assertThat(pass(SECOND)).map(FenceEvent::getReason).containsExactly(FenceEvent.Reason.EXPIRED);
+    }
+
     @Test
     void oneExpiredFixEndsNoVisitEarly() {
         put(gate.setLeaveAfterSeconds(10));

@@ -77,6 +77,29 @@ class HorizonTest {
         assertThat(table.write(REPORT + 500 + early, REPORT + 2)).containsExactly(INVALID, APPLIED);
     }
 
+    @ParameterizedTest(name = "its id had been forgotten: {0}")
+    @ValueSource(booleans = {true, false})
+    void forgettingOthersKeepsOutOnlyWhatIsFromAnObjectsEarlierLife(boolean reused) {
+        if (reused) {
+            table.write(REMOVE + 9);
+            forget();
+        }
+        table.write(REPORT + "1 tags{values:'free'}");
+        String delayed = " fix_time:" + table.snapshot / 1000;
+        for (int day = 0; day < 20; day++) {
+            table.write(many("id:'" + day + "-%d' op:REMOVE seq:100", 1000));
+            table.snapshot += 100 * SECOND;
+            table.write(many("op:FORGET forget{gone_seconds:60 part:%d}", 10));
+        }
+        table.write(REPORT + 5);
+        table.reload();
+
+        assertThat(table.write(REPORT + "2 tags{values:'busy'}" + delayed)).containsExactly(SUPERSEDED);
+        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+        assertThat(table.write(REPORT + 6 + delayed, REPORT + "3 tags{values:'off'}" + early, REPORT + 8 + early))
+                .containsExactly(APPLIED, reused ? INVALID : SUPERSEDED, reused ? INVALID : APPLIED);
+    }
+
     @Test
     void whatOneSpaceForgetsKeepsNothingOutOfAnother() {
         for (int day = 0; day < 20; day++) {

@@ -48,6 +48,26 @@ class OvertakingTest {
         assertThat(writeBefore(old)).containsExactly(Outcome.INVALID, APPLIED);
     }
 
+    @Test
+    void anEarlierOneFromBehindTheHorizonLetsNoneOvertakeTheOthers() {
+        long oldMillis = table.snapshot / 1000;
+        table.write("id:'a' op:REMOVE seq:901");
+        table.snapshot += 100 * TestTable.SECOND;
+        table.write("op:FORGET forget{gone_seconds:60}");
+        table.write("id:'a' seq:1 lon:1 lat:2");
+        List<Write> writes = List.of(TestTable.parse(PLAIN), TestTable.parse(TAGGED), TestTable.parse(PLAIN));
+        Sheet sheet = TestTable.rows(writes);
+        for (int row = 0; row < writes.size(); row++) {
+            sheet.set(BatchLegend.AFTER_SEQ, row, 900);
+            sheet.set(BatchLegend.AFTER_FIX_MILLIS, row, oldMillis);
+            sheet.set(BatchLegend.ELSE_AFTER_SEQ, row, writes.get(row).getSeq() - 1);
+        }
+
+        assertThat(table.apply(writes, TestEntries.encode(sheet, 0)))
+                .map(Result::outcome)
+                .containsExactly(REFUSED, APPLIED, APPLIED);
+    }
+
     private List<Outcome> writeBoth() {
         return writeBefore(TAGGED);
     }
