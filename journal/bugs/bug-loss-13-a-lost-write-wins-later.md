@@ -23,3 +23,4 @@ And a write that first comes after its rival was overtaken cannot be told from a
 **Found by** the independent test of the fixes for visits and repeats, run by a model, on real processes.
 
 After a restore into a new cluster the replayed removal won again, since backups lacked `Ties`. The restore of level 6, which came after the tested commit, exports and joins them, and the case passes with it.
+`RestoredBackupsTest.aRemovalThatHasLostChangesNothingAfterARestore` covers it.

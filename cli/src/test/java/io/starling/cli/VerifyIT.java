@@ -2,6 +2,11 @@ package io.starling.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.starling.api.v1.ClusterStatus;
+import io.starling.cluster.env.Level;
+import io.starling.verify.history.Event;
+import io.starling.verify.history.HistoryFile;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 /** The recorder and its check against a real node. */
@@ -15,5 +20,13 @@ class VerifyIT extends EndToEnd {
         assertThat(live).contains("writes applied", "standing results", "WebSocket results", "one-shot answers");
         assertThat(live).contains("changes of fences=", " events=");
         assertThat(live).contains(starling.verify("--check history").strip());
+
+        // Without the level, the check allows all that earlier levels did.
+        var events = new ArrayList<Event>();
+        HistoryFile.read(folder.resolve("history"), events::add);
+        assertThat(events)
+                .filteredOn(event -> event.kind() == Event.Kind.CLOCK)
+                .map(event -> event.reply(ClusterStatus.parser()).getLevel())
+                .containsOnly(Level.ofThisRelease());
     }
 }

@@ -36,6 +36,18 @@ class RestoredBackupsTest {
     }
 
     @Test
+    void aRemovalThatHasLostChangesNothingAfterARestore() {
+        first.write(REPORT + "4 tags{values:'taxi'}", claim("a"), REPORT + 5, REMOVAL + 5, REPORT + 6);
+        second.restore(first.backup());
+
+        second.write(REMOVAL + 5);
+
+        assertThat(second.object("car"))
+                .extracting(StoredObject::getTagsList, StoredObject::getMarksList)
+                .containsExactly(List.of("taxi"), List.of("claimed"));
+    }
+
+    @Test
     void aReleaseKeepsOutOnlyItsOwnClaim() {
         first.write(REPORT + 1, claim("a"));
         BackedUpTable.Backup ofA = first.backup();
