@@ -73,7 +73,8 @@ public final class OpenReports {
 
     /** Forgets those that the ledger has taken, and returns how many refused ones it keeps. */
     public int settle() {
-        while (!unanswered.isEmpty() && unanswered.get(unanswered.firstLongKey()).isAnswered()) {
+        while (!unanswered.isEmpty()
+                && unanswered.get(unanswered.firstLongKey()).isAnswered()) {
             long print = unanswered.firstLongKey();
             Earlier earlier = unanswered.removeFirst();
             if (earlier.wasRefused()) {

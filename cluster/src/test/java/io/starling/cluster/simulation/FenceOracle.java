@@ -100,7 +100,8 @@ public final class FenceOracle {
     /** Its changes of fences follow, and then its writes. */
     public void step(Step step) {
         if (belowSix) {
-            // An upgraded table knows how long the earlier outages were, and when the last one since the first fence ended.
+            // An upgraded table knows how long the earlier outages were, and when the last one since the first fence
+            // ended.
             outages.clear();
             outages.add(Range.closedOpen(knownUpSince - down, knownUpSince));
         }

@@ -176,7 +176,8 @@ public final class Applier {
                 if (!sheet.has(BatchLegend.ELSE_AFTER_SEQ, i)) {
                     return false;
                 }
-                earlier = new Version(sheet.get(BatchLegend.ELSE_AFTER_EPOCH, i, 0), sheet.get(BatchLegend.ELSE_AFTER_SEQ, i));
+                earlier = new Version(
+                        sheet.get(BatchLegend.ELSE_AFTER_EPOCH, i, 0), sheet.get(BatchLegend.ELSE_AFTER_SEQ, i));
             }
         }
         return slot == IdIndex.ABSENT

@@ -1,11 +1,11 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.fences.TableFences;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.LostTime;
 import io.starling.cluster.wire.Step;

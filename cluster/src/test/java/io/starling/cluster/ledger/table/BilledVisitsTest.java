@@ -99,7 +99,12 @@ class BilledVisitsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"lon:2 lat:2, true", "lon:2 lat:2, false", "lon:1 lat:1 ttl_seconds:1, true", "lon:1 lat:1 ttl_seconds:1, false"})
+    @CsvSource({
+        "lon:2 lat:2, true",
+        "lon:2 lat:2, false",
+        "lon:1 lat:1 ttl_seconds:1, true",
+        "lon:1 lat:1 ttl_seconds:1, false"
+    })
     void aMemberThatMayYetReturnKeepsItsPlaceThroughAChangeOfChannel(String absence, boolean returns) {
         put(gate.setLeaveAfterSeconds(60));
         report(1000, "seq:1 lon:1 lat:1");
@@ -125,12 +130,15 @@ class BilledVisitsTest {
     @ParameterizedTest(name = "there were fences during the outage: {0}")
     @CsvSource({"true", "false"})
     void theUpgradeGivesAFixNoCreditForAnOutageBeforeIt(boolean fenced) {
-        Fence.Builder far = gate.clone().setName("far").setCircle(gate.getCircle().toBuilder().setLon(5));
+        Fence.Builder far = gate.clone()
+                .setName("far")
+                .setCircle(gate.getCircle().toBuilder().setLon(5));
         table.take(
                 table.after(1000).setLevel(5).build(),
                 fenced ? List.of(FenceOp.newBuilder().setPut(far).build()) : List.of(),
                 List.of());
-        table.take(table.after(30 * SECOND).setLevel(5).setDownMicros(30 * SECOND).build(), List.of(), List.of());
+        table.take(
+                table.after(30 * SECOND).setLevel(5).setDownMicros(30 * SECOND).build(), List.of(), List.of());
         table.take(
                 table.after(SECOND).setLevel(5).build(),
                 List.of(),
