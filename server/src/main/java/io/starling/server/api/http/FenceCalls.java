@@ -14,7 +14,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
-import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.FenceJson;

@@ -10,7 +10,7 @@ import io.starling.model.WriteRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
 import io.starling.server.api.exchange.Response;
-import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.QueryBatch;
 import io.starling.server.api.json.QueryReader;

@@ -16,7 +16,7 @@ import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
-import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.Caller;
 import io.starling.server.api.guard.MeantCluster;

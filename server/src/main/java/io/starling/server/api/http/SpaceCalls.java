@@ -10,7 +10,7 @@ import io.starling.model.SpaceRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
-import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Role;

@@ -18,7 +18,7 @@ import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LineOutput;
 import io.starling.server.api.exchange.LineSplitter;
 import io.starling.server.api.exchange.Response;
-import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.json.ByteBuilder;

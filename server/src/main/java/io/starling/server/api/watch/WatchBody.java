@@ -6,7 +6,7 @@ import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.LineSplitter;
-import io.starling.server.api.exchange.UrlParameters;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.Line;

@@ -1,4 +1,4 @@
-package io.starling.server.api.exchange;
+package io.starling.server.api.guard;
 
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpRequest;
