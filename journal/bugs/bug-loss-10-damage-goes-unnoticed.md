@@ -13,6 +13,7 @@ They read past the page cache, which would hide damage to the medium until a reb
 | File | Repair |
 |---|---|
 | The catalog, a checkpoint | Written anew from memory |
+| `identity`, which the first version left out, as its independent try showed | Compared every 5 s, and written anew |
 | A segment of the log | It is ended, and every copy takes a checkpoint at once. |
 | Events | Cut at the damage. The rest is fetched like any other gap, and `status` shows it meanwhile. |
 

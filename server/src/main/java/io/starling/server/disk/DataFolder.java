@@ -1,5 +1,11 @@
 package io.starling.server.disk;
 
+import java.nio.ByteBuffer;
+import java.io.UncheckedIOException;
+import org.slf4j.LoggerFactory;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -30,12 +36,17 @@ public final class DataFolder implements AutoCloseable {
     /** A process that was just killed keeps its lock until the kernel has freed its memory. */
     private static final long LOCK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+    private static final long REREAD_SECONDS = 5;
+
+    private final ScheduledExecutorService rereading = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("identity").build());
+    private final FileDisk top;
     private final Path folder;
     private final FileChannel lock;
     private final String ownerLines;
     private int format;
 
-    private DataFolder(Path folder, FileChannel lock, String ownerLines) {
+    private DataFolder(Path folder, FileDisk top, FileChannel lock, String ownerLines) {
+this.top = top;
         this.folder = folder;
         this.lock = lock;
         this.ownerLines = ownerLines;
@@ -47,12 +58,13 @@ public final class DataFolder implements AutoCloseable {
         FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
         try {
             awaitLock(lock, folder);
-            var opened = new DataFolder(folder, lock, "cluster=" + cluster + "\nnode=" + node + "\n");
+            var opened = new DataFolder(folder, top, lock, "cluster=" + cluster + "\nnode=" + node + "\n");
             if (top.list().contains(IDENTITY_FILE)) {
                 opened.format = checkIdentity(folder, cluster, node);
             } else {
                 opened.adoptFormat();
             }
+            var unused = opened.rereading.scheduleWithFixedDelay(opened::mendIdentity, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
             return opened;
         } catch (IOException | RuntimeException e) {
             lock.close();
@@ -75,9 +87,28 @@ public final class DataFolder implements AutoCloseable {
     }
 
     /** Closes the folder to earlier releases, which would misread what is added from now on. */
-    private void raiseTo(int level) {
-        new FileDisk(folder).replace(IDENTITY_FILE, ("format=" + level + "\n" + ownerLines).getBytes(ISO_8859_1));
+    private synchronized void raiseTo(int level) {
+        top.replace(IDENTITY_FILE, identityAt(level));
         format = level;
+    }
+
+    private byte[] identityAt(int level) {
+        return ("format=" + level + "\n" + ownerLines).getBytes(ISO_8859_1);
+    }
+
+    /** Damage to this file would keep the node from its next start. A folder that has been emptied stays so. */
+    synchronized void mendIdentity() {
+        byte[] right = identityAt(format);
+        ByteBuffer found = ByteBuffer.allocate(right.length + 1);
+        try (Disk.File file = top.reread(IDENTITY_FILE)) {
+            file.read(0, found);
+            if (!found.flip().equals(ByteBuffer.wrap(right)) && lock.isOpen() && Files.exists(folder.resolve(IDENTITY_FILE))) {
+                LoggerFactory.getLogger(DataFolder.class).error("The file {} is damaged, and is being replaced. Check this node's disk.", IDENTITY_FILE);
+                raiseTo(format);
+            }
+        } catch (UncheckedIOException failure) {
+            LoggerFactory.getLogger(DataFolder.class).error("{}. Check this node's disk.", failure.getMessage());
+        }
     }
 
     public Disk diskOf(String actor) {
@@ -85,7 +116,8 @@ public final class DataFolder implements AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
+        rereading.shutdown();
         lock.close();
     }
 

@@ -89,4 +89,17 @@ class DataFolderTest {
         Files.write(folder.resolve("identity"), new byte[] {0, -1, 3});
         assertThatThrownBy(() -> DataFolder.open(folder, "ours", "a:1")).hasMessageContaining("is corrupt");
     }
+
+    @Test
+    void aDamagedIdentityIsMendedWhileTheNodeRuns() throws IOException {
+        try (var data = DataFolder.open(folder, "test", "a:1")) {
+            Path identity = folder.resolve("identity");
+            String right = Files.readString(identity);
+            Files.writeString(identity, right.replace("a:1", "a:3"));
+
+            data.mendIdentity();
+
+            assertThat(identity).hasContent(right);
+        }
+    }
 }
