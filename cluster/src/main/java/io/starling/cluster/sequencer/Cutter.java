@@ -244,7 +244,7 @@ final class Cutter {
         Commit.Builder commit = Commit.newBuilder().setStored(stored).setKept(disks.kept(stored));
         long time = clock.plan(commit, nowNanos);
         Optional<ClearNotice> clear = planClear(commit, time, nowNanos);
-        logs.plan(commit, time, withDebtors(speakers.failing()), advice.getRoundNanos(), nowNanos);
+        logs.plan(commit, time, withDebtors(List.of()), advice.getRoundNanos(), nowNanos);
         long snapshot = downtime.plan(commit, time);
         Invariant.check(
                 commit.getSettled() <= state.snapshot() && state.snapshot() < snapshot,

@@ -181,7 +181,7 @@ final class GatewayLogs {
     /**
      * Adds the logs and the settled snapshot. The logs of processes that are no gateways any more end by omission.
      *
-     * @param debtors the nodes that make results stale. A seal would keep nothing fresh beside another one.
+     * @param debtors the nodes that make all spaces stale, as at level 5. A seal would keep nothing fresh beside another one.
      */
     void plan(Commit.Builder commit, long snapshot, List<String> debtors, long roundNanos, long nowNanos) {
         compare(snapshot, roundNanos, nowNanos);

@@ -134,17 +134,8 @@ public final class Speakers {
 
     /** The nodes that made the last cut stale. */
     public List<String> late() {
-        return nodes(speaker -> speaker.late);
-    }
-
-    /** Those of them that have told of an overdue write. */
-    public List<String> failing() {
-        return nodes(speaker -> speaker.failing);
-    }
-
-    private List<String> nodes(Predicate<Speaker> test) {
         return speakers.values().stream()
-                .filter(test)
+                .filter(speaker -> speaker.late)
                 .map(speaker -> speaker.word.getNode())
                 .distinct()
                 .sorted()
