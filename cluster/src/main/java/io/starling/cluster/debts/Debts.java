@@ -66,11 +66,15 @@ public final class Debts {
         }
     }
 
-    /** Call it many times a second while the node has had tickets of late. */
-    public void tell(Word word) {
+    /**
+     * Call it many times a second while the node has had tickets of late.
+     *
+     * @param beatsArrive if not, only a debt can tell of a limited space
+     */
+    public void tell(Word word, boolean beatsArrive) {
         long leftNanos = 0;
         for (SpaceWord space : word.getSpacesList()) {
-            if (space.getLimited()) {
+            if (space.getLimited() && beatsArrive) {
                 sayBehind.accept(space.getName());
             } else if (space.getAgeNanos() >= TicketBook.GRACE_NANOS) {
                 leftNanos = Math.max(leftNanos, space.getLeftNanos());

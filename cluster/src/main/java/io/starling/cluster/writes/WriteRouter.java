@@ -223,7 +223,7 @@ public final class WriteRouter implements Actor, WritePort {
         }
         sieve.tick();
         Word word = voice.word(env.nanos());
-        debts.tell(env.level().current() < Level.SIX ? word : Word.getDefaultInstance());
+        debts.tell(env.level().current() < Level.SIX ? word : Word.getDefaultInstance(), voice.isEchoed());
         boolean pressing = Speakers.isPressing(word);
         if (pressing != wasPressing) {
             beats.wantBarrier();

@@ -38,6 +38,7 @@ final class Senders {
 
     /** What the bystander's streams would know. */
     final Timeline timeline;
+    long settled;
 
     private Cut cut = Cut.getDefaultInstance();
 
@@ -63,6 +64,7 @@ final class Senders {
                 cut = message.getCut();
                 timeline.onCut(cut);
             }
+            settled = Math.max(settled, message.getCuts().getNotice().getSettled());
             debtBytes += message.getDebts().getSerializedSize();
             return message;
         });

@@ -1,5 +1,9 @@
 package io.starling.cluster.debts;
 
+import java.util.Set;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Level;
+import io.starling.cluster.wire.Word;
 import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.debts.Senders.fleet;
 import static io.starling.cluster.debts.Senders.mark;
@@ -98,6 +102,35 @@ class UnheardFailuresTest {
         senders.send(standby, Arrival.Kind.LIVE, 0, request(report("car", 1)));
 
         assertThat(senders.run(500)).endsWith(true);
+    }
+
+    @Test
+    void aFailedWriteDoesNotKeepALostGatewaysLogOpen() {
+        var senders = new Senders(5);
+        String lost = senders.all.stream()
+                .filter(node -> !List.of(senders.leader, senders.victim, senders.bystander).contains(node))
+                .findFirst().orElseThrow();
+        senders.refuse(report("car", 1));
+        senders.run(1000);
+
+        senders.world.node(lost).crash();
+        senders.run(2000);
+
+        assertThat(senders.timeline.newest() - senders.settled).isLessThan(500_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void atLevelFiveALimitedSpaceBecomesADebtOnlyWithoutBeats(boolean beatsArrive) {
+        var senders = new Senders(3, Level.FIVE);
+        var debts = new Debts(senders.world.node(senders.victim).env(Address.WRITES), Set::of, space -> {});
+        debts.onLeader(senders.leader);
+        var word = Word.newBuilder();
+        word.addSpacesBuilder().setName("a").setLimited(true).setAgeNanos(millis(400)).setLeftNanos(millis(9000));
+
+        debts.tell(word.build(), beatsArrive);
+
+        assertThat(senders.run(400)).endsWith(!beatsArrive);
     }
 
     @Test

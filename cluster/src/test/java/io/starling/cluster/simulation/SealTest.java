@@ -22,23 +22,36 @@ class SealTest {
     private static final Write WAITING =
             Write.newBuilder().setId("waiting").setSeq(1).setLon(13).setLat(52).build();
 
+    /** A tick between the seal and the next log refuses the write in any case, so the return comes at several phases. */
+    private static final List<Integer> ABSENCES_MS = List.of(600, 603, 607, 612);
+
     private final WholeNodes nodes = new WholeNodes();
     private final World world = nodes.world;
     private final History history = new History(world, List.of(WAITING.getId()));
 
     @Test
     void theWriteIsRefused() {
-        assertThat(play((from, to, message) -> message)).isEqualTo(Outcome.REFUSED);
-        history.judge();
+        for (int awayMs : ABSENCES_MS) {
+            var run = new SealTest();
+            assertThat(run.play((from, to, message) -> message, awayMs)).isEqualTo(Outcome.REFUSED);
+            run.history.judge();
+        }
     }
 
     @Test
     void theOracleComplainsIfItGoesIntoTheNextLog() {
-        assertThat(play(PlantedBug.OLD_WRITES_AFTER_A_SEAL.newTap())).isEqualTo(Outcome.APPLIED);
-        assertThatThrownBy(history::judge).hasMessageContainingAll("FRESH", "does not cover the write");
+        List<History> applied = new ArrayList<>();
+        for (int awayMs : ABSENCES_MS) {
+            var run = new SealTest();
+            if (run.play(PlantedBug.OLD_WRITES_AFTER_A_SEAL.newTap(), awayMs) == Outcome.APPLIED) {
+                applied.add(run.history);
+            }
+        }
+        assertThat(applied).isNotEmpty().allSatisfy(each ->
+                assertThatThrownBy(each::judge).hasMessageContainingAll("FRESH", "does not cover the write"));
     }
 
-    private Outcome play(Network.Tap bug) {
+    private Outcome play(Network.Tap bug, int awayMs) {
         ALL.forEach(name -> nodes.start(name, ALL));
         world.runFor(millis(10_000));
         String leader = nodes.status("a").orElseThrow().getLeader();
@@ -60,7 +73,7 @@ class SealTest {
         nodes.ports(away)
                 .writes()
                 .write(WriteRequest.newBuilder().addWrites(WAITING).build(), replies::add);
-        world.runFor(millis(600));
+        world.runFor(millis(awayMs));
         world.network().heal();
         world.runUntil(() -> !replies.isEmpty(), millis(5000));
 
