@@ -35,3 +35,13 @@ The rule of first tries still fails in seeds 9, 12 and 15 of 83 runs, so its cas
 Likewise, an unstamped write that waited in a balancer gives the node the same bytes at the same time as one sent later. The argument covers neither a node that anybody hears nor a client that reaches another node. `ReadinessTest` and `BalancerTest` keep the cases.
 
 **Tests.** `UnheardFailuresTest`, whose case of a starting node was expected to fail before. Five of the six scripts pass unchanged. The one with a slow link waits for fresh results before each try, and passes with a pause of 5 s in that place.
+
+## The independent try
+
+| What it found | Cause | State |
+|---|---|---|
+| While one space had a failed write, a lost gateway made all spaces stale for 8 s. | No log was sealed beside another debtor, as if all were stale anyway. | Fixed: `aFailedWriteDoesNotKeepALostGatewaysLogOpen` |
+| At level 5, a space that had lately passed its rate stayed fresh for 4.5 s without a write refused behind a broken link. | Only beats told of such a space. | Fixed: it becomes a debt while no beat is echoed. |
+| At level 5, a node that reaches only the leader makes all spaces stale for 14 s. | By reading, its debt has no row, and it cannot ask the copies. | Open |
+
+`SealTest` depended on where a tick fell after the return. It now tries four phases.

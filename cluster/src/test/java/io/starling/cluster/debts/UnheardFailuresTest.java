@@ -1,5 +1,6 @@
 package io.starling.cluster.debts;
 
+import java.util.List;
 import java.util.Set;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;

@@ -65,6 +65,12 @@ class DrillTest {
         });
     }
 
+    @Test
+    @ExpectedToFail(value = "a node that was cut off makes results stale until it has checked its failed writes", withExceptions = AssertionError.class)
+    void aNodeThatReturnsMakesNothingStale() {
+        List.of("lose:gateway", "lose:leader").forEach(this::aNodeThatReturnsWithoutFailedWritesMakesNothingStale);
+    }
+
     @ParameterizedTest
     @CsvSource({"crash:gateway", "crash:leader"})
     void aNodeThatReturnsWithoutFailedWritesMakesNothingStale(String mishap) {
