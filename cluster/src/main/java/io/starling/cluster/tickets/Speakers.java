@@ -13,7 +13,6 @@ import io.starling.cluster.wire.Word;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * The newest word of each process, from which the leader works out up to when a cut is clear. It waits for every node that has

@@ -38,6 +38,7 @@ final class Senders {
 
     /** What the bystander's streams would know. */
     final Timeline timeline;
+
     long settled;
 
     private Cut cut = Cut.getDefaultInstance();

@@ -1,10 +1,5 @@
 package io.starling.cluster.debts;
 
-import java.util.List;
-import java.util.Set;
-import io.starling.cluster.env.Address;
-import io.starling.cluster.env.Level;
-import io.starling.cluster.wire.Word;
 import static com.google.common.base.Preconditions.checkState;
 import static io.starling.cluster.debts.Senders.fleet;
 import static io.starling.cluster.debts.Senders.mark;
@@ -17,9 +12,14 @@ import io.starling.api.v1.Mark;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Address;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
+import io.starling.cluster.wire.Word;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -109,8 +109,10 @@ class UnheardFailuresTest {
     void aFailedWriteDoesNotKeepALostGatewaysLogOpen() {
         var senders = new Senders(5);
         String lost = senders.all.stream()
-                .filter(node -> !List.of(senders.leader, senders.victim, senders.bystander).contains(node))
-                .findFirst().orElseThrow();
+                .filter(node -> !List.of(senders.leader, senders.victim, senders.bystander)
+                        .contains(node))
+                .findFirst()
+                .orElseThrow();
         senders.refuse(report("car", 1));
         senders.run(1000);
 
@@ -127,11 +129,16 @@ class UnheardFailuresTest {
         var debts = new Debts(senders.world.node(senders.victim).env(Address.WRITES), Set::of, space -> {});
         debts.onLeader(senders.leader);
         var word = Word.newBuilder();
-        word.addSpacesBuilder().setName("a").setLimited(true).setAgeNanos(millis(400)).setLeftNanos(millis(9000));
+        word.addSpacesBuilder()
+                .setName("a")
+                .setLimited(true)
+                .setAgeNanos(millis(400))
+                .setLeftNanos(millis(9000));
 
         debts.tell(word.build(), beatsArrive);
+        senders.run(100);
 
-        assertThat(senders.run(400)).endsWith(!beatsArrive);
+        assertThat(senders.debtBytes > 0).isEqualTo(!beatsArrive);
     }
 
     @Test

@@ -66,7 +66,9 @@ class DrillTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a node that was cut off makes results stale until it has checked its failed writes", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a node that was cut off makes results stale until it has checked its failed writes",
+            withExceptions = AssertionError.class)
     void aNodeThatReturnsMakesNothingStale() {
         List.of("lose:gateway", "lose:leader").forEach(this::aNodeThatReturnsWithoutFailedWritesMakesNothingStale);
     }

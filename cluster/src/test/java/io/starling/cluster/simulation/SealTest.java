@@ -47,8 +47,10 @@ class SealTest {
                 applied.add(run.history);
             }
         }
-        assertThat(applied).isNotEmpty().allSatisfy(each ->
-                assertThatThrownBy(each::judge).hasMessageContainingAll("FRESH", "does not cover the write"));
+        assertThat(applied)
+                .isNotEmpty()
+                .allSatisfy(each ->
+                        assertThatThrownBy(each::judge).hasMessageContainingAll("FRESH", "does not cover the write"));
     }
 
     private Outcome play(Network.Tap bug, int awayMs) {

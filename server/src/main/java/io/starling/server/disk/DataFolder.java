@@ -1,27 +1,27 @@
 package io.starling.server.disk;
 
-import java.nio.ByteBuffer;
-import java.io.UncheckedIOException;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Level;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.slf4j.LoggerFactory;
 
 /** A node's folder: locked against a second process, marked with its owner, and divided among the actors. */
 public final class DataFolder implements AutoCloseable {
@@ -38,7 +38,8 @@ public final class DataFolder implements AutoCloseable {
 
     private static final long REREAD_SECONDS = 5;
 
-    private final ScheduledExecutorService rereading = Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder().setDaemon(true).setNameFormat("identity").build());
+    private final ScheduledExecutorService rereading = Executors.newSingleThreadScheduledExecutor(
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("identity").build());
     private final FileDisk top;
     private final Path folder;
     private final FileChannel lock;
@@ -46,7 +47,7 @@ public final class DataFolder implements AutoCloseable {
     private int format;
 
     private DataFolder(Path folder, FileDisk top, FileChannel lock, String ownerLines) {
-this.top = top;
+        this.top = top;
         this.folder = folder;
         this.lock = lock;
         this.ownerLines = ownerLines;
@@ -64,7 +65,8 @@ this.top = top;
             } else {
                 opened.adoptFormat();
             }
-            var unused = opened.rereading.scheduleWithFixedDelay(opened::mendIdentity, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
+            var unused = opened.rereading.scheduleWithFixedDelay(
+                    opened::mendIdentity, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
             return opened;
         } catch (IOException | RuntimeException e) {
             lock.close();
@@ -102,8 +104,11 @@ this.top = top;
         ByteBuffer found = ByteBuffer.allocate(right.length + 1);
         try (Disk.File file = top.reread(IDENTITY_FILE)) {
             file.read(0, found);
-            if (!found.flip().equals(ByteBuffer.wrap(right)) && lock.isOpen() && Files.exists(folder.resolve(IDENTITY_FILE))) {
-                LoggerFactory.getLogger(DataFolder.class).error("The file {} is damaged, and is being replaced. Check this node's disk.", IDENTITY_FILE);
+            if (!found.flip().equals(ByteBuffer.wrap(right))
+                    && lock.isOpen()
+                    && Files.exists(folder.resolve(IDENTITY_FILE))) {
+                LoggerFactory.getLogger(DataFolder.class)
+                        .error("The file {} is damaged, and is being replaced. Check this node's disk.", IDENTITY_FILE);
                 raiseTo(format);
             }
         } catch (UncheckedIOException failure) {

@@ -12,7 +12,6 @@ import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.Writes;
 import io.starling.model.BadInput;
 import io.starling.model.SpaceRules;
-import io.starling.server.api.guard.UrlParameters;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;

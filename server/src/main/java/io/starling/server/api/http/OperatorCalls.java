@@ -7,10 +7,10 @@ import io.starling.cluster.port.Ports;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.LateCopies;
 import io.starling.server.api.exchange.Refusal;
-import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Drains;
 import io.starling.server.api.guard.Repeats;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.DrainReader;
 import io.starling.server.api.json.InitReader;
 

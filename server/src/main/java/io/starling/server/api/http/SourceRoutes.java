@@ -12,10 +12,10 @@ import io.starling.model.BadInput;
 import io.starling.model.SourceRules;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
-import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.exchange.WholeBody;
 import io.starling.server.api.guard.Repeats;
 import io.starling.server.api.guard.Retirements;
+import io.starling.server.api.guard.UrlParameters;
 import io.starling.server.api.json.SourceReader;
 import java.nio.charset.StandardCharsets;
 
