@@ -14,6 +14,7 @@ import io.starling.api.v1.StatusRequest;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
@@ -36,8 +37,10 @@ class DrainCommandTest {
 
             @Override
             public void status(StatusRequest request, StreamObserver<ClusterStatus> reply) {
+                // The client asks for itself too, so the last state must last.
+                String keeper = draining ? Objects.requireNonNullElse(keepers.poll(), "b") : "a";
                 reply.onNext(ClusterStatus.newBuilder()
-                        .addShards(ShardStatus.newBuilder().addReplicas(draining ? keepers.remove() : "a"))
+                        .addShards(ShardStatus.newBuilder().addReplicas(keeper))
                         .build());
                 reply.onCompleted();
             }

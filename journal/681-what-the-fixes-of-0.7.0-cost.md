@@ -1,0 +1,11 @@
+# What the fixes of 0.7.0 cost at the full load
+
+`benchmarks/local --nodes 5 --scale 1 --seconds 20` ran on 0.6.0 and on b098676b in turn, on a 32-core EPYC machine that ran nothing else.
+
+| | 0.6.0 | With the fixes |
+|---|---|---|
+| p99 of freshness, in ms | 43.8, 37.8, 43.8 | 41.2, 42.0, 47.2 |
+| The servers' cores | 11.5, 9.6, 9.8 | 11.5, 10.6, 10.8 |
+| Seconds of CPU that the host withheld | 146, 1, 9 | 12, 1, 8 |
+
+No result was stale in any run, and none of about 25,000 checked answers in each was wrong. The two quiet pairs suggest one more core. Which fix takes it was not measured.
