@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /** What a client can learn of all that a node stores, as lines that do not depend on today's date. Each begins with its kind and its space. */
 final class Facts {
@@ -32,13 +33,13 @@ final class Facts {
         this.space = space;
     }
 
-    static List<String> of(FixtureNode node) throws InterruptedException {
+    static List<String> of(FixtureNode node, UnaryOperator<StoredObject> form) throws InterruptedException {
         List<String> lines = new ArrayList<>();
         for (Space space : node.client.spaces().list().join()) {
             var facts = new Facts(space.getName());
             facts.add("space", SpaceRules.limitsOf(space).toBuilder());
             try (StarlingClient client = node.connect(space.getName())) {
-                facts.addAll(client);
+                facts.addAll(client, form);
             }
             lines.addAll(facts.lines);
         }
@@ -64,11 +65,11 @@ final class Facts {
         return events;
     }
 
-    private void addAll(StarlingClient client) throws InterruptedException {
+    private void addAll(StarlingClient client, UnaryOperator<StoredObject> form) throws InterruptedException {
         for (StoredObject object : objects(client)) {
             add(
                     object.getId().equals(CLAIMED) ? "claim" : FormatsTest.isLasting(object) ? "object" : "gone",
-                    FormatsTest.withoutEnds(object).toBuilder().clearReported().clearMarkExpires());
+                    form.apply(object).toBuilder().clearReported().clearMarkExpires());
         }
         client.fences().list("").join().forEach(fence -> add("fence", fence));
         events(client).forEach(event -> add("event", event));

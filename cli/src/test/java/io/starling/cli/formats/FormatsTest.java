@@ -23,6 +23,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -45,6 +47,9 @@ class FormatsTest {
     static final String CONTENTS = "contents.txtpb";
     static final String FACTS = "facts.txt";
 
+    /** Their exports told nothing of what has ended, of ties, or of where an object came from. */
+    private static final Pattern BEFORE_0_7 = Pattern.compile("0\\.[1-6]\\..*|format-[2-4]");
+
     @TempDir
     Path data;
 
@@ -65,7 +70,8 @@ class FormatsTest {
     void aDataFolderKeepsItsSpacesFencesEventsAndSources(Path release) throws Exception {
         unzip(release.resolve(DATA));
         try (var node = new FixtureNode(data)) {
-            assertThat(Facts.of(node)).containsExactlyElementsOf(Files.readAllLines(release.resolve(FACTS)));
+            assertThat(Facts.of(node, asExportedBy(release)))
+                    .containsExactlyElementsOf(Files.readAllLines(release.resolve(FACTS)));
         }
     }
 
@@ -80,7 +86,7 @@ class FormatsTest {
                     Restore.run(client, saved, BackupFile.read(file, part -> {}), Set.of(), progress -> {});
                 }
             }
-            assertThat(Facts.inBackups(Facts.of(node)))
+            assertThat(Facts.inBackups(Facts.of(node, asRestoredFrom(release))))
                     .isNotEmpty()
                     .containsExactlyElementsOf(Facts.inBackups(Files.readAllLines(release.resolve(FACTS))));
         }
@@ -92,7 +98,9 @@ class FormatsTest {
         unzip(release.resolve(DATA));
         List<StoredObject> objects = contents(release).getObjectsList();
         try (var node = new FixtureNode(data)) {
-            assertThat(withoutEnds(node.export())).containsExactlyInAnyOrderElementsOf(withoutEnds(contents(release)));
+            assertThat(node.export().getObjectsList())
+                    .map(asExportedBy(release))
+                    .containsExactlyInAnyOrderElementsOf(objects);
             assertThat(node.client
                             .query(Queries.nearest(0, 0, 1000).build())
                             .join()
@@ -125,7 +133,9 @@ class FormatsTest {
 
         try (var node = new FixtureNode(data)) {
             assertThat(restore(node, release.resolve(BACKUP))).isEmpty();
-            assertThat(timeless(node.export())).containsExactlyInAnyOrderElementsOf(timeless(expected));
+            assertThat(timeless(node.export()))
+                    .map(asRestoredFrom(release))
+                    .containsExactlyInAnyOrderElementsOf(timeless(expected));
         }
     }
 
@@ -235,18 +245,25 @@ class FormatsTest {
 
     /** What does not depend on today's date: a restore may forget what has long been gone, and dates nothing ahead. */
     private static List<StoredObject> timeless(ExportPart contents) {
-        return withoutEnds(contents).stream()
+        return contents.getObjectsList().stream()
                 .filter(FormatsTest::isLasting)
                 .map(object -> object.toBuilder().clearReported().build())
                 .toList();
     }
 
-    private static List<StoredObject> withoutEnds(ExportPart contents) {
-        return contents.getObjectsList().stream().map(FormatsTest::withoutEnds).toList();
+    private static UnaryOperator<StoredObject> asExportedBy(Path release) {
+        return BEFORE_0_7.matcher(release.getFileName().toString()).matches()
+                ? FormatsTest::withoutEnds
+                : object -> object;
     }
 
-    /** The object as releases before 0.7.0 exported it. */
-    static StoredObject withoutEnds(StoredObject object) {
+    /** A restored object names its backup. */
+    private static UnaryOperator<StoredObject> asRestoredFrom(Path release) {
+        return object ->
+                asExportedBy(release).apply(object.toBuilder().clearSources().build());
+    }
+
+    private static StoredObject withoutEnds(StoredObject object) {
         return object.toBuilder()
                 .clearEndedMarks()
                 .clearEndedFields()

@@ -50,7 +50,7 @@ public final class WriteFixture {
             String text =
                     TextFormat.printer().printToString(node.export().toBuilder().clearSnapshot());
             Files.writeString(fixture.resolve(FormatsTest.CONTENTS), text);
-            Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(node));
+            Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(node, object -> object));
         }
         try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
             for (Path file : files(data)) {

@@ -45,6 +45,15 @@ class HolesTest {
     }
 
     @Test
+    void aTransactionThatWasHiddenInThatFetchIsLookedUpAgain() {
+        log.replaceAll(batch -> new Batch(batch.first(), batch.last(), true, batch.marker()));
+        assertThat(poll(0, 0)).isEmpty();
+        log.set(2, new Batch(10, 18, false, false));
+
+        assertThat(poll(10, 11)).isEqualTo(Map.of(FIXES, 10L));
+    }
+
+    @Test
     void aLogThatIsReadAgainMayHaveOtherRecordsWhereItsMarkersWere() {
         assertThat(poll(0, 0)).isEmpty();
         assertThat(poll(10, 10)).isEmpty();

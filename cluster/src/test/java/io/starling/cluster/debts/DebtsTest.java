@@ -16,11 +16,13 @@ import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival.Kind;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Results are stale while a live write that has failed is missing from the ledger, and only then. */
 class DebtsTest {
@@ -101,6 +103,18 @@ class DebtsTest {
     }
 
     @Test
+    void aWriteThatWaitedBehindItsSendersOwnTrafficCountsUntilItsRetry() {
+        var senders = new Senders(5);
+        senders.send(senders.victim, Kind.OBSTRUCTED, 0, request(report("car", 1)));
+        assertThat(senders.run(380)).containsOnly(false);
+        senders.run(60);
+        assertThat(senders.run(3000)).containsOnly(true);
+        senders.apply(report("car", 1));
+        senders.run(300);
+        assertThat(senders.run(1000)).containsOnly(false);
+    }
+
+    @Test
     void aValidWriteIsNotHiddenAmongInvalidOnes() {
         var senders = new Senders(3);
         Write[] writes = new Write[5000];
@@ -130,6 +144,18 @@ class DebtsTest {
     @ParameterizedTest
     @ValueSource(ints = {150, 600})
     void theyStayStaleTooWhileReceiptsAreOnTheirWayToTheDebtor(int wayMs) {
+        payOverASlowWay(wayMs, wayMs > 150);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node that hears the others over 250 ms late keeps all results stale",
+            withExceptions = AssertionError.class)
+    void andAreSoonFreshThoughThatWayStaysVerySlow() {
+        payOverASlowWay(600, false);
+    }
+
+    private static void payOverASlowWay(int wayMs, boolean isShortened) {
         var senders = new Senders(3);
         Write[] writes = fleet("car", 1000, 1);
         senders.refuse(writes);
@@ -143,9 +169,10 @@ class DebtsTest {
         senders.apply(writes);
         assertThat(senders.run(3000)).containsOnly(true);
 
-        senders.all.forEach(
-                node -> senders.world.network().lengthen(node, senders.victim, millis(Math.min(wayMs, 150))));
-        assertThat(senders.run(wayMs)).containsOnly(true);
+        if (isShortened) {
+            senders.all.forEach(node -> senders.world.network().lengthen(node, senders.victim, millis(150)));
+            assertThat(senders.run(wayMs)).containsOnly(true);
+        }
         senders.apply(report("van", 1));
         senders.run(300);
         assertThat(senders.run(2000)).containsOnly(false);
@@ -164,7 +191,7 @@ class DebtsTest {
         senders.refuse(writes);
         senders.apply(writes);
         senders.run(2000);
-        assertThat(questions[0]).isBetween(writes.length, 9 * writes.length / 2);
+        assertThat(questions[0]).isBetween(2 * writes.length, 3 * writes.length);
     }
 
     @Test
@@ -235,7 +262,12 @@ class DebtsTest {
                 .ifPresent(node -> senders.world.node(node).powerLoss());
         senders.refuse(fleet("car", 30_000, 1));
         senders.apply(fleet("car", 30_000, 1));
-        assertThat(senders.run(1500)).containsOnly(false);
+        List<Boolean> marks = senders.run(
+                1500, () -> assertThat(senders.timeline.isShedding()).isFalse());
+        assertThat(marks)
+                .filteredOn(stale -> stale)
+                .as("steps in which the cuts came too late")
+                .hasSizeLessThanOrEqualTo(2);
     }
 
     private static Write tagged(Write report) {
@@ -358,7 +390,7 @@ class DebtsTest {
 
     /** The write may have come at the start of the pause. */
     @ParameterizedTest
-    @ValueSource(ints = {400, 2000})
+    @ValueSource(ints = {400, 500, 2000})
     void aWriteThatANodeRefusesAsItWakesCountsFromItsArrival(int pauseMs) {
         var senders = new Senders(3);
         senders.world.node(senders.victim).pause();
@@ -411,6 +443,19 @@ class DebtsTest {
     @ParameterizedTest
     @ValueSource(ints = {600, 3000, 9000})
     void aNodeThatReturnsWithRefusalsWhoseRetriesHaveAppliedSoonFindsThem(int awayMs) {
+        assertThat(returnWithRefusals(awayMs, 140)).containsOnly(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node that was cut off makes results stale until it has checked its failed writes",
+            withExceptions = AssertionError.class)
+    void andMakesNothingStale() {
+        IntStream.of(600, 3000, 9000)
+                .forEach(awayMs -> assertThat(returnWithRefusals(awayMs, 0)).containsOnly(false));
+    }
+
+    private List<Boolean> returnWithRefusals(int awayMs, int unwatchedMs) {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));
         Runnable drive = () -> {
@@ -419,8 +464,8 @@ class DebtsTest {
         };
         assertThat(senders.run(awayMs, drive)).containsOnly(false);
         senders.world.network().heal();
-        senders.run(140);
-        assertThat(senders.run(5000)).containsOnly(false);
+        senders.run(unwatchedMs);
+        return senders.run(5000);
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subscriber whose gateway falls silent trusts its last pong for 500 ms. So no pong passes a write that has failed. */
 class DoubtsTest {
@@ -54,6 +55,21 @@ class DoubtsTest {
             assertThat(senders.pongAgeNanos()).isGreaterThanOrEqualTo(millis(ms));
             run(Senders.STEP_MS);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node that falls silent after a refusal keeps results stale though the retry applies",
+            withExceptions = AssertionError.class)
+    void theDoubtsOfASealedGatewayEndWhenItFallsSilent() {
+        keepTheVictimSealed();
+        senders.refuse(report("car", 1));
+        run(200);
+        senders.apply(report("car", 1));
+        senders.world.node(senders.victim).pause();
+        run(400);
+
+        assertThat(senders.pongAgeNanos()).isLessThan(millis(100));
     }
 
     @Test

@@ -14,16 +14,14 @@ import io.starling.cluster.port.Arrival.Kind;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.queries.hosts.Timeline;
 import io.starling.cluster.sim.World;
-import io.starling.cluster.simulation.ClearAges;
 import io.starling.cluster.spaces.Accounts;
-import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.View;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A cluster, callers that write to it, and a bystander's word on whether tickets make results stale. */
+/** A cluster, callers that write to it, and a bystander's word on whether its results are stale. */
 final class Senders {
     static final int STEP_MS = 20;
 
@@ -40,8 +38,6 @@ final class Senders {
     final Timeline timeline;
 
     long settled;
-
-    private Cut cut = Cut.getDefaultInstance();
 
     Senders(int count) {
         this(count, Level.ofThisRelease());
@@ -62,8 +58,7 @@ final class Senders {
         timeline.lease.onView(View.getDefaultInstance());
         world.network().tap((from, to, message) -> {
             if (message.hasCut() && to.node().equals(bystander)) {
-                cut = message.getCut();
-                timeline.onCut(cut);
+                timeline.onCut(message.getCut());
             }
             settled = Math.max(settled, message.getCuts().getNotice().getSettled());
             debtBytes += message.getDebts().getSerializedSize();
@@ -134,10 +129,7 @@ final class Senders {
             beforeEachStep.run();
             world.runFor(millis(STEP_MS));
             long nowNanos = nodes.ports(bystander).writes().nanos();
-            boolean isClear =
-                    !cut.hasClear() || nowNanos - cut.getClear().getMadeNanos() + ClearAges.of(cut) < millis(430);
-            stale = (cut.getShedding() || !isClear)
-                    && timeline.isStale(SpacePrefix.DEFAULT, timeline.newest(), nowNanos);
+            stale = timeline.isStale(SpacePrefix.DEFAULT, timeline.newest(), nowNanos);
             marks.add(stale);
         }
         return marks;

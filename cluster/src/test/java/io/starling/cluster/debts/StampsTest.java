@@ -55,7 +55,7 @@ class StampsTest {
 
     /** As when a link is back after a short cut, and TCP delivers what its sender has taken elsewhere meanwhile. */
     @Test
-    void lateCopiesOfWritesThatHaveAppliedElsewhereCountOnlyUntilTheirOutcome() {
+    void lateCopiesOfWritesThatHaveAppliedElsewhereMakeNothingStale() {
         Write claim = mark(Mark.newBuilder().addAdd("busy").setKey("claim"));
         WriteRequest.Builder attempt =
                 stamped(report("car", 1), 5000).addWrites(report("van", 1)).addWrites(claim);
@@ -63,7 +63,6 @@ class StampsTest {
         senders.run(1500);
         assertThat(senders.call(senders.victim, attempt).getOutcomesList())
                 .containsExactly(Outcome.DUPLICATE, Outcome.SUPERSEDED, Outcome.APPLIED);
-        senders.run(2 * Senders.STEP_MS);
         assertThat(senders.run(1000)).containsOnly(false);
 
         senders.call(senders.victim, attempt.addWrites(report("bus", 1)));

@@ -8,6 +8,7 @@ import io.starling.cluster.sim.World;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch reaches a node once, unless it is lost. */
 class ResendTest {
@@ -75,11 +76,21 @@ class ResendTest {
     }
 
     @Test
+    @ExpectedToFail(value = "it asks them in a burst once in about 40 stalls", withExceptions = AssertionError.class)
     void aCopyThatKeepsGettingItsBatchesLateSoonStopsAskingItsPeersForThem() {
+        stall(30);
+    }
+
+    @Test
+    void inTheLongRunItAsksThemForFew() {
+        stall(80);
+    }
+
+    private void stall(int allStalls) {
         String victim = cluster.awaitHealth().getLeader().equals("d") ? "c" : "d";
         cluster.objects = 100_000;
         cluster.writesPerRequest = 200;
-        for (int stalls = 0; stalls < 80; stalls++) { // Its budget allows a burst in about 40 stalls.
+        for (int stalls = 0; stalls < allStalls; stalls++) {
             if (stalls == 20) {
                 pulled = 0;
                 delivered.clear();

@@ -261,7 +261,28 @@ class DrainTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a voter that has gone on alone cannot tell that its folder is the newest",
+            withExceptions = AssertionError.class)
     void aVoterThatWentOnAloneRestartsWithoutADrainedSeed() {
+        restartAndCheck(withAVoterThatWentOnAlone(), 0, 1);
+    }
+
+    @Test
+    void itWaitsUntilItHasItsOperatorsWord() {
+        TestCluster cluster = withAVoterThatWentOnAlone();
+        cluster.world.nodes().forEach(SimNode::powerLoss);
+        IntStream.of(0, 1).forEach(cluster::start);
+        cluster.world.runFor(millis(15_000));
+        assertThat(cluster.place(10, 10)).containsOnly(Outcome.REFUSED);
+
+        SimNode voter = cluster.world.node(name(0));
+        voter.notes.write("newest-" + voter.notes.owner(), 1);
+
+        restartAndCheck(cluster, 0, 1);
+    }
+
+    private static TestCluster withAVoterThatWentOnAlone() {
         var cluster = new TestCluster(3);
         cluster.place(500, 10);
         drainAndDiscard(cluster, 2);
@@ -270,10 +291,7 @@ class DrainTest {
         cluster.roles.put(1, Set.of(Role.LEDGER, Role.REGIONS));
         cluster.start(1);
         cluster.await(s -> s.getShardsList().stream().allMatch(shard -> shard.getCopies() == 2));
-        SimNode voter = cluster.world.node(name(0));
-        voter.notes.write("newest-" + voter.notes.owner(), 1);
-
-        restartAndCheck(cluster, 0, 1);
+        return cluster;
     }
 
     @Test

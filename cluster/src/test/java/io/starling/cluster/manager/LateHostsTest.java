@@ -31,6 +31,7 @@ class LateHostsTest {
         });
         cluster.world.runFor(World.millis(3_000));
 
-        assertThat(notice.getHostLag().getMicros() > 650_000).isEqualTo(holdsUp);
+        assertThat(notice.getHostLag().getMicros() > (holdsUp ? 650_000 : 500_000))
+                .isEqualTo(holdsUp);
     }
 }

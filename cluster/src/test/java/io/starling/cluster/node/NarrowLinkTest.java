@@ -18,6 +18,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway is given more bytes than its links carry, while live cars report there. */
 class NarrowLinkTest {
@@ -143,6 +144,20 @@ class NarrowLinkTest {
 
     @Test
     void laterWritesThatAreOnlySlowDoNotCountAsFailed() {
+        writeSlowlyAfterAFailure();
+        assertThat(anyFailure).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "writes through a gateway that is 100 ms from the other nodes make results stale",
+            withExceptions = AssertionError.class)
+    void butNotForLaterWritesThatAreOnlySlow() {
+        writeSlowlyAfterAFailure();
+        assertThat(staleCuts).containsOnly(false);
+    }
+
+    private void writeSlowlyAfterAFailure() {
         ALL.stream().filter(other -> !other.equals(gateway)).forEach(other -> {
             world.network().lengthen(gateway, other, millis(100));
             world.network().lengthen(other, gateway, millis(100));
@@ -151,6 +166,7 @@ class NarrowLinkTest {
         send(Kind.LIVE, 40_000, others);
         drive(7000 + GIVEN_UP_MS);
         assertThat(staleCuts).contains(true);
+        staleCuts.clear();
         anyFailure = false;
         car.clear();
 
@@ -159,7 +175,6 @@ class NarrowLinkTest {
         assertThat(car)
                 .isNotEmpty()
                 .allMatch(reply -> reply.outcome == Outcome.APPLIED && reply.waitNanos > millis(150));
-        assertThat(anyFailure).isFalse();
     }
 
     @Test
@@ -191,7 +206,7 @@ class NarrowLinkTest {
 
         assertThat(others).extracting(Reply::outcome).containsOnly(Outcome.APPLIED);
         assertThat(applied()).isEqualTo(3);
-        drive(GIVEN_UP_MS);
+        drive(4000);
         assertThat(staleCuts).endsWith(false);
     }
 

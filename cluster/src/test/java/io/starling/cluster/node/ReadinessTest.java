@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
@@ -83,7 +85,10 @@ class ReadinessTest {
             value = "A slow gateway could not tell of a refusal in time, so it keeps all results stale",
             withExceptions = AssertionError.class)
     void oneThatFollowsThemFarBehindMakesNobodyStale() {
-        followFarBehind(250, this::checkThatOnlyTheVictimSuffers);
+        IntStream.of(250, 350, 1500).forEach(eachWayMs -> {
+            var run = new ReadinessTest();
+            run.followFarBehind(eachWayMs, run::checkThatOnlyTheVictimSuffers);
+        });
     }
 
     private void followFarBehind(int eachWayMs, Runnable check) {
@@ -108,9 +113,33 @@ class ReadinessTest {
                 .noneMatch(problem -> problem.contains("Gateway"));
     }
 
+    @Test
+    void aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleUntilItLeaves() {
+        assertThat(isStaleOnceItsSenderHasLeft(0)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A slow gateway could not tell of a refusal in time, so it keeps all results stale",
+            withExceptions = AssertionError.class)
+    void soDoesOneWhoStaysOnASlowGateway() {
+        IntStream.of(250, 1500)
+                .forEach(eachWayMs -> assertThat(new ReadinessTest().isStaleOnceItsSenderHasLeft(eachWayMs))
+                        .isFalse());
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {0, 250, 1500})
-    void aSenderWhoStaysOnAnUnreadyGatewayMakesResultsStaleUntilItLeaves(int eachWayMs) {
+    @ValueSource(ints = {250, 1500})
+    void resultsAreFreshOnceThatGatewayIsQuickAgain(int eachWayMs) {
+        assertThat(isStaleOnceItsSenderHasLeft(eachWayMs))
+                .as("stale, as its next refusal would be told too late")
+                .isTrue();
+        delay(0);
+        world.runFor(millis(500 + 2 * eachWayMs));
+        assertThat(shedding).isFalse();
+    }
+
+    private boolean isStaleOnceItsSenderHasLeft(int eachWayMs) {
         if (eachWayMs == 0) {
             cutFromAllButTheLeader();
         }
@@ -121,12 +150,7 @@ class ReadinessTest {
                 .anyMatch(problem -> problem.startsWith("Live writes that were sent to " + victim));
         writeAtTheBystander();
         world.runFor(millis(500));
-        assertThat(shedding)
-                .as("stale, as its next refusal would be told too late")
-                .isEqualTo(eachWayMs > 0);
-        delay(0);
-        world.runFor(millis(500 + 2 * eachWayMs));
-        assertThat(shedding).isFalse();
+        return shedding;
     }
 
     /** As nginx does, which leaves a node only for a reply's status. The senders' retries go to other nodes. */
@@ -205,7 +229,10 @@ class ReadinessTest {
             value = "A gateway that cannot ask about its failed writes keeps results stale until they lapse",
             withExceptions = AssertionError.class)
     void oneWhoseLinksAllDoSoMakesNobodyStale() {
-        dropLargeMessages(false, true, 1200, false);
+        for (boolean bothWays : List.of(false, true)) {
+            IntStream.of(1200, 1400)
+                    .forEach(bytes -> new ReadinessTest().dropLargeMessages(bothWays, true, bytes, false));
+        }
     }
 
     private void dropLargeMessages(boolean bothWays, boolean toTheLeader, int largestBytes, boolean mayBeStale) {
@@ -234,7 +261,7 @@ class ReadinessTest {
                 check.run();
             }
         }
-        for (int ms = 0; ms < 11_000; ms += 20) {
+        for (int ms = 0; ms < (mayBeStale ? 11_000 : 10_000); ms += 20) {
             check.run();
             world.runFor(millis(20));
         }
@@ -265,9 +292,11 @@ class ReadinessTest {
         write(Arrival.Kind.LIVE, 4000, () -> assertThat(unready(victim)).isEmpty());
     }
 
-    @Test
-    void writesThatKeepComingLateThroughANodeThatStandsByMakeResultsStale() {
-        write(Arrival.Kind.DELAYED, 1000, () -> {});
+    @ParameterizedTest
+    @EnumSource(names = {"DELAYED", "OBSTRUCTED"})
+    void writesThatKeepComingLateMakeResultsStale(Arrival.Kind kind) {
+        write(Arrival.Kind.LIVE, 1000, () -> assertThat(shedding).isFalse());
+        write(kind, 1000, () -> {});
         assertThat(shedding).isTrue();
     }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.DrainRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
@@ -61,7 +62,10 @@ class RecoverTest {
         assertThat(cluster.awaitWhole("a", 3).getNodesList()).allMatch(NodeStatus::getVoter);
         cluster.world.node("c").wipe();
         cluster.world.runFor(millis(12_000));
-        assertThat(cluster.nodes.status("a").orElseThrow().getUnsettled()).startsWith("c is absent");
+        ClusterStatus ofTwo = cluster.nodes.status("a").orElseThrow();
+        assertThat(ofTwo.getUnsettled()).startsWith("c is absent");
+        assertThat(ofTwo.getNodesList()).hasSize(2);
+        assertThat(ofTwo.getShardsList()).isNotEmpty().allMatch(shard -> shard.getCopies() == 2);
         assertThat(cluster.seqs("a").values()).hasSize(CARS).containsOnly(2L);
         assertThat(cluster.events("a")).isEqualTo(Map.of("ENTER depot", CARS, "LEAVE depot", CARS));
         assertThatThrownBy(() -> cluster.events("a", cursors.get(0), cursor -> {}))

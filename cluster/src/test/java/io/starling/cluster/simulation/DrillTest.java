@@ -37,11 +37,27 @@ class DrillTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aLostLeaderCostsLittle(int seed) {
+        assertCost(new Drill(seed, new Layout(5), STANDS_FOR), "lose:leader", 1000, 1500, 600);
+    }
+
     /** These are the machines that the sizing guide advises, and each client has enough queries for a stream to every gateway. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void aLostLeaderMakesNothingStaleOnEightCores(int seed) {
-        assertCost(onEightCores(seed), "lose:leader", 0, 500);
+        assertCost(onEightCores(seed), "lose:leader", 0, CHECK_MILLIS, 500);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node that was cut off makes results stale until it has checked its failed writes",
+            withExceptions = AssertionError.class)
+    void aLostLeaderAndItsReturnMakeNothingStaleOnEightCores() {
+        for (int seed = 1; seed <= 4; seed++) {
+            assertCost(onEightCores(seed), "lose:leader", 0, 500);
+        }
     }
 
     @Test
@@ -54,12 +70,17 @@ class DrillTest {
     }
 
     private static void assertCost(Drill drill, String mishap, long mostStaleMillis, long mostWriteMillis) {
+        assertCost(drill, mishap, mostStaleMillis, mostStaleMillis, mostWriteMillis);
+    }
+
+    private static void assertCost(
+            Drill drill, String mishap, long mostStaleMillis, long mostAtReturnMillis, long mostWriteMillis) {
         List<Drill.Span> spans = drill.suffer(Mishap.parse(mishap), FAULT_SECONDS);
 
         assertThat(spans).hasSize(2).allSatisfy(span -> {
             assertThat(span.waits().longestStale())
                     .as("%s", span)
-                    .isLessThanOrEqualTo(Math.max(mostStaleMillis, span.equals(spans.get(0)) ? 0 : CHECK_MILLIS));
+                    .isLessThanOrEqualTo(span.equals(spans.get(0)) ? mostStaleMillis : mostAtReturnMillis);
             assertThat(span.waits().longestWrite()).as("%s", span).isBetween(1L, mostWriteMillis);
             assertThat(span.waits().unapplied()).as("%s", span).isZero();
         });

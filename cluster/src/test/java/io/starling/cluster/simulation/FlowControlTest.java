@@ -246,6 +246,11 @@ class FlowControlTest {
         write(client, 2);
         assertThat(outcomes).containsOnlyKeys(Outcome.APPLIED, Outcome.REFUSED);
         assertThat(staleCuts).containsOnly(true);
+
+        network.capacity(Cluster.CLIENTS, 1000);
+        write(client, 12);
+        write(client, 1);
+        assertThat(staleCuts).containsOnly(false);
     }
 
     private void assertCalm() {

@@ -73,12 +73,6 @@ final class LossDrill {
         return longestNanos;
     }
 
-    /** As {@link #requireFresh}, once nodes that have just come back have checked the writes that failed there. */
-    void requireFreshAfterAReturn(long nanos) {
-        world.runFor(millis(2 * DrillTest.CHECK_MILLIS));
-        requireFresh(nanos);
-    }
-
     /** Watches for so long, in which no query may be called stale even once. */
     void requireFresh(long nanos) {
         sessions.forEach(session -> session.staleMarks = 0);

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TokenFileTest {
     private static final String KEPT = "kept-0123456789ab";
@@ -55,7 +56,22 @@ class TokenFileTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a token that is missing from the file for over a second is revoked",
+            withExceptions = AssertionError.class)
     void aFileThatIsSlowlyWrittenAgainLocksNobodyOut() throws IOException {
+        Files.delete(file);
+        assertThat(acceptedAfter(900)).hasSize(2);
+        for (String part : List.of("", BOTH.substring(0, 30), BOTH, BOTH)) {
+            Files.writeString(file, part);
+            assertThat(acceptedAfter(900)).hasSize(2);
+        }
+
+        assertThat(tokens.version()).isZero();
+    }
+
+    @Test
+    void aFileThatIsWrittenAgainWithinASecondLocksNobodyOut() throws IOException {
         for (String part : List.of("", BOTH.substring(0, 30))) {
             Files.delete(file);
             assertThat(acceptedAfter(300)).hasSize(2);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GrowthTest {
     private static final String CAR = "id:'car' lon:1 lat:2 ";
@@ -220,8 +221,11 @@ class GrowthTest {
                 .isCloseTo(IndexBytes.OBJECT + IndexBytes.ofSets(1, 14, 3), withinPercentage(2));
     }
 
-    @Test
-    void forgettingGivesBackTheMemoryOfWhatIsGoneAndHasNoMarks() {
+    /** From format 6 on, each id leaves its version too. */
+    @ParameterizedTest(name = "in format {0}")
+    @CsvSource({"5, 8", "6, 14"})
+    void forgettingGivesBackTheMemoryOfWhatIsGoneAndHasNoMarks(int format, long bytesPerId) {
+        table.format = format;
         table.write(CAR + "seq:1");
         table.write(trips(0, 5000));
         table.write("id:'7' op:MARK mark{add:'banned' key:'k'}");
@@ -233,10 +237,16 @@ class GrowthTest {
         table.reload();
         assertThat(table.objects()).extracting(StoredObject::getId).containsExactly("car", "7");
         long trace = table.table.horizon.bytes();
-        assertThat(trace).as("the filters and the versions").isLessThan((8 + 6) * 5000);
+        assertThat(trace).isLessThan(bytesPerId * 5000);
         assertThat(table.table.size().getHeld() - trace).isLessThan(held / 10);
         assertThat(table.write(trips(8, 5000))).containsOnly(APPLIED);
         assertThat(table.table.slots()).isEqualTo(5001);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a forgotten id's version takes 6 more bytes", withExceptions = AssertionError.class)
+    void theTraceOfForgottenIdsIsAsSmallAsInFormatFive() {
+        forgettingGivesBackTheMemoryOfWhatIsGoneAndHasNoMarks(table.format, 8);
     }
 
     private List<Outcome> forget(int seconds) {

@@ -17,7 +17,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HorizonTest {
     private static final String REPORT = "id:'car' lon:1 lat:2 seq:";
@@ -180,8 +182,10 @@ class HorizonTest {
                 .isLessThan(10);
     }
 
-    @Test
-    void theTraceStaysSmallAndStillCoversTheFirstIdThatWasForgotten() {
+    @ParameterizedTest(name = "in format {0}")
+    @CsvSource({"5, 0", "6, 6"})
+    void theTraceStaysSmallAndStillCoversTheFirstIdThatWasForgotten(int format, long bytesPerVersion) {
+        table.format = format;
         table.write(REMOVE + 5);
         for (int day = 0; day < 40; day++) {
             table.write(many("id:'" + day + "-%d' op:REMOVE seq:1", 1000));
@@ -189,10 +193,16 @@ class HorizonTest {
         }
 
         int named = ForgottenIds.CAPACITY + 40_001 % ForgottenIds.CAPACITY;
-        assertThat(table.table.horizon.bytes()).isEqualTo(2 * 4 * ForgottenIds.CAPACITY + 6L * named);
+        assertThat(table.table.horizon.bytes()).isEqualTo(2 * 4 * ForgottenIds.CAPACITY + bytesPerVersion * named);
         assertThat(table.write(REPORT + 4 + early)).containsExactly(INVALID);
         assertThat(table.write("id:'new' lon:1 lat:2 seq:1 fix_time:" + (table.snapshot / 1000 - 300_000)))
                 .containsExactly(APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a forgotten id's version takes 6 more bytes", withExceptions = AssertionError.class)
+    void theTraceOfForgottenIdsIsAsSmallAsInFormatFive() {
+        theTraceStaysSmallAndStillCoversTheFirstIdThatWasForgotten(table.format, 0);
     }
 
     @ParameterizedTest(name = "in format {0}")

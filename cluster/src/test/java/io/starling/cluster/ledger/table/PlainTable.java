@@ -31,6 +31,9 @@ final class PlainTable {
     /** For each id and mark, the object as it was when that mark was last added or renewed. */
     private final Map<List<String>, StoredObject> lastMarked = new HashMap<>();
 
+    /** A known fault of the table, which is no rule of the API. */
+    boolean mergesDistantTies;
+
     private long down;
 
     /** For each id, its stored report or removal, and the writes that would count but for another with their version. */
@@ -86,7 +89,7 @@ final class PlainTable {
         boolean counts = removes ? removal == null || ORDER.compare(write, removal) > 0 : hasNewestTags;
         NavigableSet<Write> lost = losers.computeIfAbsent(write.getId(), id -> new TreeSet<>(ORDER));
         boolean ties = order == 0 || (!earlier.isEmpty() && ORDER.compare(write, earlier.get(earlier.size() - 1)) == 0);
-        if (counts && (ties || hasLost(write, lost))) {
+        if (counts && (ties || (mergesDistantTies ? hasLost(write, lost) : lost.contains(write)))) {
             lost.add(write);
             counts = false;
         }
