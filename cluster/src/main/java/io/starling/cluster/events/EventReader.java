@@ -167,7 +167,8 @@ final class EventReader extends Errand implements FencePort.Events {
         String cause = expired
                 ? "the cursor is from " + time(position.snapshot()) + ", but events are kept only from " + time(through)
                         + " on; read without a cursor to begin there"
-                : "some events up to " + time(through) + " are on no member's disk; start any node that still has them";
+                : "some events up to " + time(through)
+                        + " are on no member's disk; start any node that still has them, unless `recover` has given it up";
         String why = cause + ", or go on with those that are left after the cursor "
                 + new Cursors(reads.cluster, channel, through).text(position) + " and ask for the fences' members";
         end(reply -> reply.gone().accept(why));

@@ -71,12 +71,22 @@ final class SpreadProblems {
         Places places = configuration.places();
         List<String> zones =
                 places.awaited(Place.ZONE).map(NodeRecord::getZone).distinct().toList();
-        zones.forEach(zone -> found.add(ofAwaited(Place.ZONE, zone)));
+        zones.forEach(zone -> found.add(zone.isEmpty() ? ofUnnamedZone() : ofAwaited(Place.ZONE, zone)));
         places.awaited(Place.MACHINE)
                 .filter(node -> !zones.contains(node.getZone()))
                 .map(NodeRecord::getMachine)
                 .distinct()
                 .forEach(machine -> found.add(ofAwaited(Place.MACHINE, machine)));
+    }
+
+    private String ofUnnamedZone() {
+        return "The nodes without a zone are absent, and the cluster waits for them. If they are gone for good, add a node in a new zone, or run `starling drain` for each of them: %s."
+                .formatted(Problems.some(configuration
+                        .places()
+                        .awaited(Place.ZONE)
+                        .filter(node -> node.getZone().isEmpty())
+                        .map(Configuration::name)
+                        .toList()));
     }
 
     private static String ofAwaited(Place place, String name) {

@@ -228,7 +228,7 @@ final class Term {
         }
         Optional<String> refusal = begins ? planner.drains.refusal(member, news) : Optional.empty();
         if (refusal.isEmpty()) {
-            planner.membership.drain(member, request, caller.requestId);
+            planner.membership.drain(member, request, caller.requestId, env.nanos());
             drainsAsked.add(caller);
             hurried = true;
         } else if (request.getSeen() == 0) {

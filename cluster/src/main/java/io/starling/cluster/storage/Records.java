@@ -55,6 +55,10 @@ public final class Records {
         record.putInt(checksum(record.slice(0, 8)));
     }
 
+    private static boolean isHeader(ByteBuffer bytes, int at) {
+        return bytes.getInt(at) >= 0 && bytes.getInt(at + 8) == checksum(bytes.slice(at, 8));
+    }
+
     private static int checksum(ByteBuffer bytes) {
         var crc = new CRC32C();
         crc.update(bytes);
@@ -63,6 +67,8 @@ public final class Records {
 
     /** Reads records up to the file's end or to the first damaged one. */
     public static final class Reader {
+        private static final int SEARCHED_BYTES = 64 << 10;
+
         private final Disk.File file;
         private final long size;
         private long offset;
@@ -82,9 +88,7 @@ public final class Records {
             ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
             file.read(offset, header);
             int length = header.getInt(0);
-            if (header.getInt(8) != checksum(header.slice(0, 8))
-                    || length < 0
-                    || length > size - offset - HEADER_BYTES) {
+            if (!isHeader(header, 0) || length > size - offset - HEADER_BYTES) {
                 return null;
             }
             ByteBuffer payload = ByteBuffer.allocate(length);
@@ -94,6 +98,23 @@ public final class Records {
             }
             offset += HEADER_BYTES + length;
             return payload.clear();
+        }
+
+        /** Once {@link #next} has returned null: goes on to the next sound header, and returns whether there is one. */
+        public boolean skipDamage() {
+            ByteBuffer window = ByteBuffer.allocate(SEARCHED_BYTES);
+            file.read(offset, window.limit(HEADER_BYTES));
+            long start = offset + (isHeader(window, 0) ? (long) HEADER_BYTES + window.getInt(0) : 1);
+            for (; size - start >= HEADER_BYTES; start += SEARCHED_BYTES - HEADER_BYTES) {
+                file.read(start, window.clear());
+                for (int at = 0; at + HEADER_BYTES <= window.position(); at++) {
+                    if (isHeader(window, at)) {
+                        offset = start + at;
+                        return true;
+                    }
+                }
+            }
+            return false;
         }
 
         /** The offset after the last record that was returned. */

@@ -145,7 +145,7 @@ public final class DeletionCheck {
                             .ifPresent(copy -> content.checkpoints.add(
                                     new Checkpoint(copy.step, copy.snapshot, copy.table.fences.lastEvent())));
                 } else {
-                    SyncedEvents.of(synced, name).ifPresent(content.events::add);
+                    SyncedEvents.of(synced, name).forEach(content.events::add);
                 }
             }
             return content;

@@ -106,6 +106,25 @@ class AbsentPlacesTest {
         assertThat(site.cluster.seqsNear(10)).hasSize(OBJECTS).containsOnly(2L);
     }
 
+    @Test
+    void nodesWithoutAZoneKeepTheirVoteUntilTheyAreRetired() {
+        var cluster = new TestCluster(1, TestCluster::name, List.of("a", "a", "a", "b", "")::get);
+        IntStream.range(1, 5).forEach(cluster::start);
+        cluster.world.runFor(millis(10_000));
+
+        cluster.world.node(name(4)).crash();
+        cluster.world.runFor(millis(15_000));
+
+        ClusterStatus status = cluster.await(s -> true);
+        assertThat(status.getNodesList())
+                .filteredOn(NodeStatus::getVoter)
+                .extracting(NodeStatus::getZone)
+                .containsExactly("a", "b");
+        assertThat(status.getProblemsList()).anyMatch(problem -> problem.endsWith("for each of them: n4."));
+        cluster.drain(4);
+        cluster.await(s -> s.getProblemsList().stream().noneMatch(problem -> problem.contains("absent")));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void twoCopiesInOnePlaceCommitNothing(boolean zones) {

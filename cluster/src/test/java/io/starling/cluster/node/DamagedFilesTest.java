@@ -8,6 +8,7 @@ import io.starling.cluster.env.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,13 +62,42 @@ class DamagedFilesTest {
         assertThat(cluster.events("a")).isEqualTo(Map.of("ENTER depot", Disaster.CARS));
     }
 
+    @Test
+    void eventsOutliveDamageToAllCopiesAtOnceInDifferentPlaces() {
+        var cluster = new Disaster(1, 3);
+        cluster.putFence("a", "depot", 10);
+        for (int round = 0; round < 6; round++) {
+            cluster.move("a", 10 + round % 2);
+            cluster.world.runFor(millis(6_000));
+        }
+        for (int node = 0; node < 3; node++) {
+            Disk disk = cluster.world.node(cluster.names.get(node)).disk(Address.LEDGER);
+            for (String name : disk.list()) {
+                if (name.startsWith("events-")) {
+                    try (Disk.File file = disk.open(name)) {
+                        flip(file, 1 + file.size() * 2 * node / 5);
+                    }
+                }
+            }
+        }
+
+        cluster.world.runFor(millis(30_000));
+
+        assertThat(cluster.events("a"))
+                .isEqualTo(Map.of("ENTER depot", 3 * Disaster.CARS, "LEAVE depot", 3 * Disaster.CARS));
+    }
+
+    private static void flip(Disk.File file, long offset) {
+        byte[] one = new byte[1];
+        file.read(offset, ByteBuffer.wrap(one));
+        one[0] ^= 1;
+        file.write(offset, ByteBuffer.wrap(one));
+    }
+
     private static void damage(Disk disk, String name, Harm harm) {
         try (Disk.File file = disk.open(name)) {
             if (harm == Harm.FLIP) {
-                byte[] middle = new byte[1];
-                file.read(file.size() / 2, ByteBuffer.wrap(middle));
-                middle[0] ^= 1;
-                file.write(file.size() / 2, ByteBuffer.wrap(middle));
+                flip(file, file.size() / 2);
             } else {
                 file.truncate(0);
             }

@@ -21,6 +21,7 @@ import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
@@ -51,9 +52,16 @@ final class Disaster {
     /** By car, the snapshot of each report that was acknowledged. */
     final Map<String, NavigableMap<Long, Long>> seqsBySnapshot = new HashMap<>();
 
+    private final int level;
     private long seq;
 
     Disaster(long seed, int size) {
+        this(seed, size, Level.ofThisRelease());
+    }
+
+    /** The nodes know no level beyond this one. */
+    Disaster(long seed, int size, int level) {
+        this.level = level;
         nodes = new WholeNodes(seed);
         world = nodes.world;
         names = IntStream.range(0, size)
@@ -65,7 +73,7 @@ final class Disaster {
     }
 
     void start(String node) {
-        nodes.start(node, names.subList(0, 3));
+        nodes.start(node, names.subList(0, 3), 1, new Level("", level, level, next -> {}));
     }
 
     ClusterStatus awaitWhole(String through, int size) {

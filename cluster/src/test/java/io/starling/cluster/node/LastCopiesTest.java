@@ -173,6 +173,9 @@ class LastCopiesTest {
         cluster.awaitWhole(heir, plan.getSurvivorsCount());
 
         Throwable gone = catchThrowable(() -> cluster.events(heir));
+        assertThat(gone == null || gone.getMessage().contains("unless `recover` has given it up"))
+                .as("%s", gone)
+                .isTrue();
         String onwards = gone == null ? "" : gone.getMessage().replaceAll(".* the cursor (\\S+) .*", "$1");
         int kept = (int) plan.getShardsList().stream()
                 .filter(keepsEvents)
@@ -202,6 +205,70 @@ class LastCopiesTest {
 
         giveKeepersUp();
         assertThat(status().getNodesList()).noneMatch(NodeStatus::getDraining);
+    }
+
+    @Test
+    void aCopyOnAStalledDiskStandsInForNoAbsentNode() {
+        lost = LedgerMessage::hasImageChunk;
+        world.node(keepers.get(2)).laneDelay(millis(600_000), millis(600_001));
+        world.runFor(millis(1_000));
+        cluster.move("a", 12);
+        keepers.subList(0, 2).forEach(keeper -> world.node(keeper).powerLoss());
+        world.runFor(millis(12_000));
+
+        assertThat(cluster.drain("a", drainOf(keepers.get(0))).getLostList())
+                .noneMatch(NodeStatus::getDrained)
+                .anyMatch(node -> node.getDrainObstacle().contains("only copy"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void aDiskCanBeGivenUpBeforeItsNodeCountsAsAbsent(int deadMillis) {
+        String last = leaveOneKeeper();
+        world.node(last).powerLoss();
+        world.runFor(millis(deadMillis));
+
+        cluster.drain("a", drainOf(last).setDiskLost(true));
+        world.runFor(millis(20_000));
+
+        assertThat(status().getNodesList()).noneMatch(NodeStatus::getDraining);
+        assertThat(status().getShardsList())
+                .noneMatch(each -> each.getReplicasList().contains(last));
+    }
+
+    @Test
+    void aDiskIsNotGivenUpIfItsNodeHasAnsweredSince() {
+        String last = leaveOneKeeper();
+        cluster.drain("a", drainOf(last).setDiskLost(true));
+        world.runFor(millis(2_000));
+
+        world.node(last).powerLoss();
+        world.runFor(millis(20_000));
+
+        assertThat(status().getShards(shard).getReplicasList()).contains(last);
+    }
+
+    /** It has the only copy of the shard's events. */
+    private String leaveOneKeeper() {
+        String last = keepers.get(2);
+        world.network()
+                .tap((from, to, message) ->
+                        message.getLedger().getFenceRepair().getRecordsChunk().getRecordsCount() > 0
+                                        && message.getLedger()
+                                                        .getFenceRepair()
+                                                        .getRecordsChunk()
+                                                        .getAsk()
+                                                        .getShard()
+                                                == shard
+                                ? null
+                                : message);
+        for (String keeper : keepers.subList(0, 2)) {
+            world.node(keeper).powerLoss();
+            world.runFor(millis(14_000));
+            cluster.drain("a", drainOf(keeper).setDiskLost(true));
+        }
+        world.runFor(millis(5_000));
+        return last;
     }
 
     private static DrainRequest.Builder drainOf(String node) {

@@ -12,9 +12,10 @@ import io.starling.cluster.wire.EventRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -35,6 +36,9 @@ final class EventFile {
     long through;
     long bytes;
 
+    /** Where it breaks off, while the sound records behind that are being copied. */
+    OptionalLong damage = OptionalLong.empty();
+
     // For the lane alone.
     private String name;
     private long size;
@@ -54,12 +58,13 @@ final class EventFile {
         starts = new LongArrayList(new long[] {after});
     }
 
-    /** The file of this name if it is one of events and has any. One that was open is closed. */
-    static Optional<EventFile> recover(Disk disk, String name) {
+    /** The file of this name if it is one of events and has any. One that was open is closed, and split at any damage. */
+    static List<EventFile> recover(Disk disk, String name) {
         Matcher parts = NAME.matcher(name);
         if (!parts.matches() || !Shards.isValid(Integer.parseInt(parts.group(1)))) {
-            return Optional.empty();
+            return List.of();
         }
+        List<EventFile> found = new ArrayList<>();
         var file = new EventFile(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)));
         file.name = name;
         file.pieces = parts.group(4) == null ? null : new PieceFile();
@@ -71,9 +76,39 @@ final class EventFile {
         } else {
             file.through =
                     file.read(disk, file.after, Long.MAX_VALUE, record -> true).orElseThrow();
+            found.addAll(file.copySoundRecords(disk, file.through, Long.MAX_VALUE));
             file.close(disk, file.through);
         }
-        return Optional.of(file).filter(found -> found.through > found.after);
+        if (file.through > file.after) {
+            found.add(file);
+        }
+        return found;
+    }
+
+    /** Saves what is left between these snapshots in closed files, one for each stretch that has no damage. */
+    List<EventFile> copySoundRecords(Disk disk, long from, long to) {
+        List<EventFile> copies = new ArrayList<>();
+        try (Disk.File open = disk.reread(name)) {
+            var records = new Records.Reader(open, 0);
+            long reached = from;
+            for (ByteBuffer next = records.next(); next != null || records.skipDamage(); next = records.next()) {
+                EventRecord record = parse(next);
+                if (record.getAfter() > after && record.getAfter() >= reached && record.getThrough() <= to) {
+                    if (copies.isEmpty() || record.getAfter() > reached) {
+                        var draft = new EventFile(shard, record.getAfter());
+                        draft.name = PieceFile.UNFINISHED + draft.name;
+                        copies.add(draft);
+                    }
+                    EventFile copy = copies.get(copies.size() - 1);
+                    copy.append(disk, record);
+                    reached = record.getThrough();
+                    copy.through = reached;
+                    copy.bytes = copy.size;
+                }
+            }
+        }
+        copies.forEach(copy -> copy.close(disk, copy.through));
+        return copies;
     }
 
     static String closedName(int shard, long after, long through) {
@@ -91,6 +126,10 @@ final class EventFile {
 
     boolean covers(long snapshot) {
         return after <= snapshot && snapshot < through;
+    }
+
+    boolean breaksOffAt(long snapshot) {
+        return damage.equals(OptionalLong.of(snapshot));
     }
 
     void append(Disk disk, EventRecord record) {

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -199,16 +200,11 @@ public final class EventLog {
         if (fits && !piece.getMore()) {
             List<EventFile> made = new ArrayList<>();
             closingFetched++;
-            store.onLane(
-                    0, disk -> PieceFile.finishFetched(disk, name, shard, head).ifPresent(made::add), () -> {
-                        closingFetched--;
-                        unchecked = true;
-                        if (files.stream()
-                                .noneMatch(
-                                        file -> file.after == head.getAfter() && file.through == head.getThrough())) {
-                            made.forEach(this::list);
-                        }
-                    });
+            store.onLane(0, disk -> made.addAll(PieceFile.finishFetched(disk, name, shard, head)), () -> {
+                closingFetched--;
+                unchecked = true;
+                made.forEach(this::list);
+            });
         }
     }
 
@@ -232,12 +228,21 @@ public final class EventLog {
         return unwritten.getRunsCount() > 0 && covers(unwritten, reached) ? unwritten.getThrough() : reached;
     }
 
+    /** The first snapshot from this one on after which it has the next event, and that has not expired. */
+    public OptionalLong firstKept(long from) {
+        long least = Math.max(from, store.expiredThrough());
+        return files.stream()
+                .filter(file -> file.through > least)
+                .mapToLong(file -> Math.max(least, file.after))
+                .min();
+    }
+
     /** The first snapshot after this one from which it has events again, or else the given end. */
     long endOfGap(long gap, long end) {
         long next =
                 unwritten.getRunsCount() > 0 && unwritten.getAfter() > gap ? Math.min(end, unwritten.getAfter()) : end;
         return files.stream()
-                .mapToLong(file -> file.after)
+                .mapToLong(file -> file.breaksOffAt(gap) ? gap + 1 : file.after)
                 .filter(after -> after > gap)
                 .reduce(next, Math::min);
     }
@@ -290,16 +295,37 @@ public final class EventLog {
 
     /** Takes how far the file could be read, and how far it went when the reading began. Returns whether it is damaged. */
     private boolean cutIfShort(EventFile file, long whole, long through) {
-        boolean damaged = whole < Math.min(through, file.through);
+        boolean damaged = file.damage.isEmpty() && whole < Math.min(through, file.through);
         if (damaged) {
             LoggerFactory.getLogger(EventLog.class)
                     .error(
                             "The events of shard {} are damaged after snapshot {}, and must come from another node.",
                             shard,
                             whole);
-            cut(file, whole);
+            split(file, whole);
         }
         return damaged;
+    }
+
+    /** The records behind the damage may be the only ones of their events, so the file is cut only once they are saved. */
+    private void split(EventFile file, long whole) {
+        if (file.isInPieces()) {
+            cut(file, whole);
+            return;
+        }
+        long through = file.through;
+        List<EventFile> rest = new ArrayList<>();
+        file.damage = OptionalLong.of(whole);
+        close(file);
+        store.onLane(0, disk -> rest.addAll(file.copySoundRecords(disk, whole, through)), () -> {
+            file.damage = OptionalLong.empty();
+            rest.forEach(this::list);
+            if (files.contains(file)) {
+                cut(file, whole);
+            } else {
+                rest.stream().filter(files::contains).forEach(this::delete);
+            }
+        });
     }
 
     void delete(EventFile file) {
@@ -318,7 +344,12 @@ public final class EventLog {
         }
     }
 
+    /** A closed file may have taken the place of an equal one on disk, which is listed already. */
     void list(EventFile file) {
+        if (file.through > file.after
+                && files.stream().anyMatch(each -> each.after == file.after && each.through == file.through)) {
+            return;
+        }
         files.add(file);
         files.sort(Comparator.comparingLong(each -> each.after));
         store.bytes += file.bytes;
@@ -348,7 +379,10 @@ public final class EventLog {
     }
 
     private @Nullable EventFile fileAt(long snapshot) {
-        return files.stream().filter(file -> file.covers(snapshot)).findFirst().orElse(null);
+        return files.stream()
+                .filter(file -> file.covers(snapshot) && !file.breaksOffAt(snapshot))
+                .findFirst()
+                .orElse(null);
     }
 
     private static boolean covers(EventRecordOrBuilder record, long snapshot) {

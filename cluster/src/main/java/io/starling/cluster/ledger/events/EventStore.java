@@ -72,7 +72,7 @@ public final class EventStore {
         if (name.startsWith(PieceFile.UNFINISHED)) {
             disk.delete(name);
         }
-        EventFile.recover(disk, name).ifPresent(file -> log(file.shard).list(file));
+        EventFile.recover(disk, name).forEach(file -> log(file.shard).list(file));
     }
 
     /** For the step with this record. Any thread may call it. */

@@ -8,7 +8,6 @@ import io.starling.cluster.wire.EventRun;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Reads and writes an {@link EventFile} that holds the {@link Pieces} of one record. It belongs to one thread. */
@@ -63,7 +62,7 @@ final class PieceFile {
     }
 
     /** Makes a file with all pieces durable under its final name. */
-    static Optional<EventFile> finish(Disk disk, String name, String finalName) {
+    static List<EventFile> finish(Disk disk, String name, String finalName) {
         try (Disk.File open = disk.open(name)) {
             open.sync();
         }
@@ -72,7 +71,7 @@ final class PieceFile {
     }
 
     /** The same for a peer's pieces, which become one record again if that is small enough. It is empty after damage. */
-    static Optional<EventFile> finishFetched(Disk disk, String name, int shard, EventRecord last) {
+    static List<EventFile> finishFetched(Disk disk, String name, int shard, EventRecord last) {
         if (last.getPiece() > Spill.MOST_RECORD_BYTES / Pieces.BYTES) {
             return finish(disk, name, nameOf(shard, last));
         }
@@ -82,7 +81,7 @@ final class PieceFile {
             return true;
         });
         if (!intact) {
-            return Optional.empty();
+            return List.of();
         }
         append(disk, name, whole.build());
         return finish(disk, name, EventFile.closedName(shard, last.getAfter(), last.getThrough()));

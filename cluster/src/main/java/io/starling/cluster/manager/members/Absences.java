@@ -95,7 +95,9 @@ final class Absences {
             String place = span.place.of(node);
             // A second machine and its successor must not add up to three.
             boolean replaced = !span.place.isAwaited(candidates.get(i)) && known < Place.ENOUGH;
-            if (span.counts(node) && !place.isEmpty() && !present.contains(place) && !replaced) {
+            // A node that is given its first zone has not moved.
+            boolean hasGotAName = place.isEmpty() && nextMembers.containsKey(Configuration.name(node));
+            if (span.counts(node) && !hasGotAName && !present.contains(place) && !replaced) {
                 if ((named.add(place) && named.size() <= MOST_PLACES) || hasDuty(node)) {
                     awaited.add(node);
                 }
@@ -133,6 +135,7 @@ final class Absences {
     private static Absence awaited(NodeRecord node) {
         return Absence.newBuilder()
                 .setNode(node)
+                .setDiskLost(node.getDiskLost())
                 .setMachineAwaited(true)
                 .setZoneAwaited(true)
                 .build();

@@ -48,6 +48,9 @@ public final class Membership {
     /** By member, the version that will take an operator's word on its drain. */
     private final Map<String, Long> words = new TreeMap<>();
 
+    /** By member, when an operator said that its disk is lost. */
+    private final Map<String, Long> diskLostNanos = new TreeMap<>();
+
     private final Set<String> leavers = new HashSet<>();
     private final Set<String> crowdedOut = new HashSet<>();
     private final Map<String, List<Long>> requestIds = new TreeMap<>();
@@ -75,8 +78,11 @@ public final class Membership {
      * Has the next change say so, even if the member is like that already: only its commit shows that no later leader
      * has said otherwise. A brief drain of a node that is fully drained is its word that it stops.
      */
-    public void drain(NodeRecord member, DrainRequest request, long requestId) {
+    public void drain(NodeRecord member, DrainRequest request, long requestId, long nowNanos) {
         String name = Configuration.name(member);
+        if (request.getDiskLost()) {
+            diskLostNanos.put(name, nowNanos);
+        }
         requestIds.computeIfAbsent(name, unused -> new ArrayList<>()).add(requestId);
         if (!request.getBrief()) {
             words.put(name, UNPLANNED);
@@ -374,6 +380,19 @@ public final class Membership {
         return timeMicros - loss.getSnapshot() < LOSS_MICROS;
     }
 
+    /** The word may come before the node counts as absent. It holds until the node answers a later poll. */
+    private boolean isDiskLost(NodeRecord member) {
+        String name = Configuration.name(member);
+        Long saidNanos = diskLostNanos.get(name);
+        boolean answered = roll.of(member)
+                .filter(contact -> saidNanos == null ? contact.hasAnswered() : contact.hasAnsweredSince(saidNanos))
+                .isPresent();
+        if (answered) {
+            diskLostNanos.remove(name);
+        }
+        return !answered && (member.getDiskLost() || (saidNanos != null && drains.containsKey(name)));
+    }
+
     private void review(NodeRecord member, NodeRecord.Health now, Reconfiguration.Builder change) {
         String name = Configuration.name(member);
         NodeRecord.Drain drain = drains.getOrDefault(name, member.getDrain());
@@ -381,8 +400,10 @@ public final class Membership {
         boolean catchingUp =
                 member.getCatchingUp() && roll.of(member).map(this::isBehind).orElse(true);
         boolean leaving = drain != NodeRecord.Drain.NONE && (member.getLeaving() || leavers.contains(name));
+        boolean diskLost = drain == NodeRecord.Drain.FULL && isDiskLost(member);
         if (drains.containsKey(name)
                 || now != member.getHealth()
+                || diskLost != member.getDiskLost()
                 || leaving != member.getLeaving()
                 || catchingUp != member.getCatchingUp()
                 || restNanos != member.getRestNanos()) {
@@ -393,6 +414,7 @@ public final class Membership {
                     .setDrainVersion(drainVersion(name))
                     .setHealth(now)
                     .setLeaving(leaving)
+                    .setDiskLost(diskLost)
                     .setCatchingUp(catchingUp)
                     .setCrowdedOut(leaving && isCrowdedOut(member))
                     .setRestNanos(restNanos));

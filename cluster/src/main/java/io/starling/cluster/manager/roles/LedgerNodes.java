@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.DoubleStream;
 
 /** Chooses the nodes that keep copies. */
@@ -25,6 +26,9 @@ final class LedgerNodes {
     private static final double MOST_ROWS_PER_SECOND = 2_500_000;
     /** Of a node's memory for data, which its regions need too. */
     private static final double MOST_FULL = 0.5;
+
+    /** A disk that takes less for a sync is only slow, and moving its copies would add to the work. */
+    private static final long HUNG_NANOS = TimeUnit.SECONDS.toNanos(8);
 
     private final Configuration configuration;
     private final Roll roll;
@@ -82,7 +86,7 @@ final class LedgerNodes {
                 able,
                 count,
                 node -> Spread.Fitness.of(node, configuration.keepers(), this::keepsUp)
-                        .restingIf(roll.keepsCrashing(node)),
+                        .restingIf(cannotStore(node)),
                 situation.kept(chosen),
                 Comparator.<NodeRecord, Boolean>comparing(
                                 node -> node.getHosts() == 0 && !node.getApi().isEmpty())
@@ -107,6 +111,16 @@ final class LedgerNodes {
         return Spread.names(candidates(configuration.members()).stream()
                 .filter(node -> !zones.contains(node.getZone()))
                 .toList());
+    }
+
+    /** A keeper that is slow to read its disk is waited for, since it has its copies already. */
+    boolean cannotStore(NodeRecord node) {
+        boolean keeps = configuration.keepers().contains(Configuration.name(node));
+        return roll.keepsCrashing(node)
+                || roll.of(node)
+                        .filter(contact ->
+                                keeps ? contact.beat().getLedger().getSyncNanos() > HUNG_NANOS : contact.hasLostDisk())
+                        .isPresent();
     }
 
     private boolean keepsUp(NodeRecord node) {

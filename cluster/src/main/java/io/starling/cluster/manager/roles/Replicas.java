@@ -207,7 +207,7 @@ public final class Replicas {
 
     private Spread.Fitness fitness(NodeRecord node, List<String> holders, int number, Shard shard) {
         Spread.Fitness fitness = Spread.Fitness.of(node, holders, holder -> soundness.isUpToDate(holder, number));
-        return fitness.restingIf(loneCopies.isStalled(node, shard) || roll.keepsCrashing(node));
+        return fitness.restingIf(loneCopies.isStalled(node, shard) || ledgerNodes.cannotStore(node));
     }
 
     private List<NodeRecord> withRoom(Shard shard, List<NodeRecord> able, CopyRoom room) {
@@ -283,7 +283,9 @@ public final class Replicas {
     /** A node that is too slow for its copies must not hold up the moves that would relieve it. */
     private boolean isCopying(int number, Shard shard) {
         return answering(shard).stream()
-                .anyMatch(node -> node.getHealth() == NodeRecord.Health.FIT && !soundness.isUpToDate(node, number));
+                .anyMatch(node -> node.getHealth() == NodeRecord.Health.FIT
+                        && !ledgerNodes.cannotStore(node)
+                        && !soundness.isUpToDate(node, number));
     }
 
     /** The members whose copies count, unless they are silent or stalled. */
@@ -294,9 +296,7 @@ public final class Replicas {
     }
 
     private List<NodeRecord> syncing(List<NodeRecord> nodes) {
-        return nodes.stream()
-                .filter(node -> roll.of(node).filter(Contact::hasStalledDisk).isEmpty())
-                .toList();
+        return nodes.stream().filter(soundness::syncs).toList();
     }
 
     private boolean canCommit(Shard shard) {

@@ -32,14 +32,16 @@ public final class Soundness {
         return keepers(shard).filter(node -> isSound(node, shard)).toList();
     }
 
-    /** How many of this node's shards have no complete copy elsewhere. */
+    /** How many of this node's shards have no complete copy on another disk. */
     public long shardsThatNeed(String node) {
         return IntStream.range(0, Shards.COUNT)
                 .filter(shard ->
                         configuration.shards().get(shard).getReplicasList().contains(node)
                                 && keepers(shard)
                                         .noneMatch(other ->
-                                                !Configuration.name(other).equals(node) && isComplete(other, shard)))
+                                                !Configuration.name(other).equals(node)
+                                                        && isComplete(other, shard)
+                                                        && syncs(other)))
                 .count();
     }
 
@@ -84,6 +86,11 @@ public final class Soundness {
     private boolean isSound(NodeRecord node, int shard) {
         boolean comparable = configuration.shards().get(shard).getReplicasCount() > 1;
         return isComplete(node, shard) && reports(node, shard, copy -> !(comparable && copy.getUnconfirmed()));
+    }
+
+    /** While a disk is stalled, its copies go on in memory alone. */
+    boolean syncs(NodeRecord node) {
+        return roll.of(node).filter(Contact::hasStalledDisk).isEmpty();
     }
 
     private boolean reports(NodeRecord node, int shard, Predicate<CopyReport> test) {

@@ -3,12 +3,15 @@ package io.starling.cluster.ledger.events;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +59,55 @@ class EventLogTest {
                 record -> snapshots.addAll(
                         record.getRunsList().stream().map(EventRun::getSnapshot).toList()),
                 () -> {})) {}
+        return snapshots;
+    }
+
+    /** Each of five records has one event, and every byte of the file is damaged in turn. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageCostsOnlyTheRecordThatItHit(boolean wasClosed) {
+        for (int at = 0; ; at++) {
+            var disk = new SimDisk();
+            EventLog log = open(disk);
+            for (long snapshot = 20; snapshot <= 60; snapshot += 10) {
+                log.add(step(snapshot - 10, snapshot));
+                log.sync();
+            }
+            if (wasClosed) {
+                open(disk);
+            }
+            long size = disk.bytes();
+            if (at == size) {
+                return;
+            }
+            try (Disk.File file = disk.open(disk.list().get(0))) {
+                byte[] one = new byte[1];
+                file.read(at, ByteBuffer.wrap(one));
+                one[0] ^= 4;
+                file.write(at, ByteBuffer.wrap(one));
+            }
+            long hit = 20 + 10 * (5L * at / size);
+            List<Long> others = LongStream.of(20, 30, 40, 50, 60)
+                    .filter(each -> each != hit)
+                    .boxed()
+                    .toList();
+
+            EventLog damaged = open(disk);
+            readable(damaged);
+
+            assertThat(readable(damaged)).as("byte %d", at).isEqualTo(others);
+            disk.losePower(new SplittableRandom(at));
+            assertThat(readable(open(disk)))
+                    .as("byte %d, after a power cut", at)
+                    .isEqualTo(others);
+        }
+    }
+
+    private static List<Long> readable(EventLog log) {
+        List<Long> snapshots = new ArrayList<>();
+        for (long after = 10; after < 60; after += 10) {
+            log.read(after, record -> !snapshots.add(record.getThrough()), () -> {});
+        }
         return snapshots;
     }
 }

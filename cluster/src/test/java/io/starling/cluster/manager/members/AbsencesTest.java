@@ -65,6 +65,23 @@ class AbsencesTest {
                 .containsExactly("c");
     }
 
+    @Test
+    void nodesWithoutAZoneAreAwaitedLikeOneUntilTheyReturnInAnother() {
+        var configuration = new Configuration();
+        apply(
+                configuration,
+                Reconfiguration.newBuilder()
+                        .addJoined(node("n0", "m0", "a"))
+                        .addJoined(node("n1", "m1", "b"))
+                        .addJoined(node("n2", "m2", "")));
+
+        apply(configuration, Reconfiguration.newBuilder().addRemoved("n2"));
+        assertThat(Span.values()).allMatch(configuration.places()::binds);
+
+        apply(configuration, Reconfiguration.newBuilder().addJoined(node("n2", "m2", "a")));
+        assertThat(configuration.absences()).isEmpty();
+    }
+
     private static void apply(Configuration configuration, Reconfiguration.Builder change) {
         var absences = AbsenceList.newBuilder()
                 .addAllAbsences(Absences.after(configuration, change, List.of(), node -> Optional.empty()));
