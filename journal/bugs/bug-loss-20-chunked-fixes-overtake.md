@@ -1,9 +1,21 @@
-# Fixes overtake refused ones in a chunked body
+# Fixes overtook refused ones in a chunked body
 
 **Found by** the independent test of the fixes for visits and repeats, run by a model, on real processes.
 
 **How it showed.** Tracks were sent in one chunked HTTP body without a stamp. The step's budget refused early fixes, later ones applied, and 96 of 160 toll events were never made.
 
-**Cause.** Such a body may never end, so it keeps no order across its parts. Otherwise one refusal would block an object for as long as the body lasts.
+**Cause.** Such a body may never end, so it kept no order across its parts. Other bodies refuse all their rest after a failure, which would block this one for good.
 
-**It is open,** and no fix has been tried. `BodyOrderTest` has a case that is expected to fail.
+**Fix.** `EndlessOrder` keeps the versions of the body's failed reports. Each later write names the newest of its object's that is older than itself, and the ledger applies it only after that one.
+So other objects go on, and a retry frees the object whether it comes in the same body or at another node.
+
+A sender that never retries would freeze that object. To let its reports pass after a while would lose the events of a sender who reads no reply before its body ends.
+So after 10 s the node ends a live body, with a last line that says why. It does so at once if it cannot keep track, beyond 65,536 failed reports or for lack of buffers.
+
+**The same mistake elsewhere.** A mark could overtake a report of its request that the ledger had refused, and so be judged by older tags. From level 6 it follows that report too.
+Nothing can follow a refused mark, which has no version, so the manual has always told callers to await a mark's outcome.
+WebSockets carry no writes. The messages of a gRPC stream are separate requests, among which no order is promised.
+
+**Cost.** A live sender that never retries must open a new request after a refusal, and its space is stale until then. After a failure, the body is not read until its open batches are answered.
+
+**Tests.** `BodyOrderTest`, whose case for this bug was expected to fail before. `HintsTest.aMarkDoesNotOvertakeARefusedReportOfItsRequest` and `aReportAwaitsOneThatFailedBeforeItsTurnsUntilAnyNodeHasTakenThat` fail without the fix.

@@ -132,20 +132,28 @@ public final class Sheet {
         copy(other, 0, other.rows, 0, other.textBytes);
     }
 
-    /** Adds some that follow each other. It copies all texts that lie between theirs too. */
+    /** Adds some that follow each other, and takes no more room than their own texts need. */
     public void addAll(Sheet other, int from, int to) {
         int textFrom = other.textBytes;
         int textTo = 0;
+        long ownBytes = 0;
         for (long rest = other.used & Columns.TEXTS; rest != 0; rest &= rest - 1) {
             long[] cells = other.columns[Long.numberOfTrailingZeros(rest)];
             for (int row = from; row < to; row++) {
                 if (cells[row] != ABSENT) {
+                    ownBytes += textLength(cells[row]);
                     textFrom = Math.min(textFrom, textStart(cells[row]));
                     textTo = Math.max(textTo, textStart(cells[row]) + textLength(cells[row]));
                 }
             }
         }
-        copy(other, from, to, Math.min(textFrom, textTo), textTo);
+        if (textTo - textFrom <= ownBytes) {
+            copy(other, from, to, Math.min(textFrom, textTo), textTo);
+            return;
+        }
+        for (int row = from; row < to; row++) {
+            add(other, row);
+        }
     }
 
     private void copy(Sheet other, int from, int to, int textFrom, int textTo) {

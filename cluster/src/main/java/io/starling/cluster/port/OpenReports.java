@@ -66,9 +66,14 @@ public final class OpenReports {
      * would win if those before it were refused.
      */
     public @Nullable Earlier add(long print, Report report) {
-        Earlier earlier = unanswered.getOrDefault(print, refused.get(print));
+        Earlier earlier = earlier(print);
         unanswered.putAndMoveToLast(print, earlier == null ? new Earlier(report, null, report) : earlier.with(report));
         return earlier;
+    }
+
+    /** The same for a mark, which nothing can follow, since it has no version. */
+    public @Nullable Earlier earlier(long print) {
+        return unanswered.getOrDefault(print, refused.get(print));
     }
 
     /** Forgets those that the ledger has taken, and returns how many refused ones it keeps. */

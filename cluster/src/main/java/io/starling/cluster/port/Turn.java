@@ -1,5 +1,6 @@
 package io.starling.cluster.port;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,10 @@ public final class Turn {
     private final AtomicLong firstFailed;
     private final long number;
     private final @Nullable OpenReports reports;
+    private final Map<Integer, ReportVersion> awaited;
 
-    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports) {
+    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, ReportVersion> awaited) {
+        this.awaited = awaited;
         this.reports = reports;
         this.firstFailed = firstFailed;
         this.number = number;
@@ -21,11 +24,21 @@ public final class Turn {
 
     /** For a request that is a body by itself. Those that are cut from one take its {@link #next} turns. */
     public static Turn first() {
-        return new Turn(new AtomicLong(Long.MAX_VALUE), 0, null);
+        return new Turn(new AtomicLong(Long.MAX_VALUE), 0, null, Map.of());
     }
 
     public Turn next() {
-        return new Turn(firstFailed, number + 1, reports());
+        return next(Map.of());
+    }
+
+    /** Takes, by a write's index, a report of its object that failed before the first turn. */
+    public Turn next(Map<Integer, ReportVersion> failedBefore) {
+        return new Turn(firstFailed, number + 1, reports(), failedBefore);
+    }
+
+    /** What this write must not overtake, beside the {@link #reports}. */
+    public @Nullable ReportVersion awaitedBy(int write) {
+        return awaited.isEmpty() ? null : awaited.get(write);
     }
 
     public boolean isWhole() {

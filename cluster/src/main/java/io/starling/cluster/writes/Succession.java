@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.port.ReportVersion;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
@@ -12,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Gives each report that follows another of its object in the same body that one's version. The ledger applies it only
+ * Gives each write that follows a report of its object in the same body that one's version. The ledger applies it only
  * after that, so it cannot overtake a report that was refused, and the gateway need not wait for any outcome.
  */
 final class Succession {
@@ -35,16 +36,23 @@ final class Succession {
         for (SortedRows piece : pieces) {
             Sheet sheet = piece.sheet();
             for (int row = 0; row < sheet.rows(); row++) {
-                if (hasVersion(sheet, row)) {
-                    long epoch = sheet.get(Columns.EPOCH, row, 0);
-                    long seq = sheet.get(Columns.SEQ, row, 0);
-                    long fixMillis = level >= Level.SIX ? sheet.get(Columns.FIX_MILLIS, row, NO_FIX) : NO_FIX;
-                    OpenReports.Earlier earlier = open.add(
-                            piece.print(row),
-                            new OpenReports.Report(epoch, seq, fixMillis, fate, piece.firstWrite() + row));
-                    if (earlier != null) {
-                        name(earlier, sheet, row);
-                    }
+                int write = piece.firstWrite() + row;
+                boolean isMark = level >= Level.SIX && sheet.get(Columns.KIND, row, 0) == Write.Op.MARK_VALUE;
+                if (!isMark && !hasVersion(sheet, row)) {
+                    continue;
+                }
+                ReportVersion failed = turn.awaitedBy(write);
+                if (failed != null) {
+                    open.add(piece.print(row), new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, write));
+                }
+                long epoch = sheet.get(Columns.EPOCH, row, 0);
+                long seq = sheet.get(Columns.SEQ, row, 0);
+                long fixMillis = level >= Level.SIX ? sheet.get(Columns.FIX_MILLIS, row, NO_FIX) : NO_FIX;
+                OpenReports.Earlier earlier = isMark
+                        ? open.earlier(piece.print(row))
+                        : open.add(piece.print(row), new OpenReports.Report(epoch, seq, fixMillis, fate, write));
+                if (earlier != null) {
+                    name(earlier, sheet, row);
                 }
             }
         }

@@ -1,5 +1,7 @@
 package io.starling.cluster.node;
 
+import java.util.Map;
+import io.starling.cluster.port.ReportVersion;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.REFUSED;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
@@ -166,6 +168,29 @@ class HintsTest {
         assertThat(inTurn(first.next(), later, report(NEIGHBOUR, 9).build())).containsExactly(REFUSED, APPLIED);
 
         assertThat(inTurn(Turn.first(), report(CAR, 2).build(), later)).containsExactly(APPLIED, APPLIED);
+    }
+
+    @Test
+    void aMarkDoesNotOvertakeARefusedReportOfItsRequest() {
+        world.runFor(millis(65_000));
+        hidesForgetting = true;
+        assertThat(nodes.write("b", forget())).isEqualTo(APPLIED);
+        moveNeighbour("a");
+        Write.Builder claim = Write.newBuilder().setOp(Write.Op.MARK).setId(CAR);
+        claim.getMarkBuilder().addAdd("claimed").setKey("ride");
+
+        assertThat(inTurn(Turn.first(), report(CAR, 2).build(), claim.build())).containsExactly(REFUSED, REFUSED);
+        assertThat(inTurn(Turn.first(), report(CAR, 2).build(), claim.build())).containsExactly(APPLIED, APPLIED);
+    }
+
+    @Test
+    void aReportAwaitsOneThatFailedBeforeItsTurnsUntilAnyNodeHasTakenThat() {
+        var second = Map.of(0, new ReportVersion(0, 2));
+        Write third = report(CAR, 3).build();
+
+        assertThat(inTurn(Turn.first().next(second), third, report(NEIGHBOUR, 9).build())).containsExactly(REFUSED, APPLIED);
+        assertThat(nodes.write("b", report(CAR, 2).build())).isEqualTo(APPLIED);
+        assertThat(inTurn(Turn.first().next(second), third)).containsExactly(APPLIED);
     }
 
     @Test

@@ -72,9 +72,6 @@ class WritesToASpaceTest extends ThreeNodes {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "crash-24: a request to a space takes memory by the square of its size",
-            withExceptions = AssertionError.class)
     void aLargeRequestTakesAboutAsMuchMemoryAsInTheDefaultSpace() {
         put(named(SPACE));
         WriteRequest.Builder tagged = reports(0, 20_000);

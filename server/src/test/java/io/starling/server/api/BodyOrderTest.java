@@ -1,5 +1,11 @@
 package io.starling.server.api;
 
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.util.concurrent.TimeUnit;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster refuses only the first batch of a long body. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -37,9 +42,6 @@ class BodyOrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-20: in a chunked body without a stamp, later fixes overtake refused ones",
-            withExceptions = AssertionError.class)
     void noFixOvertakesARefusedOneInABodyThatMayNeverEnd() throws Exception {
         var cluster = new ScriptedPorts();
         cluster.onArrival =
@@ -53,6 +55,76 @@ class BodyOrderTest {
             checkState(reply.contains("busy"));
 
             assertThat(cluster.writes).hasValue(0);
+        }
+    }
+
+    @Test
+    void anEndlessBodyGoesOnOnceWhatFailedHasBeenSentAgain() throws Exception {
+        var cluster = new ScriptedPorts();
+        try (var served = new Served(cluster.ports());
+                var body = new Endless(served.connect())) {
+            cluster.writeRefusal = Optional.of("busy");
+            assertThat(body.send(1)).contains("refused");
+            cluster.writeRefusal = Optional.empty();
+            assertThat(body.send(2)).contains("refused");
+            assertThat(body.send(1)).contains("applied");
+            assertThat(body.send(3)).contains("refused");
+
+            served.post("/v1/write", fix(2));
+
+            assertThat(body.send(3)).contains("applied");
+            cluster.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
+            assertThat(body.send(4)).contains("applied");
+            assertThat(body.send(5)).contains("applied");
+        }
+    }
+
+    @Test
+    void anEndlessBodyEndsIfItsSenderNeverRetries() throws Exception {
+        var cluster = new ScriptedPorts();
+        try (var served = new Served(cluster.ports());
+                var body = new Endless(served.connect())) {
+            cluster.writeRefusal = Optional.of("busy");
+            body.send(1);
+            cluster.writeRefusal = Optional.empty();
+            cluster.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(11));
+
+            assertThat(body.send(2)).contains("refused");
+
+            assertThat(body.nextLine()).contains("the first 2 lines", "Go on in a new request");
+        }
+    }
+
+    private static String fix(int seq) {
+        return "{\"op\":\"update\",\"id\":\"car\",\"seq\":%d,\"lon\":0,\"lat\":0}\n".formatted(seq);
+    }
+
+    private static final class Endless implements AutoCloseable {
+        private final Socket socket;
+        private final BufferedReader reply;
+
+        Endless(Socket socket) throws IOException {
+            this.socket = socket;
+            reply = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            write("POST /v1/write HTTP/1.1\r\nStarling-May-Repeat: false\r\nTransfer-Encoding: chunked\r\n\r\n");
+        }
+
+        String send(int seq) throws IOException {
+            write("%x\r\n%s\r\n".formatted(fix(seq).length(), fix(seq)));
+            return nextLine();
+        }
+
+        String nextLine() {
+            return reply.lines().filter(line -> line.startsWith("{")).findFirst().orElseThrow();
+        }
+
+        private void write(String text) throws IOException {
+            socket.getOutputStream().write(text.getBytes(UTF_8));
+        }
+
+        @Override
+        public void close() throws IOException {
+            socket.close();
         }
     }
 }

@@ -1,5 +1,8 @@
 package io.starling.server.api;
 
+import java.util.Collections;
+import java.util.concurrent.atomic.LongAccumulator;
+import io.starling.cluster.port.ReportVersion;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
@@ -43,6 +46,9 @@ import java.util.function.LongSupplier;
 /** A cluster that applies every write, and whose answers and frames the test writes itself. */
 final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
     final AtomicLong writes = new AtomicLong();
+    /** For the order of a body, all writes count as one object's. */
+    private final LongAccumulator newestSeq = new LongAccumulator(Math::max, -1);
+
     final AtomicLong acknowledged = new AtomicLong();
     final BlockingQueue<Subscriber> subscribers = new LinkedBlockingQueue<>();
     final BlockingQueue<WatchRequest> watchRequests = new LinkedBlockingQueue<>();
@@ -163,12 +169,20 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         }
         var applied = WriteReply.newBuilder().setNumber(request.number());
         var write = new WriteFields();
-        request.forEach((index, bytes, from, to) -> applied.addOutcomes(Outcome.APPLIED)
-                .addSnapshots(write.read(bytes, from, to).getSeq()));
+        request.forEach((index, bytes, from, to) -> {
+            ReportVersion awaited = request.turn().awaitedBy(index);
+            long seq = write.read(bytes, from, to).getSeq();
+            if (awaited != null && awaited.seq() > newestSeq.get()) {
+                applied.addOutcomes(Outcome.REFUSED).addSnapshots(0);
+            } else {
+                newestSeq.accumulate(seq);
+                applied.addOutcomes(Outcome.APPLIED).addSnapshots(seq);
+            }
+        });
         if (request.count() > 0) {
             onWrite.accept(applied.getSnapshots(0), arrival);
         }
-        writes.addAndGet(request.count());
+        writes.addAndGet(request.count() - Collections.frequency(applied.getOutcomesList(), Outcome.REFUSED));
         acknowledger.execute(() -> {
             acknowledged.addAndGet(applied.getOutcomesCount());
             reply.accept(applied.build().toByteString());

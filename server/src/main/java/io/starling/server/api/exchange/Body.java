@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import java.util.Optional;
 import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;
 import java.io.IOException;
@@ -15,6 +16,11 @@ public interface Body {
 
     /** Comes in place of the rest of a body of writes. It answers those that it has taken, and then gives this reason. */
     default void stop(String reason) {}
+
+    /** Why a body of writes wants to be stopped, or empty. */
+    default Optional<String> deadEnd() {
+        return Optional.empty();
+    }
 
     /** What it has taken and must still work through. With little of that, it runs on the event loop. */
     long begunBytes();

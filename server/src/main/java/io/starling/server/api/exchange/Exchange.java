@@ -314,7 +314,7 @@ public final class Exchange implements Budget.Holder {
             return;
         }
         Optional<String> end =
-                openWrites == null ? Optional.empty() : openWrites.stopped().or(ports().writes()::end);
+                openWrites == null || body == null ? Optional.empty() : openWrites.stopped().or(ports().writes()::end).or(body::deadEnd);
         if (body != null && end.isPresent()) {
             body.stop(end.get());
             openWrites = null;

@@ -1,5 +1,7 @@
 package io.starling.server.api.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -86,8 +88,8 @@ final class WriteBody implements Body, Lines.Taker {
     private final Stamp stamp;
     private final long heldNanos;
 
-    /** A body without a length or a stamp may never end, so it must go on after a failure. */
-    private final boolean endless;
+    /** Only for a body without a length or a stamp. */
+    private final @Nullable EndlessOrder endless;
 
     /** Those whose lines have not been written. */
     private final ArrayDeque<Batch> kept = new ArrayDeque<>(2);
@@ -121,7 +123,7 @@ final class WriteBody implements Body, Lines.Taker {
         arriving = Arrival.live(writes.nanos());
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, this);
         held = HttpUtil.isContentLengthSet(exchange.request);
-        endless = !held && stamp.equals(Stamp.NONE);
+        endless = !held && stamp.equals(Stamp.NONE) ? new EndlessOrder(exchange.memory, writes::nanos) : null;
         if (!held && exchange.request.headers().contains(HALF_DUPLEX)) {
             held = true;
             awaitTrickle();
@@ -143,7 +145,13 @@ final class WriteBody implements Body, Lines.Taker {
 
     @Override
     public boolean hungry() {
-        return window.hasRoom() && keptLines < (withinBudget ? MOST_KEPT_LINES : 1);
+        return window.hasRoom() && keptLines < (withinBudget ? MOST_KEPT_LINES : 1) && (endless == null || !endless.awaitsReplies());
+    }
+
+    /** A file's load ends by itself, and its sender may read no reply before that. */
+    @Override
+    public Optional<String> deadEnd() {
+        return endless == null || arriving.kind() == Arrival.Kind.BULK ? Optional.empty() : endless.deadEnd();
     }
 
     /** Writing out many replies counts too, and a file is no work for an event loop. */
@@ -186,6 +194,9 @@ final class WriteBody implements Body, Lines.Taker {
     public void take(WriteDraft write) {
         lines().add(write);
         write.addTo(REQUEST.get());
+        if (endless != null) {
+            endless.add(write);
+        }
     }
 
     @Override
@@ -197,7 +208,11 @@ final class WriteBody implements Body, Lines.Taker {
         }
         if (line instanceof Line.Bad bad && bad.noRoom()) {
             submit();
-            takeTurn().fail();
+            if (endless == null) {
+                takeTurn().fail();
+            } else {
+                endless.loseTrack();
+            }
             exchange.onDropped(arriving);
         }
         lines().add(
@@ -221,7 +236,7 @@ final class WriteBody implements Body, Lines.Taker {
     }
 
     private Turn takeTurn() {
-        turn = endless ? Turn.first() : turn.next();
+        turn = turn.next();
         return turn;
     }
 
@@ -236,15 +251,17 @@ final class WriteBody implements Body, Lines.Taker {
         withinBudget = exchange.memory.add(batch.lines.heldBytes());
         Window.Ticket ticket = window.take(batch.lines.size(), writes.nanos());
         ByteBuilder request = REQUEST.get();
+        var answered = new CompletableFuture<WriteReply>();
         writes.write(
                 new Writes(request.array(), request.size())
                         .withCopies(copies)
                         .stamped(stamp)
                         .heldFor(heldNanos)
-                        .inTurn(takeTurn()),
+                        .inTurn(endless == null ? takeTurn() : endless.takeTurn(answered)),
                 batch.oldest,
                 encoded -> {
                     WriteReply reply = Encodings.parse(WriteReply.parser(), encoded);
+                    answered.complete(reply);
                     exchange.run(() -> {
                         batch.reply = reply;
                         window.onAnswered(ticket, TimeUnit.MILLISECONDS.toNanos(reply.getCreditMs()), writes.nanos());

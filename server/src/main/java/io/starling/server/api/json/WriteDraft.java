@@ -1,5 +1,7 @@
 package io.starling.server.api.json;
 
+import com.google.common.hash.Hashing;
+import io.starling.cluster.port.ReportVersion;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Bytes;
@@ -111,6 +113,21 @@ public final class WriteDraft {
             present |= 1 << Write.MARK_FIELD_NUMBER;
         }
         return mark;
+    }
+
+    public long idHash() {
+        return Hashing.farmHashFingerprint64().hashBytes(id.array(), 0, id.size()).asLong();
+    }
+
+    /** A mark has none. */
+    public @Nullable ReportVersion version() {
+        return whole(Write.OP_FIELD_NUMBER) == Write.Op.MARK_VALUE
+                ? null
+                : new ReportVersion(whole(Write.EPOCH_FIELD_NUMBER), whole(Write.SEQ_FIELD_NUMBER));
+    }
+
+    private long whole(int field) {
+        return (present & 1 << field) == 0 ? 0 : numbers[field];
     }
 
     /** Writes the id as a JSON string. */
