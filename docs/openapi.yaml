@@ -27,8 +27,9 @@ paths:
       summary: Updates, removes and marks objects. Needs the role write.
       description: >-
         If a node refuses a part of a body, it refuses the rest too, so that a retry keeps the order. Only a chunked body
-        without Starling-Sent or Starling-Deadline goes on. If a single report is refused, so are that object's later
-        reports in the request. A body with a Content-Length gets its reply at its end. If too much of the reply is unread,
+        without Starling-Sent or Starling-Deadline goes on. In any body, a report that fails gets that object's later
+        writes refused, until it has applied.
+        A body with a Content-Length gets its reply at its end. If too much of the reply is unread,
         the node takes no more lines, and a last line with only an error says how many it took.
       parameters:
         - name: live

@@ -15,7 +15,8 @@ public final class Turn {
     private final @Nullable OpenReports reports;
     private final Map<Integer, ReportVersion> awaited;
 
-    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, ReportVersion> awaited) {
+    private Turn(
+            AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, ReportVersion> awaited) {
         this.awaited = awaited;
         this.reports = reports;
         this.firstFailed = firstFailed;

@@ -1,12 +1,12 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.port.ReportVersion;
 import io.starling.api.rows.Columns;
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.Write;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.port.OpenReports;
+import io.starling.cluster.port.ReportVersion;
 import io.starling.cluster.port.Turn;
 import io.starling.cluster.shards.Shards;
 import java.util.Arrays;
@@ -43,7 +43,9 @@ final class Succession {
                 }
                 ReportVersion failed = turn.awaitedBy(write);
                 if (failed != null) {
-                    open.add(piece.print(row), new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, write));
+                    open.add(
+                            piece.print(row),
+                            new OpenReports.Report(failed.epoch(), failed.seq(), NO_FIX, fate, write));
                 }
                 long epoch = sheet.get(Columns.EPOCH, row, 0);
                 long seq = sheet.get(Columns.SEQ, row, 0);

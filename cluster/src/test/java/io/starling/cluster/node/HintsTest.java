@@ -1,7 +1,5 @@
 package io.starling.cluster.node;
 
-import java.util.Map;
-import io.starling.cluster.port.ReportVersion;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.REFUSED;
 import static io.starling.api.v1.Outcome.SUPERSEDED;
@@ -21,6 +19,7 @@ import io.starling.cluster.env.Address;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.ReportVersion;
 import io.starling.cluster.port.Turn;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.sim.World;
@@ -29,6 +28,7 @@ import io.starling.cluster.wire.ShardExceptions;
 import io.starling.cluster.wire.WriteBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -188,7 +188,8 @@ class HintsTest {
         var second = Map.of(0, new ReportVersion(0, 2));
         Write third = report(CAR, 3).build();
 
-        assertThat(inTurn(Turn.first().next(second), third, report(NEIGHBOUR, 9).build())).containsExactly(REFUSED, APPLIED);
+        assertThat(inTurn(Turn.first().next(second), third, report(NEIGHBOUR, 9).build()))
+                .containsExactly(REFUSED, APPLIED);
         assertThat(nodes.write("b", report(CAR, 2).build())).isEqualTo(APPLIED);
         assertThat(inTurn(Turn.first().next(second), third)).containsExactly(APPLIED);
     }

@@ -64,7 +64,9 @@ class ShortBuffersTest {
                             second -> assertThat(second).contains(mayRepeat ? "unknown" : "refused", "Earlier writes"));
             String chunked = "POST /v1/write HTTP/1.1\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n"
                     + "Starling-May-Repeat: false\r\n\r\n%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
-            assertThat(served.raw(chunked)).containsSubsequence("refused", "limit", "refused", "Earlier writes").doesNotContain("\"applied\"");
+            assertThat(served.raw(chunked))
+                    .containsSubsequence("refused", "limit", "refused", "Earlier writes")
+                    .doesNotContain("\"applied\"");
             assertThat(stream.id).isNotEmpty();
         }
     }

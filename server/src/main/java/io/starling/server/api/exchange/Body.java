@@ -1,9 +1,9 @@
 package io.starling.server.api.exchange;
 
-import java.util.Optional;
 import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Takes a request's body, on its exchange's lane. */
 public interface Body {

@@ -313,8 +313,9 @@ public final class Exchange implements Budget.Holder {
             run(NOTHING);
             return;
         }
-        Optional<String> end =
-                openWrites == null || body == null ? Optional.empty() : openWrites.stopped().or(ports().writes()::end).or(body::deadEnd);
+        Optional<String> end = openWrites == null || body == null
+                ? Optional.empty()
+                : openWrites.stopped().or(ports().writes()::end).or(body::deadEnd);
         if (body != null && end.isPresent()) {
             body.stop(end.get());
             openWrites = null;

@@ -2,8 +2,8 @@ package io.starling.server.api.http;
 
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteReply;
-import io.starling.cluster.port.Turn;
 import io.starling.cluster.port.ReportVersion;
+import io.starling.cluster.port.Turn;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.json.WriteDraft;
 import java.util.ArrayDeque;

@@ -1,7 +1,5 @@
 package io.starling.server.api.http;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -31,6 +29,8 @@ import io.starling.server.api.json.WriteDraft;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +145,9 @@ final class WriteBody implements Body, Lines.Taker {
 
     @Override
     public boolean hungry() {
-        return window.hasRoom() && keptLines < (withinBudget ? MOST_KEPT_LINES : 1) && (endless == null || !endless.awaitsReplies());
+        return window.hasRoom()
+                && keptLines < (withinBudget ? MOST_KEPT_LINES : 1)
+                && (endless == null || !endless.awaitsReplies());
     }
 
     /** A file's load ends by itself, and its sender may read no reply before that. */

@@ -1,8 +1,7 @@
 package io.starling.server.api.json;
 
-import com.google.common.hash.Hashing;
-import io.starling.cluster.port.ReportVersion;
 import com.fasterxml.jackson.core.JsonToken;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.WireFormat;
 import io.starling.api.Bytes;
 import io.starling.api.v1.FieldValues;
@@ -11,6 +10,7 @@ import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.port.Encodings;
+import io.starling.cluster.port.ReportVersion;
 import io.starling.model.BadInput;
 import io.starling.model.Limits;
 import java.io.IOException;
@@ -116,7 +116,9 @@ public final class WriteDraft {
     }
 
     public long idHash() {
-        return Hashing.farmHashFingerprint64().hashBytes(id.array(), 0, id.size()).asLong();
+        return Hashing.farmHashFingerprint64()
+                .hashBytes(id.array(), 0, id.size())
+                .asLong();
     }
 
     /** A mark has none. */
