@@ -86,6 +86,7 @@ class IngestBacklogIT extends WithKafka {
         Files.writeString(folder.resolve("client.properties"), "group.protocol=consumer");
         var settings = new HashMap<>(broker.settings());
         settings.putAll(Map.of("group.id", "starling", "group.protocol", "consumer", "enable.auto.commit", false));
+        catchUpOnce();
         sendCars(0, 100);
         sendCars(1, 100);
         Process running;
@@ -165,5 +166,29 @@ class IngestBacklogIT extends WithKafka {
         until(next, () -> !isStale());
 
         assertThat(sources()).hasSize(2);
+    }
+
+    /** Until then a new group's processes wait for each other, since the topic may have grown before. */
+    private void catchUpOnce() throws Exception {
+        Process first = starling.start(ingest);
+        until(
+                first,
+                () -> !sources().isEmpty()
+                        && admin
+                                        .listConsumerGroupOffsets("starling")
+                                        .partitionsToOffsetAndMetadata()
+                                        .get()
+                                        .values()
+                                        .stream()
+                                        .filter(each -> each.metadata().contains("settled-partitions:2"))
+                                        .count()
+                                == 2);
+        first.destroy();
+        first.waitFor();
+        starling.run("sources --timeout 60 --server 127.0.0.1:" + starling.port + " --retire "
+                + sources().get(0).getName());
+        while (isStale()) {
+            Thread.sleep(50);
+        }
     }
 }

@@ -49,7 +49,7 @@ final class Growth {
 
     /** Kafka does not tell whether a topic grew before the group began with it. */
     boolean isPossible() {
-        return settled < width;
+        return Math.max(settled, 1) < width;
     }
 
     boolean isCertain() {

@@ -1,7 +1,9 @@
 package io.starling.cli.ingest;
 
+import com.google.common.math.Quantiles;
 import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -16,7 +18,17 @@ final class HeldRecords {
 
     final TopicPartition partition;
     private final ArrayDeque<Held> records = new ArrayDeque<>();
+    private final IdOrder ids;
+
+    /** Those of the first records, as far as they have been merged. */
+    private final ArrayDeque<IdOrder.Entry> entries = new ArrayDeque<>();
+
+    private final List<ConsumerRecord<byte[], byte[]>> unmerged = new ArrayList<>();
     private long bytes;
+    private long medianTime;
+
+    /** For so many more records, the median is that of records behind them. */
+    private int beforeMedian;
 
     /** The offset after those that were passed on. */
     private long from;
@@ -24,7 +36,8 @@ final class HeldRecords {
     /** The offset after all that were added, which may end with some that have no record. */
     private OffsetAndMetadata end;
 
-    HeldRecords(TopicPartition partition, long from) {
+    HeldRecords(TopicPartition partition, long from, IdOrder ids) {
+        this.ids = ids;
         this.partition = partition;
         this.from = from;
         end = new OffsetAndMetadata(from);
@@ -36,6 +49,8 @@ final class HeldRecords {
         for (var rest = fetched.iterator(); rest.hasNext(); ) {
             ConsumerRecord<byte[], byte[]> record = rest.next();
             records.add(new Held(record, nowNanos));
+            unmerged.add(record);
+            beforeMedian = 0;
             bytes += Polled.bytesOf(record);
             if (bytes >= mostBytes && rest.hasNext()) {
                 end = after(record);
@@ -58,25 +73,50 @@ final class HeldRecords {
         return from;
     }
 
+    long end() {
+        return end.offset();
+    }
+
+    /** It must come between {@link #add} and {@link #passFirst}. */
+    void merge() {
+        unmerged.forEach(record -> entries.add(ids.add(record)));
+        unmerged.clear();
+    }
+
+    /** The partition that has the oldest record of the first one's id. */
+    int partitionBehind() {
+        return ids.firstPartition(entries.element());
+    }
+
     Held first() {
         return records.element();
     }
 
+    /** The first record came before the others, so a timestamp above most of theirs is from a fast clock. */
     long firstTime() {
-        return Longs.constrainToRange(first().record.timestamp(), 0, LATEST_TIME);
+        if (beforeMedian <= 0) {
+            medianTime = (long) Quantiles.median()
+                    .computeInPlace(records.stream()
+                            .mapToDouble(each -> each.record.timestamp())
+                            .toArray());
+            beforeMedian = (records.size() + 1) / 2;
+        }
+        return Longs.constrainToRange(Math.min(first().record.timestamp(), medianTime), 0, LATEST_TIME);
     }
 
     void passFirst(Polled out) {
         ConsumerRecord<byte[], byte[]> record = records.remove().record;
         bytes -= Polled.bytesOf(record);
         from = record.offset() + 1;
-        out.records().add(record);
+        beforeMedian--;
+        ids.giveOut(entries.remove(), out.records());
         out.nextOffsets().put(partition, after(record));
     }
 
     /** It is of no use afterwards. */
     void passRest(Polled out) {
-        records.forEach(each -> out.records().add(each.record));
+        entries.forEach(entry -> ids.giveOut(entry, out.records()));
+        out.records().addAll(unmerged);
         out.nextOffsets().put(partition, end);
     }
 

@@ -83,7 +83,7 @@ final class PolledBatch {
     }
 
     /** A record may be read again at any later time. Only sequence numbers make that harmless, so marks are refused. */
-    private static Write toWrite(ConsumerRecord<byte[], byte[]> record) {
+    static Write toWrite(ConsumerRecord<byte[], byte[]> record) {
         byte[] value = record.value();
         if (value == null) {
             throw new BadInput("the record has no value; to remove an object, send a remove with a sequence number");

@@ -1,7 +1,5 @@
 package io.starling.cli.ingest;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.collect.Maps;
 import io.starling.cli.ingest.Lag.Progress;
 import java.util.ArrayList;
@@ -12,29 +10,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Merges a topic's partitions by the records' timestamps while keys may have moved between them, as {@link Growth} tells.
- * A record waits for each other partition until that shows a later one, or has done all that it had when the record was
- * fetched. One thread uses it.
+ * Merges a topic's partitions while keys may have moved between them, as {@link Growth} tells. A record waits until each
+ * partition has been fetched as far as it reached then, or fills its room. Among those that wait, {@link IdOrder} keeps each
+ * id's order. The timestamps only choose the partition that goes on. One thread uses it.
  */
 final class TimeOrder {
     static final long MOST_BYTES = 32 << 20;
 
-    /** How far one process may be ahead of another. They hear of each other only through commits, which take that long. */
-    static final long SLACK_MS = 500;
+    private record Topic(IdOrder ids, Pace pace) {}
 
-    private static final String NEXT_TIME = " next-time:";
     private static final Comparator<HeldRecords> EARLIEST =
             Comparator.comparingLong(HeldRecords::firstTime).thenComparingInt(each -> each.partition.partition());
 
     private final Lag lag;
     private final Map<TopicPartition, HeldRecords> held = new HashMap<>();
+    private final Map<String, Topic> topics = new HashMap<>();
 
     TimeOrder(Lag lag) {
         this.lag = lag;
@@ -50,7 +48,9 @@ final class TimeOrder {
         boolean full = held.values().stream().mapToLong(HeldRecords::bytes).sum() >= MOST_BYTES;
         Map<TopicPartition, OffsetAndMetadata> ends = new HashMap<>(records.nextOffsets());
         ends.replaceAll((partition, next) -> held.computeIfAbsent(
-                        partition, none -> new HeldRecords(partition, from.getOrDefault(partition, 0L)))
+                        partition,
+                        none -> new HeldRecords(
+                                partition, from.getOrDefault(partition, 0L), topic(partition.topic()).ids))
                 .add(records.records(partition), next, full ? MOST_BYTES / from.size() : Long.MAX_VALUE, nowNanos));
         return ends;
     }
@@ -62,13 +62,18 @@ final class TimeOrder {
     }
 
     void drop(Collection<TopicPartition> partitions) {
-        partitions.forEach(held::remove);
+        for (TopicPartition partition : partitions) {
+            Topic topic = topic(partition.topic());
+            topic.pace.drop(partition.partition());
+            if (held.remove(partition) != null) {
+                topic.ids.drop(partition.partition());
+            }
+        }
     }
 
     /** What a commit of this offset tells the other processes. */
     String inWords(TopicPartition partition, long offset) {
-        HeldRecords waiting = held.get(partition);
-        return waiting != null && waiting.from() == offset ? NEXT_TIME + waiting.firstTime() : "";
+        return topic(partition.topic()).pace.inWords(partition.partition(), offset);
     }
 
     /** Gives up the records whose turn has come. It must follow each {@link #add}. */
@@ -78,7 +83,7 @@ final class TimeOrder {
         growthByTopic.forEach((topic, growth) -> {
             if (growth.isPossible()) {
                 Map<TopicPartition, Progress> progress = lag.progressOf(topic);
-                merge(Maps.filterKeys(progress, each -> own.contains(each) || growth.isCertain()), own, out);
+                merge(progress, own, topic(topic).pace, growth, out);
                 merged.add(topic);
                 progress.values().stream()
                         .mapToLong(Progress::caughtUpNanos)
@@ -95,48 +100,59 @@ final class TimeOrder {
         return out;
     }
 
-    private void merge(Map<TopicPartition, Progress> awaited, Set<TopicPartition> own, Polled out) {
-        var ready = new PriorityQueue<>(EARLIEST);
+    private Topic topic(String name) {
+        return topics.computeIfAbsent(name, none -> new Topic(new IdOrder(), new Pace()));
+    }
+
+    private void merge(
+            Map<TopicPartition, Progress> all, Set<TopicPartition> own, Pace pace, Growth growth, Polled out) {
+        var ready = new TreeSet<>(EARLIEST);
+        Map<Integer, HeldRecords> waiting = new HashMap<>();
         List<Progress> others = new ArrayList<>();
-        long clearNanos = Long.MAX_VALUE; // The own partitions that are not ready have done all that they had by then.
-        for (Map.Entry<TopicPartition, Progress> each : awaited.entrySet()) {
-            HeldRecords waiting = held.get(each.getKey());
-            if (waiting != null && !waiting.isEmpty()) {
-                ready.add(waiting);
+        long enoughBytes = MOST_BYTES / Math.max(1, own.size()) / 2;
+        ToLongFunction<HeldRecords> wholeNanos =
+                each -> Objects.requireNonNull(all.get(each.partition)).endedBelowNanos(each.end());
+        long clearNanos = Long.MAX_VALUE; // The own partitions that show too little had no more by then.
+        for (Map.Entry<TopicPartition, Progress> each : all.entrySet()) {
+            HeldRecords records = held.get(each.getKey());
+            if (records != null && !records.isEmpty()) {
+                records.merge();
+                pace.onOwn(records);
+                ready.add(records);
+                waiting.put(each.getKey().partition(), records);
+                if (records.bytes() < enoughBytes) {
+                    clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(records));
+                }
             } else if (own.contains(each.getKey())) {
                 clearNanos = Math.min(clearNanos, each.getValue().caughtUpNanos());
             } else {
+                pace.onOther(each.getKey().partition(), each.getValue());
                 others.add(each.getValue());
             }
         }
         Map<Long, Long> latestByFetch = new HashMap<>();
         while (!ready.isEmpty()) {
-            HeldRecords earliest = ready.remove();
+            HeldRecords earliest = ready.first();
             long fetchedNanos = earliest.first().fetchedNanos();
-            boolean due = fetchedNanos <= clearNanos
-                    && earliest.firstTime()
-                            <= latestByFetch.computeIfAbsent(fetchedNanos, nanos -> latestTime(others, nanos));
-            if (due) {
-                earliest.passFirst(out);
+            if (fetchedNanos > clearNanos
+                    || earliest.firstTime()
+                            > latestByFetch.computeIfAbsent(
+                                    fetchedNanos, nanos -> pace.latestTime(others, nanos, growth))) {
+                ready.remove(earliest);
+                clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(earliest));
+                continue;
             }
-            if (due && !earliest.isEmpty()) {
-                ready.add(earliest);
-            } else {
-                clearNanos = Math.min(
-                        clearNanos,
-                        Objects.requireNonNull(awaited.get(earliest.partition)).endedBelowNanos(earliest.from()));
+            HeldRecords behind = Objects.requireNonNull(waiting.get(earliest.partitionBehind()));
+            boolean hadEnough = behind.bytes() >= enoughBytes;
+            ready.remove(behind);
+            behind.passFirst(out);
+            if (!behind.isEmpty()) {
+                ready.add(behind);
+            }
+            if (hadEnough && behind.bytes() < enoughBytes) {
+                clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(behind));
             }
         }
-    }
-
-    /** The latest timestamp that other processes' partitions allow a record that was fetched then. */
-    private static long latestTime(List<Progress> others, long fetchedNanos) {
-        return others.stream()
-                .filter(each -> fetchedNanos - each.caughtUpNanos() > MILLISECONDS.toNanos(SLACK_MS))
-                .mapToLong(each -> Partitions.numberAfter(NEXT_TIME, each.done())
-                        .map(time -> time + SLACK_MS)
-                        .orElse(Long.MIN_VALUE))
-                .min()
-                .orElse(Long.MAX_VALUE);
+        waiting.values().forEach(pace::onOwn);
     }
 }
