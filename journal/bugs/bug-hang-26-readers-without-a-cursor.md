@@ -17,4 +17,4 @@ A forwarder that ran through `recover` took the new cluster's refusals for an ou
 **Tests.** `EventServerTest`, `WebhookTest` and `ForwardIT.itStopsWhenAnotherClusterHasTakenThePlaceOfItsOwn`.
 
 **The independent try** found two faults of the other HTTP client. A URL with an umlaut went out unescaped, which is fixed.
-On Java 17 it takes an interim 103 for the answer, and retries for ever. That is open as hang-32. The change stays, since such a 204 is the commoner answer to a post.
+On Java 17 it takes an interim 103 for the answer, and retries for ever. That is [hang-32](bug-hang-32-early-hints.md).

@@ -13,11 +13,6 @@ public final class Urls {
 
     private Urls() {}
 
-    /** Whether the client takes what {@link #forClient} makes of it. */
-    public static boolean hasUsableHost(URI url) {
-        return url.getHost() != null || UNDERSCORED.matcher(url.toString()).matches();
-    }
-
     /** Puts such a host's address in its place, unless TLS must check the name. Blocks for the look-up. */
     @SuppressWarnings("AddressSelection") // The client too takes the first.
     public static URI forClient(URI url) throws UnknownHostException {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.starling.api.v1.FenceEvent;
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,11 +15,8 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledForJreRange;
-import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class WebhookTest {
@@ -47,8 +43,6 @@ class WebhookTest {
     }
 
     @Test
-    @EnabledForJreRange(max = JRE.JAVA_19)
-    @ExpectedToFail(value = "hang-32: an interim 103 is taken for the answer", withExceptions = IOException.class)
     void earlyHintsArePassedOver() throws Exception {
         assertThat(post("", "103 Early Hints\r\n\r\nHTTP/1.1 204 No Content")).isNotEmpty();
     }
