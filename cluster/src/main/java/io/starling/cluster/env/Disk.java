@@ -37,6 +37,11 @@ public interface Disk {
         return 0;
     }
 
+    /** What may still be written to that disk. */
+    default long freeBytes() {
+        return Long.MAX_VALUE;
+    }
+
     default int blockBytes() {
         return 1;
     }

@@ -124,6 +124,12 @@ public interface Env {
 
     /** Runs jobs one after another, off the actor's thread. */
     interface Lane {
+        /** For a caller that may block. */
+        Lane AT_ONCE = (job, then) -> {
+            job.run();
+            then.run();
+        };
+
         /** Runs {@code job}, and after it {@code then} on the actor's thread. A job that throws stops the node. */
         void submit(Runnable job, Runnable then);
     }

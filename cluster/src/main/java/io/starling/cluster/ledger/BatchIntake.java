@@ -64,9 +64,9 @@ final class BatchIntake {
         chargedBytes = backlog.bytes();
     }
 
-    /** Its disk is so far behind that it takes no batch at all. Its copies then catch up like any that were away. */
+    /** Its disk is so full, or so far behind, that it takes no batch at all. Its copies then catch up like any that were away. */
     boolean isStalled() {
-        return log.waitingBytes() > mostBytes;
+        return log.waitingBytes() > mostBytes || !log.fitsCommitted(0);
     }
 
     /** A node that is full takes only committed batches, without which its copies could never make room. */
@@ -88,7 +88,7 @@ final class BatchIntake {
             }
             boolean decided =
                     StepBacklog.isDecided(part.getWriter(), part.getOpened(), part.getNumber(), backlog.head());
-            if (decided ? isStalled() : !hasRoom()) {
+            if (decided ? isStalled() : !hasRoom(part)) {
                 continue;
             }
             StoredBatch batch = backlog.add(part);
@@ -139,13 +139,16 @@ final class BatchIntake {
         env.send(gateway, Envelope.newBuilder().setLedger(message).build(), Traffic.URGENT);
     }
 
-    private boolean hasRoom() {
-        return !isFull() && log.waitingBytes() <= mostWaitingBytes();
+    private boolean hasRoom(WriteBatch part) {
+        return log.fits(0)
+                && log.fitsCommitted(part.getSerializedSize())
+                && !isFull()
+                && log.waitingBytes() <= mostWaitingBytes();
     }
 
     /** The other half of the disk's queue is for what is on its way. */
     private boolean wantsMore() {
-        return !isFull() && log.waitingBytes() <= mostWaitingBytes() / 2;
+        return log.fits(0) && !isFull() && log.waitingBytes() <= mostWaitingBytes() / 2;
     }
 
     private long mostWaitingBytes() {

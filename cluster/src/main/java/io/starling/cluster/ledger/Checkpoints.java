@@ -50,6 +50,7 @@ final class Checkpoints {
     private final long startStep;
 
     private int saving;
+    private boolean held;
     /** The shards that have been given another table since the last {@link Saving} began. */
     private long superseded;
 
@@ -77,7 +78,7 @@ final class Checkpoints {
     /** Begins one checkpoint at most. */
     void tick() {
         trimLog();
-        if (saving > 0 || repairNext() || log.loggedBytes() < dueBytes) {
+        if (saving > 0 || repairNext()) {
             return;
         }
         ShardCopy oldest = null;
@@ -86,7 +87,10 @@ final class Checkpoints {
                 oldest = copy;
             }
         }
-        if (oldest != null) {
+        if (oldest != null && log.awaitsCheckpointAfter(oldest.saved)) {
+            dueBytes = Math.min(dueBytes, log.loggedBytes());
+            new Saving(oldest, true).writeSlice();
+        } else if (oldest != null && log.loggedBytes() >= dueBytes) {
             long gapBytes = Math.max(
                     LEAST_GAP_BYTES, (long) LEAST_GAP_BLOCKS * env.disk().blockBytes());
             if (log.isSaturated() && log.loggedBytes() - dueBytes < copies.tableBytes() / 2) {
@@ -95,8 +99,13 @@ final class Checkpoints {
             // What a burst has logged beyond the due point stays owed, up to one round of all copies.
             dueBytes =
                     Math.max(dueBytes, log.loggedBytes() - copies.count() * gapBytes - copies.tableBytes()) + gapBytes;
-            new Saving(oldest).writeSlice();
+            new Saving(oldest, false).writeSlice();
         }
+    }
+
+    /** No tick will follow, and all of the log must stay. */
+    void hold() {
+        held = true;
     }
 
     List<Expected> expected() {
@@ -120,7 +129,7 @@ final class Checkpoints {
         Optional<ShardCopy> next = Streams.stream(copies)
                 .filter(copy -> copy.saved < copy.unsoundThrough && isUnsaved(copy))
                 .min(Comparator.comparingLong(copy -> copy.saved));
-        next.ifPresent(copy -> new Saving(copy).writeSlice());
+        next.ifPresent(copy -> new Saving(copy, false).writeSlice());
         return next.isPresent();
     }
 
@@ -146,6 +155,10 @@ final class Checkpoints {
             }
         }
         writer.finish(shard);
+    }
+
+    boolean hasRoomForImage() {
+        return log.fitsCommitted(0);
     }
 
     boolean isSaving() {
@@ -181,14 +194,14 @@ final class Checkpoints {
         if (log.hasSegmentThrough(step)) {
             // Or a new copy could start from nothing, and report steps as stored that are in memory alone.
             backlog.dropThrough(1);
-            deleteLogThrough(step);
         }
+        deleteLogThrough(step);
     }
 
     void deleteLogThrough(long step) {
         Disk disk = env.disk();
         for (long segment : log.takeSegmentsThrough(step)) {
-            lane.submit(() -> disk.delete(LedgerFiles.segment(segment)), () -> {});
+            lane.submit(() -> disk.delete(LedgerFiles.segment(segment)), log::onDeleted);
         }
     }
 
@@ -199,9 +212,14 @@ final class Checkpoints {
         private final long met;
         private final TableImage image;
         private final long startNanos = env.nanos();
+
+        /** The disk is running short, so the next checkpoint follows at once. */
+        private final boolean hurried;
+
         private int nextPart;
 
-        Saving(ShardCopy copy) {
+        Saving(ShardCopy copy, boolean hurried) {
+            this.hurried = hurried;
             this.copy = copy;
             step = copy.step;
             met = copy.table.fences.met();
@@ -213,7 +231,7 @@ final class Checkpoints {
         }
 
         void writeSlice() {
-            boolean overdue = log.loggedBytes() - dueBytes >= copies.tableBytes();
+            boolean overdue = hurried || log.loggedBytes() - dueBytes >= copies.tableBytes();
             boolean hasRoom = true;
             for (int from = ownWriter.bytes(); hasRoom && nextPart < image.partCount(); ) {
                 if (!overdue && ownWriter.bytes() - from >= BYTES_PER_TURN) {
@@ -234,6 +252,9 @@ final class Checkpoints {
                 copy.saved = Math.max(copy.saved, step);
                 copy.savedMet = Math.max(copy.savedMet, met);
                 seconds.accept((env.nanos() - startNanos) / 1e9);
+                if (hurried && !held) {
+                    tick();
+                }
             });
         }
 

@@ -175,7 +175,11 @@ final class ImageFetcher {
         for (int i = 0; i < Shards.COUNT && fetches.size() < MOST_FETCHES && env.nanos() - nextFetchNanos >= 0; i++) {
             nextShard = (nextShard + 1) % Shards.COUNT;
             ShardCopy copy = copies.get(nextShard);
-            if (copy != null && copy.stranded && copy.fetchingFrom == ShardCopy.NONE && !copy.peers.isEmpty()) {
+            if (copy != null
+                    && copy.stranded
+                    && checkpoints.hasRoomForImage()
+                    && copy.fetchingFrom == ShardCopy.NONE
+                    && !copy.peers.isEmpty()) {
                 copy.fetchingFrom = Math.max(backlog.stored(), copy.step + 1);
                 // The last peer in the list is the least likely to feed regions.
                 String source = copy.peers.get(copy.peers.size() - 1);

@@ -56,6 +56,20 @@ final class LedgerRecovery {
     /** Returns the fences and their events. */
     FenceStore run(Retention retention) {
         var fences = new FenceStore(disk, retention, copies);
+        LogByStep log = survey();
+        log.readUndecided(backlog.head(), this::vouchFor);
+        logged.forEachDecided(backlog.head(), (batch, shards) -> backlog.parked.merge(batch, shards, Masks::or));
+        replay(log, fences);
+        for (ShardCopy copy : copies) {
+            copy.stranded |= !fences.covers(copy);
+            copy.stored = copy.stranded ? ShardCopy.NONE : copy.step;
+        }
+        format1.read(this::hasNotStarted);
+        return fences;
+    }
+
+    /** Loads the checkpoints and reads the log once. No copy takes a step. */
+    LogByStep survey() {
         List<String> names = disk.list();
         for (int shard = 0; shard < Shards.COUNT && !names.isEmpty(); shard++) {
             if (names.contains(LedgerFiles.checkpoint(shard))) {
@@ -74,15 +88,7 @@ final class LedgerRecovery {
                 segments.forEach(each -> each.review(backlog.head()));
             }
         }
-        log.readUndecided(backlog.head(), this::vouchFor);
-        logged.forEachDecided(backlog.head(), (batch, shards) -> backlog.parked.merge(batch, shards, Masks::or));
-        replay(log, fences);
-        for (ShardCopy copy : copies) {
-            copy.stranded |= !fences.covers(copy);
-            copy.stored = copy.stranded ? ShardCopy.NONE : copy.step;
-        }
-        format1.read(this::hasNotStarted);
-        return fences;
+        return log;
     }
 
     private boolean hasNotStarted(int shard) {
@@ -109,6 +115,9 @@ final class LedgerRecovery {
 
     /** Finds the copies that were founded, and the steps that the cluster still keeps. */
     private void survey(Segment segment, String name, LogByStep log) {
+        try (Disk.File file = disk.open(name)) {
+            segment.fileBytes = file.size();
+        }
         StoredFiles.readSegment(disk, name, (bytes, offset) -> {
             LogRecord record = LogRecord.parseFrom(bytes);
             LedgerFiles.checkFormat(name, record.getFormat());

@@ -43,6 +43,7 @@ final class OpenLedger {
     private final StepBacklog backlog;
     private final long mostBacklogBytes;
     private final ShardWatcher watcher;
+    private final DiskRoom diskRoom;
     private final SharedLog log;
     private final LoggedBatches logged;
     private final BatchIntake intake;
@@ -74,6 +75,9 @@ final class OpenLedger {
 
     private long leftNanos;
 
+    /** For how long every tick has found the disk too full for new batches. */
+    private long fullNanos;
+
     OpenLedger(
             Env env,
             Env.Lane lane,
@@ -87,7 +91,9 @@ final class OpenLedger {
         copies = recovery.copies;
         backlog = recovery.backlog;
         logged = new LoggedBatches(env, lane, recovery.logged);
-        log = new SharedLog(env, copies, recovery.segments, logged, this::onSync);
+        diskRoom = new DiskRoom(env.disk());
+        diskRoom.reserveFor(copies, fenceStore);
+        log = new SharedLog(env, copies, recovery.segments, logged, diskRoom, this::onSync);
         var hedges = new Hedges();
         intake = new BatchIntake(env, backlog, log, hedges, mostBacklogBytes);
         detours = new Detours(env);
@@ -349,12 +355,14 @@ final class OpenLedger {
         }
         dropLeftovers();
         // Before its first view it goes on reporting, since the agent may not have been running yet.
-        if (copies.count() > 0 || hasLeftovers || log.isSyncing() || cluster == 0) {
+        if (copies.count() > 0 || hasLeftovers || log.isSyncing() || fullNanos > 0 || !log.fits(0) || cluster == 0) {
             keepTicking();
         }
         laggards.tick();
         parking.tick();
+        diskRoom.reserveFor(copies, fences.store);
         log.tick();
+        fullNanos = log.fits(0) ? 0 : fullNanos + TICK_NANOS;
         fences.tick();
         handovers.tick();
         cutter.tick();
@@ -377,6 +385,7 @@ final class OpenLedger {
                 .setBusy(env.busy())
                 .setSyncNanos(copies.count() > 0 || log.isSyncing() ? log.syncNanos() : 0)
                 .setDiskSaturated(log.isSaturated())
+                .setFullNanos(fullNanos)
                 .setNewestStep(backlog.head().getNumber())
                 .setNewestSnapshot(backlog.head().getSnapshot());
         for (ShardCopy copy : copies) {

@@ -54,7 +54,10 @@ final class Salvage {
     void onAsk(RescueMessage message) {
         RescueAsk ask = message.getAsk();
         var remains = LedgerRemains.newBuilder();
-        held |= ask.getStage() != Stage.LOOK;
+        if (ask.getStage() != Stage.LOOK) {
+            held = true;
+            checkpoints.hold();
+        }
         switch (ask.getStage()) {
             case LOOK, HOLD, UNRECOGNIZED ->
                 remains.addAllSteps(backlog.stepsBetween(0, backlog.head().getNumber()));

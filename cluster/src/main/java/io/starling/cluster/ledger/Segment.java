@@ -12,6 +12,9 @@ final class Segment {
     /** Where its last synced record begins. It has none while this is negative. */
     long lastOffset = -1;
 
+    /** The size of its file, which may be an earlier and longer segment's. */
+    long fileBytes;
+
     boolean damaged;
 
     /** The last batch of each writer in it. */
@@ -37,13 +40,17 @@ final class Segment {
 
     /** Takes the newest step, once nothing more is added. */
     void review(Step head) {
-        if (decidedAt == Long.MAX_VALUE
+        if (!isDecided()
                 && lastByWriter.entrySet().stream()
                         .allMatch(last -> StepBacklog.isDecided(
                                 last.getKey(), last.getValue().opened, last.getValue().number, head))) {
             decidedAt = head.getNumber();
             lastByWriter.clear();
         }
+    }
+
+    boolean isDecided() {
+        return decidedAt != Long.MAX_VALUE;
     }
 
     /** Whether it says nothing about the steps after this one. */

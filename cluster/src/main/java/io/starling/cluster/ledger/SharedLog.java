@@ -3,6 +3,8 @@ package io.starling.cluster.ledger;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.collect.Iterables;
+import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.ledger.files.LedgerFiles;
@@ -40,17 +42,19 @@ final class SharedLog {
     private final Supplier<Runnable> onSync;
     private final SegmentWriter writer;
     private final LoggedBatches logged;
+    private final DiskRoom room;
     private final DoubleConsumer syncSeconds;
     private final DoubleConsumer bytesCounter;
 
     /** The segments that are no longer written, oldest first. */
     private final ArrayDeque<Segment> finished;
     /** Needless segments. To overwrite a file's blocks spares each sync the file system's own journal. */
-    private final ArrayDeque<Long> spares = new ArrayDeque<>();
+    private final ArrayDeque<Segment> spares = new ArrayDeque<>();
 
     private final List<LogFact> waiting = new ArrayList<>();
     private final RecentShare slowSyncs = new RecentShare(SECONDS.toNanos(1));
     private long waitingBytes;
+    private long syncingBytes;
     private long tickNanos;
     private Segment segment;
     private boolean segmentOpen;
@@ -71,7 +75,14 @@ final class SharedLog {
      *
      * @param onSync is called as a sync begins, and returns what to do once all that was added so far is durable
      */
-    SharedLog(Env env, ShardCopies copies, List<Segment> segments, LoggedBatches logged, Supplier<Runnable> onSync) {
+    SharedLog(
+            Env env,
+            ShardCopies copies,
+            List<Segment> segments,
+            LoggedBatches logged,
+            DiskRoom room,
+            Supplier<Runnable> onSync) {
+        this.room = room;
         this.logged = logged;
         this.env = env;
         this.copies = copies;
@@ -99,17 +110,54 @@ final class SharedLog {
         wanted = true;
     }
 
+    /** A sync finds the room that a segment has left. */
+    void onDeleted() {
+        wanted |= !fits(0);
+    }
+
     void tick() {
         slowSyncs.add(
                 syncing && syncNanos() > SLOW_SYNC_NANOS ? 1 : 0, Math.min(IDLE_SYNC_NANOS, env.nanos() - tickNanos));
         tickNanos = env.nanos();
         tableBytes = copies.tableBytes();
-        wanted |= env.nanos() - syncStartNanos > IDLE_SYNC_NANOS && copies.count() > 0;
+        wanted |= env.nanos() - syncStartNanos > IDLE_SYNC_NANOS && (copies.count() > 0 || !fits(0));
+        wanted |= isInTheWay();
     }
 
     /** Those that no sync has begun to write. */
     long waitingBytes() {
         return waitingBytes;
+    }
+
+    /** Whether the disk has room for so many more bytes of new batches. */
+    boolean fits(long bytes) {
+        return room.fits(syncingBytes + waitingBytes + bytes);
+    }
+
+    boolean fitsCommitted(long bytes) {
+        return room.fitsCommitted(syncingBytes + waitingBytes + bytes);
+    }
+
+    /** Whether the disk is running short, and a checkpoint of this step keeps a segment on it that a new one would not. */
+    boolean awaitsCheckpointAfter(long step) {
+        return isCrowded() && finished.stream().anyMatch(each -> each.isDecided() && !each.endsBy(step));
+    }
+
+    private boolean isCrowded() {
+        return room.isCrowdedBy(fileBytes());
+    }
+
+    /** Only whole segments go, so one that holds much of a crowded log is ended early. */
+    private boolean isInTheWay() {
+        return isCrowded() && segment.fileBytes > fileBytes() / 8;
+    }
+
+    private long fileBytes() {
+        long bytes = segment.fileBytes;
+        for (Segment each : Iterables.concat(finished, spares)) {
+            bytes += each.fileBytes;
+        }
+        return bytes;
     }
 
     /** The number of the sync that will take what is added now. */
@@ -157,7 +205,11 @@ final class SharedLog {
     List<Long> takeSegmentsThrough(long step) {
         List<Long> taken = new ArrayList<>();
         while (hasSegmentThrough(step)) {
-            (spares.size() < MOST_SPARES ? spares : taken).add(finished.removeFirst().number);
+            spares.add(finished.removeFirst());
+        }
+        int kept = isCrowded() ? 0 : MOST_SPARES;
+        while (spares.size() > kept) {
+            taken.add(0, spares.removeLast().number);
         }
         return taken;
     }
@@ -194,14 +246,16 @@ final class SharedLog {
         long bytes = waitingBytes + Math.floorMod(-waitingBytes, env.disk().blockBytes());
         loggedBytes += bytes;
         segmentBytes += bytes;
+        Segment spare = segmentOpen ? null : spares.poll();
+        segment.fileBytes = Math.max(segmentBytes, spare == null ? segment.fileBytes : spare.fileBytes);
         bytesCounter.accept((double) bytes);
         syncs++;
         Segment written = segment;
-        boolean last = written.damaged || isSegmentFull();
+        boolean last = written.damaged || isSegmentFull() || isInTheWay();
         // Without steps nothing is ever trimmed, so an idle sync must add nothing.
         List<LogRecord> records = waiting.isEmpty() && segmentOpen && !last ? List.of() : takeWaiting(last);
-        Long spare = segmentOpen ? null : spares.poll();
         segmentOpen = !last;
+        syncingBytes = bytes;
 
         waitingBytes = 0;
         wanted = false;
@@ -212,7 +266,15 @@ final class SharedLog {
             segmentStartNanos = syncStartNanos;
         }
         long[] offsets = new long[records.size()];
-        lane.submit(() -> writer.write(records, spare, offsets), () -> {
+        long[] freeBytes = {0};
+        Disk disk = env.disk();
+        Runnable write = () -> {
+            writer.write(records, spare == null ? null : spare.number, offsets);
+            freeBytes[0] = disk.freeBytes();
+        };
+        lane.submit(write, () -> {
+            room.onMeasured(freeBytes[0]);
+            syncingBytes = 0;
             for (int i = 0; i < offsets.length; i++) {
                 logged.index.onSynced(records.get(i), offsets[i]);
                 written.lastOffset = offsets[i];

@@ -88,6 +88,7 @@ final class StatusReport {
                                         planner.soundness.problems(),
                                         planner.stops.problems(news),
                                         stalledDisks(),
+                                        fullDisks(),
                                         fences.problems(),
                                         planner.fullness.problems(),
                                         planner.regions.problems(),
@@ -110,6 +111,14 @@ final class StatusReport {
                 .filter(contact -> contact.beat().getLedger().getSyncNanos() > STALLED_NANOS)
                 .map(contact -> "The disk of " + Configuration.name(contact.node())
                         + " takes seconds for a sync, or has stopped.")
+                .toList();
+    }
+
+    private List<String> fullDisks() {
+        return roll.answering(nowNanos).stream()
+                .filter(contact -> contact.beat().getLedger().getFullNanos() > STALLED_NANOS)
+                .map(contact -> "The disk of " + Configuration.name(contact.node())
+                        + " is nearly full, so it stores no new writes. Enlarge it.")
                 .toList();
     }
 

@@ -5,9 +5,11 @@ import io.starling.api.v1.InitRequest;
 import io.starling.api.v1.RecoverReply;
 import io.starling.api.v1.RecoverRequest;
 import io.starling.cluster.agent.Agent;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.env.Platform;
+import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.sim.SimNode;
@@ -40,6 +42,7 @@ public final class Operator {
 
     /** The same for a node that can be recovered. The task starts it again, once it has crashed for that. */
     public Node start(NodeSettings settings, SimNode machine, Level level, Runnable startAgain) {
+        new FullDisk(machine.disk(Address.LEDGER), settings.events(), machine.heapBytes()).makeRoom();
         Agent.finishRecovery(settings, machine::disk);
         return onStarted(
                 settings,

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ public final class SimDisk implements Disk {
 
     private final Map<String, SimFile> files = new TreeMap<>();
     private final BooleanSupplier full;
+    private final LongSupplier capacity;
+    private final LongSupplier used;
     private final Consumer<String> beforeRemoval;
     long written;
     private long syncs;
@@ -32,10 +35,12 @@ public final class SimDisk implements Disk {
 
     /** A disk that belongs to no node. */
     public SimDisk() {
-        this(() -> false, name -> {});
+        this(() -> false, () -> 0, () -> 0, name -> {});
     }
 
-    SimDisk(BooleanSupplier full, Consumer<String> beforeRemoval) {
+    SimDisk(BooleanSupplier full, LongSupplier capacity, LongSupplier used, Consumer<String> beforeRemoval) {
+        this.capacity = capacity;
+        this.used = used;
         this.beforeRemoval = beforeRemoval;
         this.full = full;
     }
@@ -48,6 +53,16 @@ public final class SimDisk implements Disk {
     @Override
     public File open(String name) {
         return files.computeIfAbsent(name, unused -> new SimFile());
+    }
+
+    @Override
+    public long capacityBytes() {
+        return capacity.getAsLong();
+    }
+
+    @Override
+    public long freeBytes() {
+        return capacityBytes() == 0 ? Long.MAX_VALUE : Math.max(0, capacityBytes() - used.getAsLong());
     }
 
     @Override
@@ -125,7 +140,7 @@ public final class SimDisk implements Disk {
     }
 
     SimDisk copy() {
-        var copy = new SimDisk(full, beforeRemoval);
+        var copy = new SimDisk(full, capacity, used, beforeRemoval);
         files.forEach((name, file) -> {
             SimFile twin = (SimFile) copy.open(name);
             twin.cached = file.cached.copy();

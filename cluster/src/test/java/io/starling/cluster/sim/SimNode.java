@@ -86,6 +86,7 @@ public final class SimNode implements Platform {
     private long heapBytes = 4L << 30;
     private boolean powerless;
     private boolean diskFull;
+    private long shownDiskBytes;
     private BooleanSupplier diskUsedUp = () -> false;
     long clockErrorMicros;
     long minLaneNanos = 100_000;
@@ -282,12 +283,25 @@ public final class SimNode implements Platform {
         return disks.computeIfAbsent(
                 slot,
                 unused -> new SimDisk(
-                        () -> diskFull || diskUsedUp.getAsBoolean(), file -> world.beforeRemoval.accept(this, file)));
+                        () -> diskFull || diskUsedUp.getAsBoolean(),
+                        () -> shownDiskBytes,
+                        this::usedBytes,
+                        file -> world.beforeRemoval.accept(this, file)));
     }
 
     /** The disk is full while the node's files have this many bytes. */
     public void diskBytes(long bytes) {
-        diskUsedUp = () -> disks.values().stream().mapToLong(SimDisk::bytes).sum() >= bytes;
+        diskUsedUp = () -> usedBytes() >= bytes;
+        shownDiskBytes = bytes;
+    }
+
+    /** Keeps the node from seeing how full its disk is. Release 0.6.0 never looked. */
+    public void hideDiskSize() {
+        shownDiskBytes = 0;
+    }
+
+    public long usedBytes() {
+        return disks.values().stream().mapToLong(SimDisk::bytes).sum();
     }
 
     /** While the disk is full, a write that would grow a file fails. */

@@ -68,6 +68,11 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public long freeBytes() {
+        return capacityBytes() == 0 ? Long.MAX_VALUE : folder.toFile().getUsableSpace();
+    }
+
+    @Override
     public List<String> list() {
         return get("list", folder, () -> {
             try (Stream<Path> files = Files.list(folder)) {

@@ -3,9 +3,11 @@ package io.starling.server.process;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.starling.cluster.agent.Agent;
 import io.starling.cluster.consensus.RaftConsensus;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Meters;
 import io.starling.cluster.env.NoMeters;
 import io.starling.cluster.env.NodeSettings;
+import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.node.Node;
 import io.starling.server.disk.DataFolder;
 import io.starling.server.net.Tls;
@@ -73,6 +75,7 @@ public final class NodeProcess {
                     .await();
             folder.adoptFormat();
         }
+        new FullDisk(folder.diskOf(Slots.name(Address.LEDGER)), settings.events(), platform.heapBytes()).makeRoom();
         Agent.finishRecovery(settings, slot -> folder.diskOf(Slots.name(slot)));
         node = Node.start(settings, platform, folder.level(release), restart::countDown);
         if (publicPorts.isPresent()) {

@@ -60,7 +60,7 @@ public final class EventLog {
         }
         if (unwritten.getRunsCount() == 0 || unwritten.getThrough() != step.getAfter()) {
             write();
-            if (fileAt(step.getAfter()) != null) {
+            if (fileAt(step.getAfter()) != null || step.getThrough() <= store.floor()) {
                 return;
             }
             unwritten.setAfter(step.getAfter());

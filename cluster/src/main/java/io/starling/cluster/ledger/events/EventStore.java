@@ -37,10 +37,7 @@ public final class EventStore {
     private final long mostBytes;
     private final List<EventLog> logs;
     /** Until the actor takes over, the store is on the lane itself. */
-    private Env.Lane lane = (job, then) -> {
-        job.run();
-        then.run();
-    };
+    private Env.Lane lane = Env.Lane.AT_ONCE;
 
     private long waitingBytes;
     private int reads;

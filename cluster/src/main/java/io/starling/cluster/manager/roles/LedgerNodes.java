@@ -6,6 +6,7 @@ import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
 import io.starling.cluster.state.Place;
 import io.starling.cluster.state.Span;
+import io.starling.cluster.wire.LedgerReport;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.Reconfiguration;
 import java.util.Collection;
@@ -118,8 +119,11 @@ final class LedgerNodes {
         boolean keeps = configuration.keepers().contains(Configuration.name(node));
         return roll.keepsCrashing(node)
                 || roll.of(node)
-                        .filter(contact ->
-                                keeps ? contact.beat().getLedger().getSyncNanos() > HUNG_NANOS : contact.hasLostDisk())
+                        .filter(contact -> {
+                            LedgerReport report = contact.beat().getLedger();
+                            return Math.max(report.getSyncNanos(), report.getFullNanos()) > HUNG_NANOS
+                                    || (!keeps && contact.hasLostDisk());
+                        })
                         .isPresent();
     }
 
