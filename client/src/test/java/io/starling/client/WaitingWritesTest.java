@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +91,79 @@ class WaitingWritesTest extends TwoGateways {
         time.await(report(client, 3));
         time.advance(50);
         assertThat(lastWord().getDroppedMs()).isZero();
+    }
+
+    @Test
+    void aRefusedWriteThatIsGivenUpCountsUntilANodeHasTakenItOver() {
+        refuse(100);
+        StarlingClient client = connect(options(first).pinned(true).retryFor(Duration.ZERO));
+        assertThat(time.await(report(client, 1)).outcome()).isEqualTo(Outcome.REFUSED);
+        time.advance(300);
+        assertThat(lastWord().getDroppedMs())
+                .as("while a retry would be in time")
+                .isZero();
+        time.advance(2700);
+        assertThat(lastWord().getHoldingMs()).isGreaterThan(2900);
+        assertThat(isStale(client)).isTrue();
+
+        first.onWrite = (request, replies) -> replies.onNext(WriteReply.newBuilder()
+                .setNumber(request.getNumber())
+                .setTakenOver(
+                        request.getGivenUpMs() > 2900 && request.getWrites(0).getSeq() == 1)
+                .build());
+        time.advance(600);
+        assertThat(lastWord().getHoldingMs()).isZero();
+        assertThat(isStale(client)).isFalse();
+    }
+
+    @Test
+    void aWriteThatHasAppliedInTimeMakesEarlierSnapshotsStaleHalfASecondAfterItsCall() {
+        StarlingClient client = connect(options(first).pinned(true));
+        time.await(report(client, 1));
+        time.advance(400);
+        assertThat(isStale(client)).isFalse();
+        time.advance(100);
+        assertThat(isStale(client)).isTrue();
+    }
+
+    @Test
+    void aWaitForTheClustersIdIsToldAndWithdrawn() {
+        second.silent = true;
+        var result = report(connect(options(first, second)), 1);
+        time.advance(300);
+        assertThat(lastWord().getHoldingMs()).isGreaterThan(200);
+        time.await(result);
+        time.advance(200);
+        assertThat(words.stream()
+                        .collect(Collectors.toMap(
+                                WriteRequest::getSender, WriteRequest::getHoldingMs, (old, next) -> next))
+                        .values())
+                .containsOnly(0);
+    }
+
+    @Test
+    void aGatewayThatDrainsHearsOfAWaitAndGetsTheWriteIfNoOtherAnswers() {
+        both.forEach(
+                each -> each.status = ScriptedGateway.cluster("c", first.node().setDraining(true), second.node()));
+        StarlingClient client = connect(options(first, second));
+        time.await(report(client, 1));
+        second.silent = true;
+        second.onWrite = (request, replies) -> {};
+        var result = report(client, 2);
+        time.advance(400);
+        assertThat(words).anyMatch(word -> word.getHoldingMs() >= 200);
+        assertThat(result).isDone();
+    }
+
+    @Test
+    void aGatewayThatReturnsSoonHearsOfAWait() {
+        refuse(100);
+        first.down = true;
+        var unused = report(connect(options(first).pinned(true)), 1);
+        time.advance(3000);
+        first.down = false;
+        time.advance(120);
+        assertThat(lastWord().getHoldingMs()).isGreaterThan(3000);
     }
 
     private void freezeNextCarrier() {

@@ -28,8 +28,13 @@ public final class Debts {
     /** The debts that have ended, and until when the leader is told so. */
     private final Map<Long, Long> withdrawn = new LinkedHashMap<>();
 
+    /** It falls, while those of the sieve rise. */
     private long token;
+
     private boolean owes;
+
+    /** Whether it has asked for an audit since it last told its word. That gets a moment to find the writes paid. */
+    private boolean audits;
 
     /**
      * @param peers nodes through which to try when the leader does not answer
@@ -55,15 +60,24 @@ public final class Debts {
         way.onLeader(node);
     }
 
-    /** Takes the leader's receipts, and passes on what goes between the leader and a node that cannot reach it. */
-    public void onMessage(Address from, DebtMessage message) {
+    /** Has the leader ask the copies about these writes. Its receipts name those that they have. */
+    public void audit(DebtMessage.Builder question) {
+        question.getDebtsBuilderList().forEach(debt -> debt.setLeftNanos(RESEND_NANOS));
+        audits = true;
+        way.send(question);
+        way.review(RESEND_NANOS);
+    }
+
+    /** Takes the leader's receipts, and passes on what goes between the leader and a node that cannot reach it. Returns false for that. */
+    public boolean onMessage(Address from, DebtMessage message) {
         if (message.getDebtor().isEmpty()
                 || message.getDebtor().equals(env.self().node())) {
             way.onAnswer(from);
             message.getPaidList().forEach(withdrawn::remove);
-        } else {
-            way.passOn(from, message);
+            return true;
         }
+        way.passOn(from, message);
+        return false;
     }
 
     /**
@@ -72,16 +86,18 @@ public final class Debts {
      * @param beatsArrive if not, only a debt can tell of a limited space
      */
     public void tell(Word word, boolean beatsArrive) {
+        long dueNanos = TicketBook.GRACE_NANOS + (audits && !owes ? Audit.AUDIT_NANOS / 4 : 0);
+        audits = false;
         long leftNanos = 0;
         for (SpaceWord space : word.getSpacesList()) {
             if (space.getLimited() && beatsArrive) {
                 sayBehind.accept(space.getName());
-            } else if (space.getAgeNanos() >= TicketBook.GRACE_NANOS) {
+            } else if (space.getAgeNanos() >= dueNanos) {
                 leftNanos = Math.max(leftNanos, space.getLeftNanos());
             }
         }
         if (owes && leftNanos == 0) {
-            withdrawn.put(token++, env.nanos() + 4 * RESEND_NANOS);
+            withdrawn.put(token--, env.nanos() + 4 * RESEND_NANOS);
         }
         owes = leftNanos > 0;
         withdrawn.values().removeIf(untilNanos -> env.nanos() - untilNanos >= 0);

@@ -161,7 +161,7 @@ final class OpenLedger {
     }
 
     void onDebts(Address from, DebtMessage question) {
-        env.send(from, DebtChecks.answer(question, copies, fences.spaces::isFull));
+        env.send(from, DebtChecks.answer(question, copies, fences.spaces));
     }
 
     void onRescue(RescueMessage ask) {

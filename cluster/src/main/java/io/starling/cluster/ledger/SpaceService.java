@@ -38,6 +38,11 @@ final class SpaceService {
         return full.contains(space);
     }
 
+    /** Whether a later space has its name. A gateway with an old list gives that one's writes this number. */
+    boolean hasSuccessor(int space, String name) {
+        return store.catalog.spaces.numberOf(name) > space;
+    }
+
     void onAsk(Address from, SpacesAsk ask) {
         full = Set.copyOf(ask.getFullList());
         Spaces spaces = store.catalog.spaces;

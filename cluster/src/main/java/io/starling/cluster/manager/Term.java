@@ -338,6 +338,7 @@ final class Term {
                 soleVoter.obstacle().isPresent() ? OptionalLong.empty() : roll.majorityNanos(recentSize(now), now);
         var advice = Advice.newBuilder()
                 .setRoundNanos(planner.pace.roundNanos(configuration))
+                .putAllSlowStandbys(roll.slowStandbys(now))
                 .setGrowthLimit(planner.fullness.growthLimit());
         majorityNanos.ifPresent(advice::setMajorityNanos);
         time.advise(advice, news.getVotersList(), now);

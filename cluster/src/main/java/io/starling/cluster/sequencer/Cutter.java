@@ -272,7 +272,8 @@ final class Cutter {
     private Optional<ClearNotice> planClear(Commit.Builder commit, long time, long nowNanos) {
         return env.level().current() < Level.SIX
                 ? Optional.empty()
-                : Optional.of(speakers.plan(state, commit.getClearBuilder(), time, nowNanos)
+                : Optional.of(speakers.plan(
+                                state, manager.advice().getSlowStandbysMap(), commit.getClearBuilder(), time, nowNanos)
                         .setPeriodNanos(idleNanos())
                         .build());
     }

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Traffic;
+import io.starling.cluster.tickets.TicketBook.Entry;
 import io.starling.cluster.tickets.TicketBook.Question;
 import io.starling.cluster.wire.Debt;
 import io.starling.cluster.wire.DebtMessage;
@@ -12,7 +14,6 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Unpaid;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 
@@ -63,6 +65,7 @@ public final class Sieve {
             this.token = token;
             this.question = question;
             this.window = window;
+            askedNanos = nowNanos;
             answeredNanos = nowNanos;
         }
     }
@@ -75,6 +78,9 @@ public final class Sieve {
     /** It has a witness ask, for a node that reaches no copy. */
     private final Address agent;
 
+    /** At level 5 there may be no witness, so the leader's audit asks. */
+    private final Consumer<DebtMessage.Builder> audit;
+
     private final Map<String, Window> windows = new TreeMap<>();
     private final Map<Long, Asked> asked = new LinkedHashMap<>();
 
@@ -86,8 +92,14 @@ public final class Sieve {
     private long lastToken;
 
     /** @param copies gives the nodes that keep a shard */
-    public Sieve(Env env, Voice voice, IntFunction<List<String>> copies, IntSupplier growthLimit) {
+    public Sieve(
+            Env env,
+            Voice voice,
+            IntFunction<List<String>> copies,
+            IntSupplier growthLimit,
+            Consumer<DebtMessage.Builder> audit) {
         this.env = env;
+        this.audit = audit;
         this.voice = voice;
         this.copies = copies;
         this.growthLimit = growthLimit;
@@ -136,7 +148,7 @@ public final class Sieve {
                 voice.book.onFound(each.question);
                 closed |= each.question.ticket().isClosed();
                 counts.merge(each.window, ASKS_PER_FIND, Integer::sum);
-                finds.put(from.slot() == Address.AGENT ? agent : from, ++found);
+                finds.put(from.slot() == Address.LEDGER ? from : agent, ++found);
             }
         }
         counts.forEach((window, count) -> {
@@ -194,19 +206,32 @@ public final class Sieve {
     private void probe(Asked about) {
         boolean isUnanswered = env.nanos() - about.answeredNanos >= 2 * TICK_NANOS;
         waysFor(about).stream()
-                .filter(way -> isUnanswered || !way.equals(agent))
+                .filter(way -> isUnanswered || isAudited() || !way.equals(agent))
                 .forEach(way -> ask(way, about));
     }
 
     private void askTheBest(Asked about) {
-        ask(Collections.max(waysFor(about), Comparator.comparing(way -> finds.getOrDefault(way, 0L))), about);
+        waysFor(about).stream().max(Comparator.comparing(this::rank)).ifPresent(way -> ask(way, about));
+    }
+
+    /** The audit asks all copies, and a ticket that it gets has no time for a second way. */
+    private long rank(Address way) {
+        return isAudited() && way.equals(agent) ? Long.MAX_VALUE : finds.getOrDefault(way, 0L);
     }
 
     private List<Address> waysFor(Asked about) {
         List<Address> ways = new ArrayList<>();
         copies.apply(about.question.write().shard()).forEach(node -> ways.add(new Address(node, Address.LEDGER)));
-        ways.add(agent);
+        Entry ticket = about.question.ticket();
+        // What an audit finds missing makes all spaces stale at once.
+        if (!isAudited() || (ticket.ageNanos() >= TicketBook.GRACE_NANOS && !ticket.isLimited())) {
+            ways.add(agent);
+        }
         return ways;
+    }
+
+    private boolean isAudited() {
+        return env.level().current() < Level.SIX;
     }
 
     private void ask(Address way, Asked about) {
@@ -217,10 +242,14 @@ public final class Sieve {
                         .setToken(about.token)
                         .setShard(about.question.write().shard())
                         .setRow(about.question.write().row())
+                        .setSpace(about.window.space)
                         .setTried(voice.clock.micros(about.question.ticket().triedNanos)));
     }
 
     private void flush() {
+        if (isAudited() && questions.containsKey(agent)) {
+            audit.accept(questions.get(agent).clone());
+        }
         questions.forEach((way, question) -> put(env, way, question));
         questions.clear();
     }

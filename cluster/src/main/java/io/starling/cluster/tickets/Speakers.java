@@ -10,9 +10,11 @@ import io.starling.cluster.wire.ClearNotice;
 import io.starling.cluster.wire.NodeRecord;
 import io.starling.cluster.wire.SpaceWord;
 import io.starling.cluster.wire.Word;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The newest word of each process, from which the leader works out up to when a cut is clear. It waits for every node that has
@@ -60,6 +62,7 @@ public final class Speakers {
     }
 
     private final Map<Speaking, Speaker> speakers = new LinkedHashMap<>();
+    private final List<String> lateStandbys = new ArrayList<>();
     private long ledNanos;
     private long plannedNanos;
     private boolean inherited;
@@ -114,8 +117,13 @@ public final class Speakers {
         }
     }
 
-    /** Takes the cut's snapshot time, and fills in what the next leader needs. */
-    public ClearNotice.Builder plan(ClusterState state, ClearCommit.Builder commit, long time, long nowNanos) {
+    /**
+     * Takes the cut's snapshot time, and fills in what the next leader needs.
+     *
+     * @param slowStandbys how long a word may have been on its way from each node that need not speak
+     */
+    public ClearNotice.Builder plan(
+            ClusterState state, Map<String, Long> slowStandbys, ClearCommit.Builder commit, long time, long nowNanos) {
         if (inherited) {
             long deafNanos = Math.max(0, nowNanos - plannedNanos - LISTENING_NANOS);
             speakers.values().stream()
@@ -127,15 +135,24 @@ public final class Speakers {
         plannedNanos = nowNanos;
         ClearNotice.Builder notice = ClearNotice.newBuilder().setTime(time);
         speakers.values().forEach(speaker -> add(speaker, notice, commit, nowNanos));
+        lateStandbys.clear();
+        slowStandbys.forEach((node, wayNanos) -> {
+            notice.setAgeNanos(Math.max(notice.getAgeNanos(), wayNanos));
+            if (wayNanos >= TicketBook.GRACE_NANOS) {
+                lateStandbys.add(node);
+            }
+        });
         commit.setTime(time - NANOSECONDS.toMicros(notice.getAgeNanos()));
         return notice;
     }
 
     /** The nodes that made the last cut stale. */
     public List<String> late() {
-        return speakers.values().stream()
-                .filter(speaker -> speaker.late)
-                .map(speaker -> speaker.word.getNode())
+        return Stream.concat(
+                        speakers.values().stream()
+                                .filter(speaker -> speaker.late)
+                                .map(speaker -> speaker.word.getNode()),
+                        lateStandbys.stream())
                 .distinct()
                 .sorted()
                 .toList();

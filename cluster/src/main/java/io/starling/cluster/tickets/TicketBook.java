@@ -62,7 +62,7 @@ public final class TicketBook {
 
         long bytes;
         long usedNanos;
-        long limitedUntilNanos;
+        volatile long limitedUntilNanos;
     }
 
     /** A ticket, as in {@link io.starling.cluster.port.Tickets}. */
@@ -99,8 +99,17 @@ public final class TicketBook {
             return failed;
         }
 
+        public long ageNanos() {
+            return env.nanos() - triedNanos;
+        }
+
         public boolean isClosed() {
             return closed;
+        }
+
+        /** Whether its space's own limits have lately refused writes. */
+        boolean isLimited() {
+            return page.limitedUntilNanos - env.nanos() > 0;
         }
     }
 

@@ -9,6 +9,7 @@ import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import io.starling.cluster.spaces.Account;
 import io.starling.cluster.tickets.TicketBook;
+import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutNotice;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class Entrance implements Piece.Listener {
     private final FailedWrites failures;
     private final Credit credit;
     private final HeldWrites held;
+    private final Takeovers takeovers;
     private final Admission admission;
     private final StampClock clock = new StampClock();
     private final LongSupplier stampTime = this::stampTime;
@@ -56,6 +58,7 @@ final class Entrance implements Piece.Listener {
             Credit credit) {
         this.credit = credit;
         held = new HeldWrites(book);
+        takeovers = new Takeovers(env);
         this.env = env;
         this.limits = limits;
         this.lease = lease;
@@ -73,9 +76,32 @@ final class Entrance implements Piece.Listener {
 
     /** Any thread may call it. */
     void offer(Writes request, Arrival arrival, Consumer<ByteString> reply) {
+        if (request.givenUpNanos() > 0) {
+            takeOver(
+                    request,
+                    arrival,
+                    taken -> reply.accept(WriteReply.newBuilder()
+                            .setNumber(request.number())
+                            .setTakenOver(taken)
+                            .build()
+                            .toByteString()));
+            return;
+        }
         limits.admit(request)
                 .ifPresentOrElse(
                         account -> offer(account, request, arrival, reply), () -> refuseForLimit(request, reply));
+    }
+
+    /** These writes are not to apply, so they use up none of their space's rate. */
+    private void takeOver(Writes request, Arrival arrival, Consumer<Boolean> onVerdict) {
+        Optional<Account> account = limits.accountOf(request);
+        if (account.isEmpty() || !arrival.isAwaited()) {
+            onVerdict.accept(false);
+            return;
+        }
+        long failedNanos = env.nanos() - request.givenUpNanos();
+        failures.onRefused(account.get().name(), request, failedNanos - Stamp.LATE_NANOS, failedNanos);
+        takeovers.confirm(onVerdict);
     }
 
     private void refuseForLimit(Writes request, Consumer<ByteString> reply) {
@@ -91,19 +117,7 @@ final class Entrance implements Piece.Listener {
         if (arrival.isAwaited()) {
             held.onRequest(account.name(), request, sentNanos, now);
         }
-        if (request.givenUpNanos() > 0) {
-            boolean takes = arrival.isAwaited();
-            if (takes) {
-                long failedNanos = now - request.givenUpNanos();
-                failures.onRefused(account.name(), request, failedNanos - Stamp.LATE_NANOS, failedNanos);
-            }
-            reply.accept(WriteReply.newBuilder()
-                    .setNumber(request.number())
-                    .setTakenOver(takes)
-                    .build()
-                    .toByteString());
-            return;
-        }
+
         if (count == 0) {
             reply.accept(newReply(request).finish());
             return;
@@ -195,6 +209,10 @@ final class Entrance implements Piece.Listener {
     /** The writes that have come since the last call, whether or not they were let in. */
     long takeOffered() {
         return offered.sumThenReset();
+    }
+
+    void onCut(Cut cut) {
+        takeovers.onCut(cut);
     }
 
     void onNotice(long cluster, CutNotice notice) {

@@ -64,9 +64,9 @@ final class FailedWrites implements Tickets {
         }
     }
 
-    /** The piece waits at a node that is out of touch, so its sender may have had it applied elsewhere. */
-    void onStranded(Piece piece) {
-        if (piece.ticket != null && !piece.ticket.hasFailed()) {
+    /** If the piece has waited for so long, its sender may have had it applied elsewhere. */
+    void onStranded(Piece piece, long leastNanos) {
+        if (piece.ticket != null && !piece.ticket.hasFailed() && piece.ticket.ageNanos() >= leastNanos) {
             piece.ticket.fail(piece.rows.pick(Masks.ALL), env.nanos() + TicketBook.LAPSE_NANOS);
         }
     }

@@ -47,14 +47,15 @@ final class Packers {
     /**
      * Returns the valid writes of a live request. A node that refuses may have had no cut for long.
      *
-     * @param time the snapshot time, or 0. Then no fix time counts as too far ahead.
+     * @param time the snapshot time, or 0. Then no fix time counts as too far from it.
      */
     SortedRows packRefused(Writes request, long time) {
         CutNotice cut = newestCut.toBuilder()
                 .setSnapshot(time == 0 ? Long.MAX_VALUE / 2 : time)
                 .build();
         Packer packer = packers.take();
-        SortedRows rows = packer.pack(request, true, cut, Bounds.NONE, this::blank, new EncodedReply(request, () -> 0))
+        SortedRows rows = packer.pack(
+                        request, time != 0, cut, Bounds.NONE, this::blank, new EncodedReply(request, () -> 0))
                 .get(0);
         packers.give(packer);
         return rows;

@@ -20,9 +20,14 @@ final class SpaceLimits {
         this.book = book;
     }
 
+    /** Empty if its space has been deleted. */
+    Optional<Account> accountOf(Writes request) {
+        return accounts.numbered(request.space());
+    }
+
     /** Cuts the request to what its space's rate allows. Returns the space, unless it has been deleted. Any thread may call it. */
     Optional<Account> admit(Writes request) {
-        Account account = accounts.numbered(request.space()).orElse(null);
+        Account account = accountOf(request).orElse(null);
         if (account == null) {
             request.admitOnly(0, "The space has been deleted.");
             return Optional.empty();

@@ -24,6 +24,7 @@ import io.starling.cluster.sources.SourceDesk;
 import io.starling.cluster.spaces.SpaceDesk;
 import io.starling.cluster.tickets.Sieve;
 import io.starling.cluster.tickets.Speakers;
+import io.starling.cluster.tickets.TicketBook;
 import io.starling.cluster.tickets.Voice;
 import io.starling.cluster.wire.Cut;
 import io.starling.cluster.wire.CutMessage;
@@ -83,7 +84,7 @@ public final class WriteRouter implements Actor, WritePort {
         debts = new Debts(env, () -> shardMap.shardsByNode().keySet(), this::sayBehind);
         voice = new Voice(env);
         packers = new Packers(env);
-        sieve = new Sieve(env, voice, shardMap::copies, () -> growthLimit);
+        sieve = new Sieve(env, voice, shardMap::copies, () -> growthLimit, debts::audit);
         credit = new Credit(env.nanos());
         requests = new RequestQueue(env, this::onArrivals);
         spaces = new SpaceDesk(env, shardMap);
@@ -207,19 +208,19 @@ public final class WriteRouter implements Actor, WritePort {
     private void onDebts(Address from, DebtMessage message) {
         if (message.getSealed().getNode().equals(env.self().node())) {
             log.onSealed(message.getSealed());
-        } else if (from.slot() == Address.LEDGER || from.slot() == Address.AGENT) {
+        } else if (from.slot() == Address.LEDGER || from.slot() == Address.AGENT || debts.onMessage(from, message)) {
             if (sieve.onFindings(from, message)) {
                 beats.wantBarrier();
             }
-        } else {
-            debts.onMessage(from, message);
         }
     }
 
     private void reviewTickets() {
         if (env.nanos() - openNanos > TICK_NANOS + Sieve.TICK_NANOS) {
             log.expire();
-            log.forEachUnanswered(failures::onStranded);
+            log.forEachUnanswered(piece -> failures.onStranded(piece, 0));
+        } else if (env.level().current() < Level.SIX) {
+            log.forEachUnanswered(piece -> failures.onStranded(piece, TicketBook.GRACE_NANOS));
         }
         sieve.tick();
         Word word = voice.word(env.nanos());
@@ -283,6 +284,7 @@ public final class WriteRouter implements Actor, WritePort {
         packers.onNotice(notice);
         entrance.onNotice(message.getCluster(), notice);
         lease.onCut(cut);
+        entrance.onCut(cut);
         reads.onCut(cut);
         spaces.onCut(cut);
         beats.onNotice(from, notice);

@@ -45,8 +45,7 @@ final class Senders {
 
     Senders(int count, int level) {
         all = IntStream.range(0, count).mapToObj(node -> "n" + node).toList();
-        all.forEach(name ->
-                nodes.start(name, all.subList(0, 3), 1, new Level("", Level.ofThisRelease(), level, next -> {})));
+        all.forEach(name -> nodes.start(name, all.subList(0, 3), 1, new Level("", level, level, next -> {})));
         world.runFor(millis(20_000));
         leader = nodes.status("n0").orElseThrow().getLeader();
         List<String> gateways = all.stream()

@@ -18,6 +18,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Word;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -43,6 +44,91 @@ class UnheardFailuresTest {
         senders.run(500);
 
         assertThat(senders.run(500)).as("whether results are stale").containsOnly(true);
+    }
+
+    @Test
+    void aRefusedReportWithAFixTimeCountsAtANodeThatDoesNotKnowTheTimeYet() {
+        var senders = new Senders(5);
+        senders.world.node(senders.victim).crash();
+        senders.nodes.start(senders.victim, senders.all.subList(0, 3));
+        senders.refuse(report("car", 1).toBuilder()
+                .setFixTime(senders.timeline.newest() / 1000)
+                .build());
+        senders.run(480);
+        assertThat(senders.run(3000)).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyANodeThatIsHeardTakesOverWhatASenderHasGivenUp(boolean heard) {
+        var senders = new Senders(5);
+        if (!heard) {
+            senders.world.network().isolate(List.of(senders.victim));
+        }
+        assertThat(senders.call(senders.victim, request(report("car", 1)).setGivenUpMs(1))
+                        .getTakenOver())
+                .isEqualTo(heard);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void atLevelFiveANodeThatReachesOnlyTheLeaderMakesResultsStaleOnlyForWhatIsMissing(int cars) {
+        var senders = new Senders(5, Level.FIVE);
+        others(senders).filter(node -> !node.equals(senders.leader)).forEach(node -> {
+            senders.world.network().cut(senders.victim, node);
+            senders.world.network().cut(node, senders.victim);
+        });
+        List<Boolean> marks = new ArrayList<>();
+        for (int seq = 1; seq <= 20; seq++) {
+            senders.send(senders.victim, Arrival.Kind.LIVE, 0, request(fleet("car" + seq, cars, 1)));
+            marks.addAll(senders.run(
+                    200, () -> assertThat(senders.timeline.isShedding()).isFalse()));
+            senders.apply(fleet("car" + seq, cars, 1));
+        }
+        // Until the node is unready, the cuts wait for each write that gets stuck there to be sealed out.
+        assertThat(marks.subList(1000 / Senders.STEP_MS, marks.size())).containsOnly(false);
+        assertThat(senders.run(1000)).containsOnly(false);
+        senders.refuse(fleet("van", 20, 1));
+        senders.run(460);
+        assertThat(senders.run(3000)).containsOnly(true);
+        senders.apply(fleet("van", 20, 1));
+        assertThat(senders.run(400)).endsWith(false);
+    }
+
+    @Test
+    void aNodeThatStandsByBehindLinksThatStaySlowKeepsResultsStaleButItsPauseDoesNot() {
+        var senders = new Senders(10);
+        String standby = senders.all.stream()
+                .filter(node -> senders.standsBy(node) && !node.equals(senders.leader))
+                .findFirst()
+                .orElseThrow();
+        senders.world.node(standby).pause();
+        senders.run(3000);
+        senders.world.node(standby).resume();
+        assertThat(senders.run(3000)).containsOnly(false);
+        senders.all.forEach(node -> senders.world.network().lengthen(standby, node, millis(700)));
+        senders.run(3000);
+        assertThat(senders.run(15_000)).containsOnly(true);
+        senders.all.forEach(node -> senders.world.network().lengthen(standby, node, 0));
+        assertThat(senders.run(1500)).endsWith(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "limit-21: a node that has never heard another looks the same behind slow links as behind quick ones",
+            withExceptions = AssertionError.class)
+    void aRefusalBehindSlowLinksCountsInTimeAtANodeThatStartsDeaf() {
+        var senders = new Senders(5);
+        senders.world.node(senders.victim).crash();
+        others(senders).forEach(node -> {
+            senders.world.network().cut(node, senders.victim);
+            senders.world.network().lengthen(senders.victim, node, millis(700));
+        });
+        senders.nodes.start(senders.victim, senders.all.subList(0, 3));
+        senders.run(15_000);
+        senders.refuse(report("car", 1));
+        assertThat(senders.run(500)).endsWith(true);
     }
 
     @Test
@@ -90,7 +176,7 @@ class UnheardFailuresTest {
 
     @Test
     @ExpectedToFail(
-            value = "late-3: nobody waits for an idle node that stands by, so slow links delay its first word",
+            value = "limit-21: a node whose links have just turned slow looks dead until something has come through",
             withExceptions = AssertionError.class)
     void soDoesTheFirstOneAtANodeThatStandsBy() {
         var senders = new Senders(10);

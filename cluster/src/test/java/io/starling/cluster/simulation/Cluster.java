@@ -61,7 +61,7 @@ final class Cluster {
 
         /** A node that does not know the space turns its callers away, as the server does. */
         Ports in(String space) {
-            return ports.spaces().find(space).orElseGet(() -> UnknownSpace.at(ports));
+            return ports.spaces().find(space).orElseGet(() -> UnknownSpace.at(ports, space));
         }
 
         boolean alive() {
@@ -117,6 +117,9 @@ final class Cluster {
 
     /** The nodes whose drain for good the cluster has accepted. */
     final Set<String> acceptedDrains = new HashSet<>();
+
+    /** The nodes whose addresses a Java client was given, or that have answered it. */
+    final Set<String> knownToClients = new HashSet<>();
 
     private final SplittableRandom random;
     private final List<String> seeds = new ArrayList<>();
@@ -272,6 +275,7 @@ final class Cluster {
                 .limit(3)
                 .map(NodeSettings::api)
                 .toList();
+        given.forEach(address -> knownToClients.add(address.replace(PORT, "")));
         return WorldLoop.connect(
                 options.apply(given), world, address -> new SimChannel(this, address.replace(PORT, "")));
     }

@@ -2,6 +2,7 @@ package io.starling.cluster.simulation;
 
 import io.starling.api.v1.Write;
 import io.starling.cluster.sim.World;
+import io.starling.cluster.simulation.Earshot.Knowledge;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.model.SpaceRules;
 import io.starling.verify.fresh.DueWrites;
@@ -11,8 +12,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * What the clients saw. Answers are judged at the end of the run, when retries have given every write an outcome and a
@@ -24,14 +28,24 @@ final class History {
     /** A claim that a snapshot covers every write that had reached a gateway by some time. */
     private record Coverage(String what, long snapshot, long arrivedByNanos) {}
 
-    private record Fresh(String what, long snapshot, long atMicros) {}
+    private record Fresh(String what, long snapshot, long atMicros, Knowledge knowledge) {}
 
-    private record Tried(Write write, long earliestSnapshot, List<DueWrites.Try> tries) {}
+    /** @param needed what it takes to know of it */
+    record Try(DueWrites.Try times, Knowledge needed) {
+        boolean isKnownWith(Knowledge knowledge) {
+            return knowledge.throughNanos() >= needed.throughNanos() && (knowledge.ofLibrary() || !needed.ofLibrary());
+        }
+    }
+
+    private record Tried(Write write, long earliestSnapshot, List<Try> tries) {}
 
     final StepTimes steps = new StepTimes();
 
     /** Where its clients are. */
     final String space;
+
+    /** Takes a node, or {@link Cluster#CLIENTS}. */
+    Function<String, Knowledge> knowledgeAt = place -> Knowledge.ALL;
 
     private final World world;
     private final Map<String, List<Timeline.Event>> events = new LinkedHashMap<>();
@@ -88,14 +102,14 @@ final class History {
         answers.add(check);
     }
 
-    /** A result was not stale at this time. */
-    void calledFresh(String what, long snapshot, long atNanos) {
+    /** A result was not stale at this time and place. */
+    void calledFresh(String what, String place, long snapshot, long atNanos) {
         covers(what, snapshot, atNanos - FRESH_NANOS);
-        fresh.add(new Fresh(what, snapshot, atNanos / 1000));
+        fresh.add(new Fresh(what, snapshot, atNanos / 1000, knowledgeAt.apply(place)));
     }
 
     /** Has a live write count for freshness from its first try, whatever came of that. No snapshot so far holds it. */
-    Consumer<DueWrites.Try> triesOf(Write write) {
+    Consumer<Try> triesOf(Write write) {
         var each = new Tried(write, newestSnapshot + 1, new ArrayList<>());
         tried.add(each);
         return each.tries::add;
@@ -127,16 +141,31 @@ final class History {
     }
 
     private void judgeTries(Map<String, Timeline> objects) {
+        Map<Knowledge, DueWrites> due = new HashMap<>();
+        BiFunction<Fresh, Knowledge, Optional<String>> lacked =
+                (claim, knowledge) -> due.computeIfAbsent(knowledge, unused -> dueWith(knowledge, objects))
+                        .lackedBy(claim.snapshot, claim.atMicros, claim.atMicros);
+        for (Fresh claim : fresh) {
+            lacked.apply(claim, Knowledge.ALL)
+                    .flatMap(any -> lacked.apply(claim, claim.knowledge))
+                    .ifPresent(write -> {
+                        throw new Violation(Promise.TRIED, claim + " lacks " + write.replace('\n', ' '));
+                    });
+        }
+    }
+
+    private DueWrites dueWith(Knowledge knowledge, Map<String, Timeline> objects) {
         var due = new DueWrites();
         for (Tried each : tried) {
-            Timeline object = objects.get(each.write.getId());
-            due.add(each.tries, object.lackOf(each.write, each.earliestSnapshot), each.write::toString);
+            due.add(
+                    each.tries.stream()
+                            .filter(one -> one.isKnownWith(knowledge))
+                            .map(Try::times)
+                            .toList(),
+                    objects.get(each.write.getId()).lackOf(each.write, each.earliestSnapshot),
+                    each::toString);
         }
-        for (Fresh claim : fresh) {
-            due.lackedBy(claim.snapshot, claim.atMicros, claim.atMicros).ifPresent(write -> {
-                throw new Violation(Promise.TRIED, claim + " lacks " + write.replace('\n', ' '));
-            });
-        }
+        return due;
     }
 
     private void judgeFreshness() {

@@ -72,7 +72,7 @@ final class LibraryRider {
             history.requireAtLeast(what, result.snapshot(), snapshot);
             snapshot = result.snapshot();
             if (!result.stale()) {
-                history.calledFresh(what, snapshot, world.nanos());
+                history.calledFresh(what, Cluster.CLIENTS, snapshot, world.nanos());
             }
             Query asked = versions.get((int) result.version() - 1);
             boolean idsOnly = !moves && !asked.hasNearest() && !asked.hasIds();

@@ -36,7 +36,7 @@ final class Readers {
             long askedNanos = world.nanos();
             String what = "a query at " + gateway.machine.name();
             gateway.in(history.space).queries().query(query, await(gateway, parts -> {
-                check(what, query, parts.decoded(), least, askedNanos);
+                check(gateway, what, query, parts.decoded(), least, askedNanos);
                 onAnswer.run();
             }));
         });
@@ -53,17 +53,17 @@ final class Readers {
                     if (answers.get(i).getSnapshot() != answers.get(0).getSnapshot()) {
                         throw new Violation(Promise.EXACT, what + " has several snapshots");
                     }
-                    check(what, queries.get(i), answers.get(i), least, askedNanos);
+                    check(gateway, what, queries.get(i), answers.get(i), least, askedNanos);
                 }
                 onAnswers.run();
             }));
         });
     }
 
-    private void check(String what, Query query, Answer answer, long least, long askedNanos) {
+    private void check(Gateway gateway, String what, Query query, Answer answer, long least, long askedNanos) {
         history.requireAtLeast(what, answer.getSnapshot(), least);
         if (!answer.getStale()) {
-            history.calledFresh(what, answer.getSnapshot(), askedNanos);
+            history.calledFresh(what, gateway.machine.name(), answer.getSnapshot(), askedNanos);
         }
         history.answered(oracle -> oracle.checkResult(
                 what, query, answer.getSnapshot(), answer.getMembersList(), answer.getCount(), false));

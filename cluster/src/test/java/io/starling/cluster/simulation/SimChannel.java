@@ -188,10 +188,10 @@ final class SimChannel extends ManagedChannel {
         public void reply(ByteString reply) {
             byte[] bytes = reply.toByteArray();
             var price = cluster.prices.ofReply(name, bytes);
-            toClient(
-                    price.bytes(),
-                    price.sender(),
-                    () -> listener.onMessage(method.parseResponse(new ByteArrayInputStream(bytes))));
+            toClient(price.bytes(), price.sender(), () -> {
+                cluster.knownToClients.add(node.name());
+                listener.onMessage(method.parseResponse(new ByteArrayInputStream(bytes)));
+            });
         }
 
         @Override

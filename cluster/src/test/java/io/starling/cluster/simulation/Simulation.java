@@ -127,7 +127,8 @@ final class Simulation {
                         .timeout(Duration.ofSeconds(2)));
         libraryRider = library == null ? null : new LibraryRider(library, world, inputs, history);
         writers = new Writers(cluster, inputs, history, library);
-        writers.givesUp = seed % SEEDS_PER_GIVING_UP == 0;
+
+        writers.givesUp = seed % SEEDS_PER_GIVING_UP == 0 || seed % (SEEDS_PER_GIVING_UP + 1) == 0;
         readers = new Readers(world, inputs, history);
         faults = new Faults(cluster, this::note);
         for (int count = random.nextInt(1, 4); count > 0; count--) {
@@ -139,8 +140,8 @@ final class Simulation {
         }
     }
 
-    /** Judges freshness from the first try of each write in the default space. The seed picks the senders' habit. */
-    Simulation countingTries() {
+    /** The seed picks the senders' habit. Otherwise they fail over. */
+    Simulation withAnyHabit() {
         writers.habit = List.of(Habit.values()).get((int) (seed % Habit.values().length));
         return this;
     }
@@ -172,6 +173,9 @@ final class Simulation {
     /** Returns the number of writes. */
     private int play() {
         note(cluster.names().size() + " nodes");
+        if (cluster.releases.installed >= Level.SIX) {
+            countTries();
+        }
         startClients();
         if (random.nextInt(8) == 0) {
             world.runFor(random.nextLong(millis(440), millis(520))); // The founding.
@@ -227,6 +231,15 @@ final class Simulation {
                 this::mendAndAsk,
                 () -> cluster.status().getLevel() == Level.ofThisRelease(),
                 () -> "no upgrade, since " + cluster.status().getUpgradeObstacle());
+        countTries();
+    }
+
+    /** From now on, freshness is judged from the first try of each write. */
+    private void countTries() {
+        var earshot = new Earshot(cluster);
+        history.knowledgeAt = earshot::knowledgeAt;
+        writers.earshot = earshot;
+        tenants.forEach(tenant -> tenant.writers.earshot = earshot);
     }
 
     private void startClients() {
@@ -347,6 +360,9 @@ final class Simulation {
     }
 
     private void loseOneNode() {
+        if (writers.habit != Habit.FAILS_OVER) {
+            writers.settle();
+        }
         world.runFor(millis(1_500)); // A stalled actor or a slow sync may outlast its bout.
         awaitWhole(); // The last status may have shown the process before a restart, whose successor now stands by.
         String victim = victim();

@@ -58,7 +58,7 @@ public final class Sweep {
 
     private static Simulation special(long seed, String name) {
         if (name.equals("TRIES")) {
-            return new Simulation(seed).countingTries();
+            return new Simulation(seed).withAnyHabit();
         } else if (name.equals("UPGRADE")) {
             return Simulation.upgrading(seed);
         }

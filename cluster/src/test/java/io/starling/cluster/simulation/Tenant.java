@@ -10,11 +10,12 @@ import org.junit.jupiter.api.Assertions;
 /** The clients of one more space, with the same ids, fences and channels as those of {@code default}, and an oracle of their own. */
 final class Tenant {
     final History history;
+    final Writers writers;
 
     private final Cluster cluster;
     private final SplittableRandom random;
     private final Inputs inputs;
-    private final Writers writers;
+
     private final Readers readers;
     private final Rider rider;
     private final FenceUsers fences;

@@ -3,6 +3,7 @@ package io.starling.cluster.simulation;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
@@ -23,22 +24,25 @@ final class UnknownSpace implements InvocationHandler {
     private static final String WHY = SpacePort.NOT_CURRENT;
 
     private final Object own;
+    private final String space;
 
-    private UnknownSpace(Object own) {
+    private UnknownSpace(Object own, String space) {
         this.own = own;
+        this.space = space;
     }
 
-    static Ports at(Ports node) {
+    static Ports at(Ports node, String space) {
         return new Ports(
-                refusing(WritePort.class, node.writes()),
-                refusing(QueryPort.class, node.queries()),
+                refusing(WritePort.class, node.writes(), space),
+                refusing(QueryPort.class, node.queries(), space),
                 node.admin(),
-                refusing(FencePort.class, node.fences()),
+                refusing(FencePort.class, node.fences(), space),
                 node.spaces());
     }
 
-    private static <T> T refusing(Class<T> port, Object own) {
-        return port.cast(Proxy.newProxyInstance(port.getClassLoader(), new Class<?>[] {port}, new UnknownSpace(own)));
+    private static <T> T refusing(Class<T> port, Object own, String space) {
+        return port.cast(
+                Proxy.newProxyInstance(port.getClassLoader(), new Class<?>[] {port}, new UnknownSpace(own, space)));
     }
 
     @Override
@@ -54,6 +58,10 @@ final class UnknownSpace implements InvocationHandler {
         } else if (last instanceof FencePort.EventsReply reply) {
             reply.batch().unavailable(WHY);
         } else if (method.getName().equals("write")) {
+            var arrival = (Arrival) given[1];
+            if (arrival.isAwaited()) {
+                ((WritePort) own).tickets().open(space, arrival.earliestNanos()).fail();
+            }
             ((Consumer<ByteString>) last).accept(EncodedReply.refusal((Writes) given[0], () -> 0, WHY, 100));
         } else if (method.getName().equals("change")) {
             var refused = FenceResult.newBuilder().setOutcome(Outcome.REFUSED).build();
@@ -61,6 +69,6 @@ final class UnknownSpace implements InvocationHandler {
         } else if (method.getName().equals("nanos")) {
             return method.invoke(own);
         }
-        return method.getReturnType().isInterface() ? refusing(method.getReturnType(), own) : null;
+        return method.getReturnType().isInterface() ? refusing(method.getReturnType(), own, space) : null;
     }
 }

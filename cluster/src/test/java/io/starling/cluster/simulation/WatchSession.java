@@ -248,7 +248,7 @@ final class WatchSession implements QueryPort.Subscriber {
 
     private void calledFresh(String what, long snapshot) {
         gateway.served(what + " that is not stale", world.nanos());
-        history.calledFresh(what + " at " + gateway.machine.name(), snapshot, world.nanos());
+        history.calledFresh(what + " at " + gateway.machine.name(), gateway.machine.name(), snapshot, world.nanos());
     }
 
     @Override

@@ -6,8 +6,11 @@ import io.starling.api.v1.WriteReply;
 import io.starling.api.v1.WriteRequest;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResults;
+import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.WritePort;
 import io.starling.cluster.sim.World;
 import io.starling.cluster.simulation.Cluster.Gateway;
+import io.starling.cluster.simulation.Earshot.Knowledge;
 import io.starling.cluster.simulation.Violation.Promise;
 import io.starling.model.WriteRules;
 import io.starling.verify.fresh.DueWrites;
@@ -59,7 +62,7 @@ final class Writers {
         long absentAt;
 
         long bornNanos;
-        Consumer<DueWrites.Try> tries = ignored -> {};
+        Consumer<History.Try> tries = ignored -> {};
 
         /** The older write that is sent once this one has its outcome. */
         @Nullable
@@ -124,7 +127,9 @@ final class Writers {
 
     /** With one, each write counts for freshness from its first try. */
     @Nullable
-    Habit habit;
+    Earshot earshot;
+
+    Habit habit = Habit.FAILS_OVER;
 
     private final List<Errand> shelved = new ArrayList<>();
     private @Nullable String onlyNode;
@@ -218,7 +223,7 @@ final class Writers {
         var errand = new Errand(write);
         errand.absentAt = history.newestSnapshot();
         errand.bornNanos = world.nanos();
-        if (habit != null) {
+        if (earshot != null) {
             errand.tries = history.triesOf(write);
         }
         errands.add(errand);
@@ -227,9 +232,9 @@ final class Writers {
         return errand;
     }
 
-    /** Retries whatever the habit, since every write must get its outcome once the load has ended. */
+    /** From now on the senders fail over, as they must for every write to get its outcome, and for results to stay fresh. */
     void settle() {
-        habit = habit == null ? null : Habit.FAILS_OVER;
+        habit = Habit.FAILS_OVER;
         queue.addAll(shelved);
         shelved.clear();
         retry();
@@ -380,13 +385,15 @@ final class Writers {
         void sendTo(Gateway gateway) {
             awaited.add(gateway);
             long sentNanos = world.nanos();
-            countIfHeard(gateway, sentNanos);
+            countOnceHeard(gateway, sentNanos);
             gateway.call(() -> {
-                countIfHeard(gateway, sentNanos); // A paused node gets it much later.
                 newestBefore = history.newestSnapshot();
                 onArrival();
                 var request = WriteRequest.newBuilder().addAllWrites(writes()).build();
-                gateway.in(history.space).writes().write(request, reply -> onReply(gateway, reply));
+                WritePort port = gateway.in(history.space).writes();
+                // A paused node reads it much later.
+                var arrival = new Arrival(port.nanos() - (world.nanos() - sentNanos), Arrival.Kind.LIVE);
+                port.write(request, arrival, reply -> onReply(gateway, reply));
             });
             world.after(TIMEOUT_NANOS, () -> {
                 if (!replied) {
@@ -401,19 +408,21 @@ final class Writers {
             newestBefore = history.newestSnapshot();
             batch.forEach(errand -> phones.get(errand.write.getId()).inOrder.add(errand));
             onArrival();
-            count(world.nanos(), world.nanos());
+            count(new Knowledge(0, true), world.nanos(), world.nanos());
             client.write(writes(), results -> world.after(0, () -> onResults(results)));
         }
 
-        private void countIfHeard(Gateway gateway, long sentNanos) {
-            long nowNanos = world.nanos();
-            if (habit != null) {
-                Earshot.ifHeard(cluster, gateway, () -> count(sentNanos, nowNanos));
+        private void countOnceHeard(Gateway gateway, long sentNanos) {
+            if (earshot != null) {
+                earshot.whenDue(
+                        gateway,
+                        knownNanos -> count(
+                                new Knowledge(knownNanos, false), sentNanos, world.nanos() - History.FRESH_NANOS));
             }
         }
 
-        private void count(long sentNanos, long deliveredNanos) {
-            var attempt = new DueWrites.Try(sentNanos / 1000, deliveredNanos / 1000);
+        private void count(Knowledge needed, long sentNanos, long fromNanos) {
+            var attempt = new History.Try(new DueWrites.Try(sentNanos / 1000, fromNanos / 1000), needed);
             batch.stream().filter(errand -> !errand.reusesKey).forEach(errand -> errand.tries.accept(attempt));
         }
 

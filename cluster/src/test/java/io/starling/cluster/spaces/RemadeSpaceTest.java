@@ -20,6 +20,7 @@ import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Writes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -75,6 +76,20 @@ class RemadeSpaceTest extends ThreeNodes {
         for (int i = 0; i < 5; i++) {
             assertThat(next(events).orElseThrow().stale()).isTrue();
         }
+    }
+
+    @Test
+    void aWriteThatSuchAGatewayFailsCountsInTheNextSpace() {
+        keepTheListFromC();
+        remake();
+        Watcher watcher = watch("a", 0);
+        assertThat(watcher.last().getProgress().getStale()).isFalse();
+        var request = WriteRequest.newBuilder();
+        request.addWritesBuilder().setId("new").setSeq(1).setLon(13).setLat(52);
+        var port = nodes.ports("c").writes();
+        port.tickets().open(FLEET, port.nanos()).fail(Writes.of(request.build()));
+        world.runFor(millis(1000));
+        assertThat(watcher.last().getProgress().getStale()).isTrue();
     }
 
     @Test

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * stands for all its addresses, and each is judged by itself, so the order in which DNS gives them does not matter.
  */
 public final class Directory {
+    /** What calls name until the client knows its cluster. */
+    public static final String UNSETTLED = Identity.UNSETTLED;
+
     private static final long TICK_NANOS = 100 * Loop.MILLI;
 
     /** Soon enough to leave a draining gateway before it stops. A large cluster's status costs more and is rarer. */
@@ -55,6 +58,7 @@ public final class Directory {
     private final Map<String, Gateway> known = new HashMap<>();
     private List<Gateway> inUse = List.of();
     private volatile List<String> addresses = List.of();
+    private volatile List<String> listeners = List.of();
     private volatile boolean tokenIsKnown;
     private volatile @Nullable String conflict;
 
@@ -95,6 +99,11 @@ public final class Directory {
     /** The gateways that should have work. Any thread may ask. */
     public List<String> addresses() {
         return addresses;
+    }
+
+    /** All that should hear of a wait, also those that should have no work. Any thread may ask. */
+    public List<String> listeners() {
+        return listeners;
     }
 
     /** Runs the work once the given addresses have had the time to say which cluster they are of. */
@@ -405,6 +414,9 @@ public final class Directory {
         addresses = isCallable(true)
                 ? chosen.stream().map(gateway -> gateway.address).toList()
                 : List.of();
+        listeners = where(gateway -> conflict == null && (gateway.server.given || gateway.reached)).stream()
+                .map(gateway -> gateway.address)
+                .toList();
         if (identity.isSurveyed()) {
             release();
         }

@@ -12,9 +12,12 @@ public final class WaitLinks extends WordLinks {
     private static final long EVERY_NANOS = 50 * Loop.MILLI;
     private static final long LINGER_NANOS = 30_000 * Loop.MILLI;
 
+    /** A node keeps a word for so long. */
+    private static final long KEPT_NANOS = 1_000 * Loop.MILLI;
+
     private final Supplier<WriteRequest> word;
     private boolean waiting;
-    private long waitedNanos;
+    private long waitedNanos = -LINGER_NANOS;
 
     public WaitLinks(Loop loop, Directory directory, Supplier<WriteRequest> word) {
         super(loop, directory, StarlingGrpc.getWriteMethod());
@@ -27,6 +30,8 @@ public final class WaitLinks extends WordLinks {
         if (waits) {
             waitedNanos = now;
             tend(true);
+        } else if (now - waitedNanos < KEPT_NANOS) {
+            tend(false); // A new link withdraws what a broken one has said.
         } else if (now - waitedNanos >= LINGER_NANOS) {
             close();
         }
@@ -36,6 +41,11 @@ public final class WaitLinks extends WordLinks {
             }
         }
         waiting = waits;
+    }
+
+    @Override
+    List<String> wanted() {
+        return directory.listeners();
     }
 
     @Override

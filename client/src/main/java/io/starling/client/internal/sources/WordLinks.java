@@ -1,7 +1,9 @@
 package io.starling.client.internal.sources;
 
+import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.CallHeaders;
 import io.starling.client.internal.gateways.Backoff;
 import io.starling.client.internal.gateways.Directory;
 import io.starling.client.internal.transport.Link;
@@ -24,10 +26,10 @@ public abstract class WordLinks {
 
     final Loop loop;
     final List<WordLink> links = new ArrayList<>();
-    private final Directory directory;
+    final Directory directory;
     private final MethodDescriptor<?, ?> method;
     private final Backoff backoff;
-    private long openedNanos;
+    private long soughtNanos;
 
     WordLinks(Loop loop, Directory directory, MethodDescriptor<?, ?> method) {
         this.loop = loop;
@@ -43,13 +45,23 @@ public abstract class WordLinks {
 
     void onFailure(Status status) {}
 
+    /** The addresses that should hear the word. */
+    List<String> wanted() {
+        return directory.addresses();
+    }
+
     /** @param urgent whether the word is worth further links if the present ones are silent */
     final void tend(boolean urgent) {
         long now = loop.now();
-        List<String> wanted = directory.addresses();
+        List<String> wanted = wanted();
+        boolean seeks = urgent
+                && now - soughtNanos >= FURTHER_EVERY_NANOS
+                && links.stream().allMatch(link -> link.silentNanos() >= FURTHER_EVERY_NANOS);
+        soughtNanos = seeks ? now : soughtNanos;
         for (String gateway : wanted) {
-            if (links.stream().noneMatch(link -> link.gateway.equals(gateway)) && backoff.allows(gateway, now)) {
-                open(gateway, now);
+            if (links.stream().noneMatch(link -> link.gateway.equals(gateway))
+                    && (seeks || backoff.allows(gateway, now))) {
+                open(gateway);
             }
         }
         for (WordLink link : List.copyOf(links)) {
@@ -60,12 +72,10 @@ public abstract class WordLinks {
             }
         }
         List.copyOf(links).forEach(Link::keepsToCluster);
-        if (urgent
-                && !links.isEmpty()
-                && links.size() < wanted.size() + MOST_FURTHER_LINKS
-                && now - openedNanos >= FURTHER_EVERY_NANOS
-                && links.stream().allMatch(link -> link.silentNanos() >= FURTHER_EVERY_NANOS)) {
-            open(wanted.get(links.size() % wanted.size()), now);
+        if (seeks
+                && links.stream().anyMatch(link -> link.silentNanos() >= FURTHER_EVERY_NANOS)
+                && links.size() < wanted.size() + MOST_FURTHER_LINKS) {
+            open(wanted.get(links.size() % wanted.size()));
         }
     }
 
@@ -73,8 +83,8 @@ public abstract class WordLinks {
         List.copyOf(links).forEach(link -> link.end(Status.CANCELLED));
     }
 
-    private void open(String gateway, long now) {
-        openedNanos = now;
+    private void open(String gateway) {
+
         var link = new WordLink(gateway);
         links.add(link);
         link.start();
@@ -97,6 +107,13 @@ public abstract class WordLinks {
 
         WordLink(String gateway) {
             super(WordLinks.this.loop, gateway, method);
+        }
+
+        @Override
+        protected Metadata headers() {
+            Metadata headers = super.headers();
+            headers.remove(CallHeaders.CLUSTER, Directory.UNSETTLED); // A wait for the cluster's id is a wait too.
+            return headers;
         }
 
         void speak() {

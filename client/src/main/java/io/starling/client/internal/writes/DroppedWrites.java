@@ -16,11 +16,11 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The live writes that were given up unsent in an overload, and that no later write has made good. No node has seen them, so
- * only the client can say for how long results lack them. Like a node's debts, they lapse when nobody tries them again.
+ * The live writes that were given up, and that no later write has made good. No node may have seen them, or only one that nobody
+ * hears, so the client must say that results lack them. Like a node's tickets, they lapse when nobody tries them again.
  *
- * <p>A later report without tags makes good all but the tags. The cluster may well have those already, which only a node can
- * find out. So such writes are {@linkplain Overtaken handed over} to one.
+ * <p>The cluster may well have those that were sent, or the tags of a report whose place a later one has made good. Only a node
+ * can find that out, so such writes are {@linkplain Handover handed over} to one.
  */
 final class DroppedWrites {
     private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -46,14 +46,6 @@ final class DroppedWrites {
     private static final int MOST_TAGS_BYTES = 8 << 20;
     private static final int BYTES_PER_TAGS = 100;
 
-    /** Dropped reports of which only the tags may be missing, as one request. */
-    static final class Overtaken {
-        final List<Write> writes = new ArrayList<>();
-        private final List<Long> keys = new ArrayList<>();
-        private int bytes;
-        private int newestPeriod;
-    }
-
     /** Kept so that the compiler cannot drop the reads that make it. */
     long fetched;
 
@@ -73,7 +65,9 @@ final class DroppedWrites {
     private final List<Tags> distinctTags = new ArrayList<>();
     private final Map<ByteString, Integer> numbersOfTags = new HashMap<>();
     private int tagsBytes;
-    private Overtaken overtaken = new Overtaken();
+    private Handover overtaken = new Handover();
+    private Handover sent = new Handover();
+    private Handover offered = new Handover();
     private int used;
 
     /** A bit for each that any slot has had. */
@@ -84,6 +78,7 @@ final class DroppedWrites {
 
     private long missing;
     private long missingSinceNanos;
+    private long triedNanos;
     private int period = PERIODS + 1;
 
     DroppedWrites(int mostBytes, long nowNanos) {
@@ -100,13 +95,25 @@ final class DroppedWrites {
             numbersOfTags.clear();
             ranks = 0;
             tagsBytes = 0;
-            overtaken = new Overtaken();
+            overtaken = new Handover();
+            sent = new Handover();
+            offered = new Handover();
         }
         return missing == 0 ? 0 : Math.min(nowNanos - missingSinceNanos + PERIOD_NANOS, PERIODS * PERIOD_NANOS);
     }
 
-    void add(Submission submission, int index, long nowNanos) {
+    /** No missing write was first tried before this. It is never if none is missing. */
+    long triedNanos() {
+        return missing == 0 ? WriteLinks.NEVER : triedNanos;
+    }
+
+    void add(Submission submission, int index, boolean wasSent, long firstTriedNanos, long nowNanos) {
         lapse(nowNanos);
+        triedNanos = Math.min(triedNanos(), firstTriedNanos);
+        boolean handsOver = wasSent && sent.hasRoom();
+        if (handsOver) {
+            sent.add(Packing.spelled(submission.sheet(), index), nowNanos);
+        }
         missingSinceNanos = missing == 0 ? nowNanos : missingSinceNanos;
         if (index % TOGETHER == 0 && used > 0) {
             fetch(submission, index, submission.size()); // Its neighbours are likely to follow.
@@ -114,19 +121,22 @@ final class DroppedWrites {
         int rank = rank(submission.sheet(), index);
         boolean hasFields = submission.sheet().has(Columns.FIELD_NAMES, index);
         if (rank != REPORT || !hasFields) { // Whatever makes good its fields also does its place.
-            addPart(submission, index, rank, tagsOf(submission.sheet(), index));
+            addPart(submission, index, rank, tagsOf(submission.sheet(), index), handsOver);
         }
         if (hasFields) {
-            addPart(submission, index, FIELDS, 0);
+            addPart(submission, index, FIELDS, 0, handsOver);
         }
     }
 
-    private void addPart(Submission submission, int index, int rank, int ownTags) {
+    private void addPart(Submission submission, int index, int rank, int ownTags, boolean handsOver) {
         if (4L * used >= 3L * droppedIn.length) {
             makeRoom();
         }
         long key = key(submission, index, rank);
         long seq = submission.sheet().get(Columns.SEQ, index, 0);
+        if (handsOver) {
+            sent.parts.add(new Handover.Part(key, seq));
+        }
         int slot = find(key);
         int newest = ownTags;
         ranks |= 1 << rank;
@@ -157,32 +167,33 @@ final class DroppedWrites {
             if (own == REMOVAL || sheet.has(Columns.FIELD_NAMES, index)) {
                 makeGood(submission, index, FIELDS, seq);
             }
-            if (own == REPORT && tagsBytes > 0 && overtaken.bytes < Batch.MAX_BYTES / 2) {
+            if (own == REPORT && tagsBytes > 0 && overtaken.hasRoom()) {
                 overtake(key(submission, index, REPORT_WITH_TAGS), seq, sheet, index);
             }
         }
     }
 
-    /** They stay missing until {@link #onHandedOver}. Without that, their objects' next reports overtake them again. */
-    Optional<Overtaken> takeOvertaken() {
-        Overtaken taken = overtaken;
-        if (taken.writes.isEmpty()) {
-            return Optional.empty();
+    /** Gives the same writes until {@link #onHandedOver}. They stay missing meanwhile. */
+    Optional<Handover> toHandOver() {
+        if (offered.writes.isEmpty() && !sent.writes.isEmpty()) {
+            offered = sent;
+            sent = new Handover();
+        } else if (offered.writes.isEmpty() && !overtaken.writes.isEmpty()) {
+            offered = overtaken;
+            overtaken = new Handover();
         }
-        overtaken = new Overtaken();
-        return Optional.of(taken);
+        return offered.writes.isEmpty() ? Optional.empty() : Optional.of(offered);
     }
 
-    /** None of them was dropped more lately than this. */
-    long leastAgeNanos(Overtaken some) {
-        return Math.max(0, period - some.newestPeriod - 1) * PERIOD_NANOS;
-    }
-
-    /** A node keeps results stale for as long as they lack these. */
-    void onHandedOver(Overtaken some) {
-        for (int i = 0; i < some.keys.size() && missing > 0; i++) {
-            makeGood(some.keys.get(i), some.writes.get(i).getSeq());
+    /** A node keeps results stale for as long as they lack these. One that was dropped anew since then counts for longer. */
+    void onHandedOver(Handover some) {
+        for (int i = 0; i < some.parts.size() && missing > 0; i++) {
+            Handover.Part part = some.parts.get(i);
+            if (droppedIn[find(part.key())] <= periodAt(some.droppedNanos)) {
+                makeGood(part.key(), part.seq());
+            }
         }
+        offered = some.equals(offered) ? new Handover() : offered;
     }
 
     /** Has the cache misses of the next few writes overlap. If each waited for its own, the client could not catch up. */
@@ -221,10 +232,8 @@ final class DroppedWrites {
                     .setTags(distinctTags.get(tags[slot] - 1))
                     .clearFields()
                     .build();
-            overtaken.writes.add(write);
-            overtaken.keys.add(key);
-            overtaken.bytes += write.getSerializedSize();
-            overtaken.newestPeriod = Math.max(overtaken.newestPeriod, droppedIn[slot]);
+            overtaken.add(write, startNanos + (droppedIn[slot] - PERIODS) * PERIOD_NANOS - 1);
+            overtaken.parts.add(new Handover.Part(key, write.getSeq()));
         }
     }
 
@@ -276,9 +285,12 @@ final class DroppedWrites {
         missing += writes;
     }
 
+    private int periodAt(long nanos) {
+        return PERIODS + 1 + (int) ((nanos - startNanos) / PERIOD_NANOS);
+    }
+
     private void lapse(long nowNanos) {
-        int current = PERIODS + 1 + (int) ((nowNanos - startNanos) / PERIOD_NANOS);
-        while (period < current) {
+        while (period < periodAt(nowNanos)) {
             period++;
             count(period, -missingFrom[period % PERIODS]);
         }

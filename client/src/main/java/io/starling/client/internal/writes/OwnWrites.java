@@ -3,6 +3,9 @@ package io.starling.client.internal.writes;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.Answered;
 import io.starling.client.internal.transport.Loop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** Judges a client's results by its own live writes, of which no node may have heard. Any thread may ask. */
 public final class OwnWrites {
@@ -11,7 +14,10 @@ public final class OwnWrites {
 
     private final Loop loop;
     private volatile long oldestNanos = WriteLinks.NEVER;
-    private volatile long lateSnapshot;
+    private volatile long unsureUntilNanos = Long.MIN_VALUE;
+
+    /** From each of these times on, results need that snapshot. Both rise. */
+    private final ConcurrentNavigableMap<Long, Long> needed = new ConcurrentSkipListMap<>();
 
     OwnWrites(Loop loop) {
         this.loop = loop;
@@ -19,7 +25,11 @@ public final class OwnWrites {
 
     /** The oldest snapshot that lacks no late write, or the highest number if all may. */
     public long floor() {
-        return isLate(oldestNanos) ? Long.MAX_VALUE : lateSnapshot;
+        long now = loop.now();
+        if (oldestNanos <= now - LATE_NANOS || now < unsureUntilNanos) {
+            return Long.MAX_VALUE;
+        }
+        return neededAt(now);
     }
 
     public Answer judge(Answer answer) {
@@ -39,13 +49,26 @@ public final class OwnWrites {
         oldestNanos = triedNanos;
     }
 
+    /** A pong may have passed the write while it was on its way, so even one that has applied in time counts. */
     void onSettled(long triedNanos, long snapshot) {
-        if (snapshot > lateSnapshot && isLate(triedNanos)) {
-            lateSnapshot = snapshot;
+        long dueNanos = triedNanos + LATE_NANOS;
+        if (snapshot > neededAt(dueNanos)) {
+            needed.put(dueNanos, snapshot);
+            needed.tailMap(dueNanos, false).values().removeIf(later -> later <= snapshot);
+        }
+        Long current = needed.floorKey(loop.now() - LATE_NANOS);
+        if (current != null) {
+            needed.headMap(current).clear();
         }
     }
 
-    private boolean isLate(long triedNanos) {
-        return triedNanos != WriteLinks.NEVER && loop.now() - triedNanos >= LATE_NANOS;
+    /** The cluster accounts for some late writes from now on. The pongs so far may have passed them. */
+    void onHandedOver() {
+        unsureUntilNanos = loop.now() + LATE_NANOS;
+    }
+
+    private long neededAt(long nanos) {
+        Map.Entry<Long, Long> entry = needed.floorEntry(nanos);
+        return entry == null ? 0 : entry.getValue();
     }
 }

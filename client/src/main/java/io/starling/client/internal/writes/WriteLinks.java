@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -90,6 +91,8 @@ final class WriteLinks {
         /** No gateway will take writes with this token. */
         void onDenied(String reason);
 
+        void onHandedOver(Handover some);
+
         void onRoom();
     }
 
@@ -119,7 +122,7 @@ final class WriteLinks {
         }
     }
 
-    private record Handover(long number, Runnable onTaken) {}
+    private record Offer(long number, Runnable onTaken) {}
 
     private final Loop loop;
     private final Packing packing = new Packing();
@@ -149,9 +152,6 @@ final class WriteLinks {
 
     private long droppedNanos;
     private long holdingSinceNanos = NEVER;
-
-    /** Whether some gateway has granted credit. Older ones reject the word of missing writes. */
-    private boolean takesWords;
 
     private long lastNumber;
     private int turn;
@@ -216,7 +216,7 @@ final class WriteLinks {
 
     /** By now, the word on the write links may be stuck among the writes. */
     private boolean speaksApart(long now) {
-        return takesWords && holdingSinceNanos <= now - QUIET_NANOS;
+        return holdingSinceNanos <= now - QUIET_NANOS;
     }
 
     /** It has a name of its own, so that no late word on a write link withdraws it. */
@@ -242,9 +242,10 @@ final class WriteLinks {
         List<WriteLink> able = links.stream()
                 .filter(link -> link.isLive(now) && link.creditNanos > 0 && link.hasCredit())
                 .toList();
-        if (!able.isEmpty()) {
-            dropped.takeOvertaken()
-                    .ifPresent(some -> able.get(++handovers % able.size()).handOver(dropped, some, now));
+        able = probation.trusted(able, link -> link.gateway);
+        Optional<Handover> some = able.isEmpty() ? Optional.empty() : dropped.toHandOver();
+        if (some.isPresent()) {
+            able.get(++handovers % able.size()).handOver(some.get(), now);
         }
     }
 
@@ -291,7 +292,9 @@ final class WriteLinks {
             behindLinks.tick();
         }
         List.copyOf(links).forEach(Link::keepsToCluster);
-        for (String gateway : wanted) {
+        // Rather than wait for the directory to miss them, writes go to a gateway that drains or stands by.
+        boolean isStuck = !wanted.isEmpty() && isHolding() && links.stream().allMatch(WriteLink::isQuiet);
+        for (String gateway : isStuck ? directory.listeners() : wanted) {
             if (backoff.allows(gateway, now) && links.stream().noneMatch(link -> link.gateway.equals(gateway))) {
                 open(gateway, now);
             }
@@ -347,7 +350,7 @@ final class WriteLinks {
         private long newestNumber;
         private long unansweredBytes;
         private boolean toldHolding;
-        private @Nullable Handover handover;
+        private @Nullable Offer handover;
 
         /** When the heartbeats were sent that have had no reply. */
         private final Queue<Long> beats = new ArrayDeque<>();
@@ -426,12 +429,13 @@ final class WriteLinks {
             send(Slices.of(tellMissing(heartbeat, now).build().toByteArray()));
         }
 
-        void handOver(DroppedWrites dropped, DroppedWrites.Overtaken some, long now) {
-            handover = new Handover(++lastNumber, () -> dropped.onHandedOver(some));
+        void handOver(Handover some, long now) {
+            handover = new Offer(++lastNumber, () -> listener.onHandedOver(some));
+
             var request = WriteRequest.newBuilder()
                     .setNumber(lastNumber)
                     .addAllWrites(some.writes)
-                    .setGivenUpMs(Math.max(1, toMillis(dropped.leastAgeNanos(some))));
+                    .setGivenUpMs(Math.max(1, toMillis(now - some.droppedNanos)));
             send(Slices.of(tellMissing(request, now).build().toByteArray()));
         }
 
@@ -520,7 +524,7 @@ final class WriteLinks {
                 leastRoundTripNanos = Math.min(leastRoundTripNanos, loop.now() - sentNanos);
             }
             creditNanos = reply.getCreditMs() == 0 ? creditNanos : reply.getCreditMs() * Loop.MILLI;
-            takesWords |= creditNanos > 0;
+
             if (request != null) {
                 settle(request, reply);
             }

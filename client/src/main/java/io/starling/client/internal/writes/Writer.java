@@ -44,7 +44,13 @@ public final class Writer implements WriteLinks.Listener {
     /** In overload, a write that is not to be retried waits so long for credit. */
     private static final long USUAL_WAIT_NANOS = 150 * Loop.MILLI;
 
+    /** The caller has this long to make a dropped write good, before the word of it makes results stale at once. */
+    private static final long GRACE_NANOS = 400 * Loop.MILLI;
+
     private static final long WORTH_TELLING_NANOS = 100 * Loop.MILLI;
+
+    /** In place of the time at which writes are given up, if no gateway would take them. They make nothing stale. */
+    private static final long DENIED = Long.MAX_VALUE;
 
     private static final String OVERLOADED = "The cluster is overloaded, and had no room for the write in time";
 
@@ -297,11 +303,15 @@ public final class Writer implements WriteLinks.Listener {
         boolean held = links.areSlow() || heldNanos > USUAL_WAIT_NANOS / 2;
         heldSinceNanos = held ? Math.min(heldSinceNanos, now) : Long.MAX_VALUE;
         overload.onWait(heldNanos, now);
-        long triedNanos = live ? oldestTriedNanos() : WriteLinks.NEVER;
+        long droppedNanos = dropped.ageNanos(now);
+        long triedNanos = live ? Math.min(oldestTriedNanos(), dropped.triedNanos()) : WriteLinks.NEVER;
         own.setOldest(triedNanos);
         // Pongs must not pass a write that is held back. One that is on its way is seldom worth a word.
         boolean worthTelling = blocking > 0 || !ready.isEmpty() || triedNanos <= now - WORTH_TELLING_NANOS;
-        links.onMissing(heldNanos, worthTelling ? triedNanos : WriteLinks.NEVER, dropped.ageNanos(now));
+        links.onMissing(
+                heldNanos,
+                worthTelling ? triedNanos : WriteLinks.NEVER,
+                dropped.triedNanos() <= now - GRACE_NANOS ? droppedNanos : 0);
     }
 
     /** When the oldest write without an outcome was first tried, whatever it waits for, or never. */
@@ -383,7 +393,7 @@ public final class Writer implements WriteLinks.Listener {
         // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
         long triedNanos = batch.triedNanos(loop.now());
-        own.onSettled(triedNanos, Collections.max(reply.getSnapshotsList()));
+        own.onSettled(Math.min(triedNanos, dropped.triedNanos()), Collections.max(reply.getSnapshotsList()));
         if (retry.findsNoRoom && wouldCrowdOut(reply)) {
             retry.notBeforeNanos += retryNanos;
         }
@@ -420,7 +430,7 @@ public final class Writer implements WriteLinks.Listener {
     @Override
     public void onAllApplied(Batch batch, long snapshot) {
         progressNanos = loop.now();
-        own.onSettled(batch.triedNanos(progressNanos), snapshot);
+        own.onSettled(Math.min(batch.triedNanos(progressNanos), dropped.triedNanos()), snapshot);
         for (Batch.Run run : batch.runs) {
             run.submission.results.setApplied(run.from, run.to, snapshot);
             dropped.onSettled(run.submission, run.from, run.to);
@@ -443,10 +453,16 @@ public final class Writer implements WriteLinks.Listener {
     }
 
     @Override
+    public void onHandedOver(Handover some) {
+        own.onHandedOver();
+        dropped.onHandedOver(some);
+    }
+
+    @Override
     public void onDenied(String reason) {
         seal();
         while (!ready.isEmpty() || !resting.isEmpty()) {
-            giveUp(ready.isEmpty() ? resting.remove() : ready.remove(), reason, Long.MAX_VALUE);
+            giveUp(ready.isEmpty() ? resting.remove() : ready.remove(), reason, DENIED);
             seal();
         }
     }
@@ -470,7 +486,7 @@ public final class Writer implements WriteLinks.Listener {
         if (retry.notBeforeNanos - retry.sinceNanos(submission) < retryNanos) {
             retry.takeOver(submission, index, triedNanos);
         } else {
-            drop(retry, submission, index, cause, loop.now());
+            drop(retry, submission, index, cause, triedNanos, loop.now());
         }
     }
 
@@ -484,12 +500,13 @@ public final class Writer implements WriteLinks.Listener {
         rest.failedByReply = batch.failedByReply;
         rest.findsNoRoom = batch.findsNoRoom;
         WriteDetail cause = error(reason);
-        long droppedNanos = loop.now();
+        long triedNanos = batch.triedNanos(loop.now());
+
         batch.forEach((submission, index) -> {
             if (isOverdue(batch, batch.sinceNanos(submission), now)) {
-                drop(batch, submission, index, cause, droppedNanos);
+                drop(batch, submission, index, cause, triedNanos, now);
             } else {
-                rest.takeOver(submission, index, batch.triedNanos(droppedNanos));
+                rest.takeOver(submission, index, triedNanos);
             }
         });
         conclude(batch, rest);
@@ -515,17 +532,17 @@ public final class Writer implements WriteLinks.Listener {
         WriteDetail cause = !stopsAtFailure && overload.lasts(now) && links.areSlow() ? error(OVERLOADED) : null;
         waiting.forEach((submission, index) -> {
             if (cause != null && isOverdue(waiting, submission.submittedNanos, now)) {
-                drop(waiting, submission, index, cause, now);
+                drop(waiting, submission, index, cause, triedNanos, now);
             } else {
                 admitOne(submission, index, triedNanos);
             }
         });
     }
 
-    /** A gateway that has failed a write accounts for it. */
-    private void drop(Batch from, Submission submission, int index, WriteDetail cause, long now) {
-        if (live && !from.failedByReply) {
-            dropped.add(submission, index, now);
+    /** A gateway that has failed the write may be one that nobody hears, so it counts here too. */
+    private void drop(Batch from, Submission submission, int index, WriteDetail cause, long triedNanos, long now) {
+        if (live && !from.findsNoRoom && now != DENIED) {
+            dropped.add(submission, index, from.failures > 0, triedNanos, now);
         }
         settle(submission, index, Outcome.REFUSED, 0, cause);
     }

@@ -78,7 +78,7 @@ class DroppedWritesTest {
 
     private void drop(Submission writes, long nowNanos) {
         for (int index = 0; index < writes.size(); index++) {
-            dropped.add(writes, index, nowNanos);
+            dropped.add(writes, index, false, nowNanos, nowNanos);
         }
     }
 

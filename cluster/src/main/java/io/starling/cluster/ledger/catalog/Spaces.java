@@ -45,6 +45,11 @@ public final class Spaces {
         return byName.values();
     }
 
+    /** That of {@code default} if there is no such space. */
+    public int numberOf(String name) {
+        return byName.getOrDefault(name, NumberedSpace.getDefaultInstance()).getNumber();
+    }
+
     public boolean isDeletedBy(int space, long step) {
         return deletions.getOrDefault(space, Long.MAX_VALUE) <= step;
     }

@@ -43,6 +43,9 @@ public final class Contact {
     private boolean answered;
     private long answeredNanos;
     private long roundTripNanos;
+    private long lastingTripNanos;
+    private long leastTripNanos;
+    private long spanNanos;
 
     /** Whether the poll that was sent at this time, with a view, may still be on its way. */
     private boolean awaitsView;
@@ -56,6 +59,7 @@ public final class Contact {
         heardNanos = pollNanos;
         storedNanos = pollNanos;
         steadyNanos = pollNanos;
+        spanNanos = pollNanos;
     }
 
     void onHeartbeat(Heartbeat next, boolean ofThisTerm, long nowNanos) {
@@ -68,10 +72,23 @@ public final class Contact {
         if (ofThisTerm && (!answered || next.getPolledNanos() - answeredNanos > 0)) {
             answered = true;
             answeredNanos = next.getPolledNanos();
+
             roundTripNanos = nowNanos - answeredNanos;
+            noteTrip(nowNanos);
         }
         Arrays.fill(copies, null);
         next.getLedger().getCopiesList().forEach(copy -> copies[copy.getShard()] = copy);
+    }
+
+    /** Each span ends with a poll that was sent within it, so the late answers after a pause make no lasting trip. */
+    private void noteTrip(long nowNanos) {
+        leastTripNanos = Math.min(leastTripNanos, roundTripNanos);
+        lastingTripNanos = Math.min(lastingTripNanos, roundTripNanos);
+        if (answeredNanos - spanNanos > 0) {
+            lastingTripNanos = leastTripNanos;
+            leastTripNanos = roundTripNanos;
+            spanNanos = nowNanos;
+        }
     }
 
     private void countLives(Heartbeat next, long nowNanos) {
@@ -121,6 +138,11 @@ public final class Contact {
 
     long roundTripNanos() {
         return roundTripNanos;
+    }
+
+    /** No round trip of late was shorter. */
+    long lastingTripNanos() {
+        return lastingTripNanos;
     }
 
     public Heartbeat beat() {

@@ -150,6 +150,24 @@ public final class Roll {
         return Math.max(0, nowNanos - sinceNanos);
     }
 
+    /**
+     * For each node that stands by and is heard, but slowly: how long the word of its first ticket may take. Nobody waits for
+     * such a node, as all do for a gateway. A shorter delay than a poll's period fits into the time that a retry has.
+     */
+    public Map<String, Long> slowStandbys(long nowNanos) {
+        Map<String, Long> slow = new LinkedHashMap<>();
+        contacts.forEach((node, contact) -> {
+            if (contact.lastingTripNanos() > LEAST_PERIOD_NANOS && nowNanos - contact.heardNanos() < Lease.TERM_NANOS) {
+                NodeRecord member = configuration.member(node);
+                if (!contact.node().getApi().isEmpty()
+                        && (member == null || member.getDuty() == NodeRecord.Duty.STANDBY)) {
+                    slow.put(node, contact.lastingTripNanos());
+                }
+            }
+        });
+        return slow;
+    }
+
     /** How long most nodes take to answer. */
     long usualRoundTripNanos() {
         long[] times = contacts.values().stream()
