@@ -21,7 +21,8 @@ final class KafkaBroker implements AutoCloseable {
     private final int controllerPort;
     private final Uuid cluster;
     private final Path log;
-    private final Process process;
+    private Process process;
+    private String config = "";
 
     KafkaBroker(Path folder) throws Exception {
         int port = FreePorts.find(4);
@@ -85,10 +86,15 @@ final class KafkaBroker implements AutoCloseable {
     }
 
     private Process start(Path file, String settings) throws Exception {
-        String config = Files.writeString(file, settings).toString();
+        config = Files.writeString(file, settings).toString();
         Process format = java("kafka.tools.StorageTool", "format", "-c", config, "--cluster-id=" + cluster);
         assertThat(format.waitFor()).as(Files.readString(log)).isZero();
         return java("kafka.Kafka", config);
+    }
+
+    /** Starts it again with its disk, after {@link #close} has killed it. */
+    void restart() throws IOException {
+        process = java("kafka.Kafka", config);
     }
 
     /** Takes the place of {@link #openFarLink}. */

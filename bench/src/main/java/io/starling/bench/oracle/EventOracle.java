@@ -36,6 +36,7 @@ public final class EventOracle {
     private final Evidence evidence;
     private final List<SliceEvents> slices;
     private final EventOrder order = new EventOrder();
+    private final Uptime uptime = new Uptime();
     private final LongAdder checked = new LongAdder();
     private volatile long through;
 
@@ -52,6 +53,7 @@ public final class EventOracle {
     /** Takes reports before they are sent, and again with their fates. Any thread may call it. */
     public void put(Acks acks) {
         slices.get(acks.getSlice()).put(acks);
+        acks.getFatesList().stream().filter(fate -> fate > Fates.UNKNOWN).forEach(uptime::onWritten);
     }
 
     /** Takes the next frame, and tells for each event that one of its reports made when that report was due. */
@@ -143,9 +145,10 @@ public final class EventOracle {
                 var report = new Step.Report(
                         city.plan().epoch(), acks.getRound(), fix.removed, fix.lonE7, fix.latE7, OptionalLong.empty());
                 long snapshot = fate == Fates.UNKNOWN ? acks.getFloor() + 1 : fate;
-                // The bench does not follow downtime, which puts the leaves of an expiry off.
-                steps.add(new Step<>(
-                        fix, report, snapshot, fate != Fates.UNKNOWN, Step.Expiry.notBefore(snapshot + ttlMicros)));
+                boolean certain = fate != Fates.UNKNOWN;
+                long expires = snapshot + ttlMicros;
+                Step.Expiry expiry = certain ? uptime.expiry(snapshot, expires) : Step.Expiry.notBefore(expires);
+                steps.add(new Step<>(fix, report, snapshot, certain, expiry));
             }
         }
         return steps;

@@ -62,6 +62,26 @@ class EventOracleTest {
         }
     }
 
+    @Test
+    void catchesAVisitThatOutlastsItsReportWhileWritesGoOn() {
+        var cluster = new ToyCluster(CITY, new Oracle(CITY, unused -> {}));
+        cluster.write(2, 0, 0);
+        cluster.write(60, 0, 1);
+        cluster.write(2, 0, 0);
+        List<FenceEvent> withoutExpiries = cluster.events(FENCES.all);
+        assertThat(complaints(cluster, withoutExpiries, 1))
+                .as("it may have been down meanwhile")
+                .isEmpty();
+
+        var steadyWrites = Fates.unknown(0, -1, 0).toBuilder();
+        IntStream.range(0, 10_000).forEach(tenth -> steadyWrites.addFates(ToyCluster.snapshotAt(tenth / 10.0)));
+        cluster.told.add(steadyWrites.build());
+
+        assertThat(complaints(cluster, withoutExpiries, 1))
+                .isNotEmpty()
+                .allMatch(text -> text.startsWith("WRONG_EVENT"));
+    }
+
     private static void tell(Lie lie, List<FenceEvent> events, int at) {
         FenceEvent event = events.get(at);
         FenceEvent.Builder other = event.toBuilder();

@@ -63,12 +63,15 @@ final class Oracle {
             objects.get(id).sighted(asMember(got));
         }
         List<State> states = objects.get(id).at(snapshot);
-        if (states.stream()
-                .noneMatch(s -> present
+        List<State> explaining = states.stream()
+                .filter(s -> present
                         ? s.present(snapshot)
                                 && shows(s, asMember(got))
                                 && PlainFields.of(got).equals(s.fields().values())
-                        : !s.present(snapshot))) {
+                        : !s.present(snapshot))
+                .toList();
+        objects.get(id).showed(explaining, snapshot);
+        if (explaining.isEmpty()) {
             throw new Violation(
                     Promise.DURABLE,
                     "%s of %s at %d gave %s, but it was %s".formatted(what, id, snapshot, got, states));
@@ -140,15 +143,16 @@ final class Oracle {
                     return member.getId() + " is doubled or was never written";
                 }
                 timeline.sighted(member);
-                State shown = timeline.at(snapshot).stream()
+                List<State> explaining = timeline.at(snapshot).stream()
                         .filter(state -> fit(state, member.getId()) != Fit.OUT && (idsOnly || describes(state, member)))
-                        .findFirst()
-                        .orElse(null);
-                if (shown == null) {
+                        .toList();
+                timeline.showed(explaining, snapshot);
+                if (explaining.isEmpty()) {
                     return "member "
                             + TextFormat.printer().emittingSingleLine(true).printToString(member) + " was "
                             + timeline.at(snapshot);
                 }
+                State shown = explaining.get(0);
                 if (query.hasNearest() && previous != null && ranksBefore(shown, member.getId(), previous)) {
                     return member.getId() + " ranks before " + previous.getId();
                 }

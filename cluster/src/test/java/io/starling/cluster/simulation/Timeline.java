@@ -34,10 +34,14 @@ final class Timeline {
         }
     }
 
-    /** A plain or late report, or a mark with no key, which applied at some snapshot after this one, or never. */
-    record Doubt(Write report, long afterSnapshot, boolean late) {
+    /** A plain or late report, or a mark with no key, which applied after the one snapshot and by the other, or never. */
+    record Doubt(Write report, long afterSnapshot, long untilSnapshot, boolean late) {
         Doubt(Write report, long afterSnapshot) {
             this(report, afterSnapshot, false);
+        }
+
+        Doubt(Write report, long afterSnapshot, boolean late) {
+            this(report, afterSnapshot, Long.MAX_VALUE, late);
         }
     }
 
@@ -141,7 +145,17 @@ final class Timeline {
     private final List<Doubt> doubtedLate;
     private final Map<Doubt, Event> sightings = new LinkedHashMap<>();
 
+    /** For each late report in doubt whose tags were shown, a snapshot by which it had applied. */
+    private final Map<Doubt, Long> lateSightings = new LinkedHashMap<>();
+
+    private final Map<Doubt, Long> appliedBy;
+
     Timeline(String id, List<Event> events, List<Doubt> doubts) {
+        this(id, events, doubts, Map.of());
+    }
+
+    private Timeline(String id, List<Event> events, List<Doubt> doubts, Map<Doubt, Long> appliedBy) {
+        this.appliedBy = appliedBy;
         this.id = id;
         this.events = events;
         this.doubts = doubts.stream()
@@ -225,13 +239,33 @@ final class Timeline {
                 if (member.getReported() <= doubt.afterSnapshot) {
                     throw new Violation(Promise.EXACT, id + " shows a report from before it was sent: " + member);
                 }
+                if (member.getReported() > doubt.untilSnapshot) {
+                    throw new Violation(
+                            Promise.DURABLE, id + " shows a report that applied after its until: " + member);
+                }
                 sightings.putIfAbsent(doubt, new Event(doubt.report, member.getReported(), true));
             }
         }
     }
 
+    /** Takes all the states that explain an answer. If each has the tags of a late write in doubt, that has applied. */
+    void showed(List<State> explaining, long snapshot) {
+        for (Doubt doubt : doubtedLate) {
+            if (!explaining.isEmpty() && explaining.stream().allMatch(state -> state.ofTags.equals(doubt.report))) {
+                boolean isRetried = events.stream()
+                        .anyMatch(event -> event.snapshot <= snapshot
+                                && !event.write.hasMark()
+                                && event.write.getEpoch() == doubt.report.getEpoch()
+                                && event.write.getSeq() == doubt.report.getSeq());
+                if (!isRetried) {
+                    lateSightings.merge(doubt, Math.min(snapshot, doubt.untilSnapshot), Math::min);
+                }
+            }
+        }
+    }
+
     boolean hasSightings() {
-        return !sightings.isEmpty();
+        return !sightings.isEmpty() || !lateSightings.isEmpty();
     }
 
     /** The same, with each report that was sighted as certain as an acknowledged one. */
@@ -244,7 +278,8 @@ final class Timeline {
                 Stream.of(doubts, doubtedMarks, doubtedLate)
                         .flatMap(List::stream)
                         .filter(doubt -> !sightings.containsKey(doubt))
-                        .toList());
+                        .toList(),
+                lateSightings);
     }
 
     static boolean newer(Write one, long epoch, long seq) {
@@ -268,10 +303,14 @@ final class Timeline {
 
     /** What the state may have become by this snapshot, through expiries, and through drops and renewals in doubt. */
     private Set<State> variants(State state, long snapshot) {
-        Set<State> variants = new LinkedHashSet<>(List.of(state));
+        State sure = state;
+        for (Doubt doubt : doubtedLate) {
+            sure = snapshot >= appliedBy.getOrDefault(doubt, Long.MAX_VALUE) ? sure.afterLate(doubt.report) : sure;
+        }
+        Set<State> variants = new LinkedHashSet<>(List.of(sure));
         for (Doubt doubt : doubtedLate) {
             if (snapshot > doubt.afterSnapshot) {
-                variants.add(state.afterLate(doubt.report));
+                variants.add(sure.afterLate(doubt.report));
             }
         }
         for (Doubt doubt : doubtedMarks) {

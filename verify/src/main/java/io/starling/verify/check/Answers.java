@@ -1,6 +1,7 @@
 package io.starling.verify.check;
 
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.FenceMembers;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Member;
@@ -38,6 +39,10 @@ final class Answers implements Consumer<Event>, Stream.Claims {
         outages.accept(event);
         switch (event.kind()) {
             case QUERY -> onQuery(event);
+            case BATCH -> onBatch(event);
+            case MEMBERS ->
+                times.checkFirstAnswer(
+                        event, event.sent(), event.reply(FenceMembers.parser()).getSnapshot());
             case GET -> onLookup(event);
             case SAMPLE, GLANCE, HEARD -> onSample(event);
             case END -> freshByGateway.values().forEach(fresh -> checkFresh(fresh, event.got()));
@@ -135,6 +140,19 @@ final class Answers implements Consumer<Event>, Stream.Claims {
                             .toList()
                             .toString());
         }
+    }
+
+    private void onBatch(Event event) {
+        findings.count("batches");
+        List<Event> queries = event.queries();
+        List<Long> snapshots = queries.stream()
+                .map(query -> query.reply(Answer.parser()).getSnapshot())
+                .distinct()
+                .toList();
+        if (snapshots.size() > 1) {
+            findings.add(Violation.MIXED_SNAPSHOTS, event, snapshots::toString);
+        }
+        queries.forEach(this::onQuery);
     }
 
     private void onLookup(Event event) {

@@ -1,6 +1,7 @@
 package io.starling.verify.check;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Downtime;
 import io.starling.api.v1.Write;
@@ -12,7 +13,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** What the cluster's status has said of downtime and of its clocks, and what that makes of the times in a write. */
 final class ClusterClock {
@@ -107,12 +107,6 @@ final class ClusterClock {
         return later;
     }
 
-    /** Whether snapshot time may have differed from the clocks then. */
-    boolean hadGapAround(long snapshot) {
-        return Stream.of(gaps.floorEntry(snapshot), gaps.ceilingEntry(snapshot))
-                .anyMatch(status -> status != null && status.getValue() != 0);
-    }
-
     /** What a reply at this snapshot says of an expiry, since it cannot know of later downtime. */
     long foreseen(long expiry, long snapshot) {
         return expiry
@@ -122,17 +116,26 @@ final class ClusterClock {
                         .sum();
     }
 
-    /** The gap is known only from the statuses before and after, so within what those allow an answer settles it. */
-    private long fixTime(long sent, long snapshot, long sighted) {
-        LongSummaryStatistics allowed = Stream.of(gaps.floorEntry(snapshot), gaps.ceilingEntry(snapshot))
-                .filter(Objects::nonNull)
-                .flatMapToLong(status -> possibleGaps(status, snapshot))
-                .map(gap -> Math.abs(sent * 1000 - (snapshot - gap)) < Math.abs(sent * 1000 - snapshot)
-                        ? sent + gap / 1000
-                        : sent)
+    /** What a fix time can have been in snapshot time, by the gaps that the statuses around these snapshots allow. */
+    LongSummaryStatistics fixTimes(long sent, long from, long to) {
+        long first = Objects.requireNonNullElse(gaps.floorKey(from), from);
+        long last = Objects.requireNonNullElse(gaps.ceilingKey(to), to);
+        LongSummaryStatistics allowed = gaps.subMap(first, true, last, true).entrySet().stream()
+                .flatMapToLong(status -> {
+                    long snapshot = Longs.constrainToRange(status.getKey(), from, to);
+                    return possibleGaps(status, snapshot)
+                            .map(gap -> Math.abs(sent * 1000 - (snapshot - gap)) < Math.abs(sent * 1000 - snapshot)
+                                    ? sent + gap / 1000
+                                    : sent);
+                })
                 .summaryStatistics();
-        long sightedMillis = (sighted + 999) / 1000;
-        return allowed.getCount() == 0 ? sent : Math.max(allowed.getMin(), Math.min(allowed.getMax(), sightedMillis));
+        return allowed.getCount() == 0 ? LongStream.of(sent).summaryStatistics() : allowed;
+    }
+
+    /** Within what the statuses allow, an answer settles it. */
+    private long fixTime(long sent, long snapshot, long sighted) {
+        LongSummaryStatistics allowed = fixTimes(sent, snapshot, snapshot);
+        return Longs.constrainToRange((sighted + 999) / 1000, allowed.getMin(), allowed.getMax());
     }
 
     private static LongStream possibleGaps(Map.Entry<Long, Long> status, long snapshot) {

@@ -39,6 +39,7 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
                 Answer answer = event.reply(Answer.parser());
                 onShown(event, answer.getSnapshot(), answer.getMembersList());
             }
+            case BATCH -> event.queries().forEach(this);
             case GET -> {
                 GetReply reply = event.reply(GetReply.parser());
                 onShown(
@@ -46,7 +47,10 @@ final class Evidence implements Consumer<Event>, Stream.Claims {
                         reply.getSnapshot(),
                         reply.hasObject() ? List.of(Fleet.asMember(reply.getObject())) : List.of());
             }
-            case CLOCK -> times.clock.onStatus(event);
+            case CLOCK -> {
+                times.clock.onStatus(event);
+                times.gaps.onStatus(event, times.tries.startMillis);
+            }
             case FENCE -> fences.onChange(event);
             case EVENTS -> fences.onFrame(event);
             case MEMBERS -> fences.onMembers(event);

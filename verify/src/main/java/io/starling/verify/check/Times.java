@@ -20,6 +20,7 @@ final class Times {
 
     final ClusterClock clock = new ClusterClock();
 
+    final ClaimedGaps gaps;
     final Tries tries;
     final DueWrites due = new DueWrites();
 
@@ -27,6 +28,7 @@ final class Times {
 
     Times(Findings findings, List<Fault> faults) {
         tries = new Tries(faults);
+        gaps = new ClaimedGaps(findings, faults);
         this.findings = findings;
     }
 

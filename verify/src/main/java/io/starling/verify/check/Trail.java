@@ -6,6 +6,7 @@ import io.starling.verify.fences.Step.Expiry;
 import io.starling.verify.fences.Step.Report;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.OptionalLong;
 
@@ -42,19 +43,29 @@ final class Trail {
                     sent.hasFixTime() ? OptionalLong.of(sent.getFixTime()) : OptionalLong.empty());
             // Below level 6, a fix that is older than a downtime keeps the credit that its object had.
             creditedFrom = state.dated() && !sent.hasFixTime() ? state.reported() : creditedFrom;
-            long expires = state.expires();
-            Expiry expiry;
-            if (sent.hasFixTime() && sent.hasTtlSeconds() && (!state.dated() || clock.hadGapAround(state.reported()))) {
-                expiry = Expiry.notBefore(0);
-            } else if (state.dated()) {
-                long from = clock.lastServed(state.taken());
-                from = state.reported() < clock.upgradedBy() ? Math.min(from, creditedFrom) : from;
-                expiry = new Expiry(expires, expires, clock.putOff(expires, from, state.reported()));
-            } else {
-                expiry = Expiry.notBefore(expires);
-            }
-            steps.add(new Step<>(state, report, change.snapshot, change.certain, expiry));
+            steps.add(new Step<>(
+                    state, report, change.snapshot, change.certain, expiry(state, sent, clock, creditedFrom)));
         }
         return steps;
+    }
+
+    /** A report that is not dated applied at some time from {@code reported} on, but is no younger than its fix. */
+    private static Expiry expiry(State state, Write sent, ClusterClock clock, long creditedFrom) {
+        long appliedBy = state.dated() ? state.reported() : Long.MAX_VALUE;
+        long taken = state.taken();
+        long earliest = state.expires();
+        long latest = earliest;
+        if (sent.hasFixTime() && sent.hasTtlSeconds()) {
+            LongSummaryStatistics fixMillis = clock.fixTimes(sent.getFixTime(), state.reported(), appliedBy);
+            long life = Math.round(sent.getTtlSeconds() * 1e6);
+            taken = Math.min(state.reported(), fixMillis.getMin() * 1000);
+            earliest = taken + life;
+            latest = Math.min(appliedBy, fixMillis.getMax() * 1000) + life;
+        } else if (!state.dated()) {
+            return Expiry.notBefore(earliest);
+        }
+        long from = clock.lastServed(taken);
+        from = state.reported() < clock.upgradedBy() ? Math.min(from, creditedFrom) : from;
+        return new Expiry(earliest, latest, clock.putOff(latest, from, appliedBy));
     }
 }

@@ -10,6 +10,8 @@ public enum Violation {
     SNAPSHOT_WENT_BACK,
     /** A query's snapshot is older than a write that was acknowledged before it was sent. */
     MISSED_OWN_WRITE,
+    /** The answers of one batch have several snapshots. */
+    MIXED_SNAPSHOTS,
     MISSING,
     EXTRA,
     DOUBLED,

@@ -1,9 +1,11 @@
 package io.starling.verify.drive;
 
+import io.starling.api.v1.AnswerList;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.GetRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.QueryList;
 import io.starling.api.v1.ShardStatus;
 import io.starling.api.v1.StatusRequest;
 import io.starling.api.v1.Write;
@@ -99,22 +101,17 @@ final class Failover implements Route {
                         loop);
     }
 
-    /** Each answer is judged as if it had the first one's snapshot. */
+    /** A query that fails alone has no answer, and so another snapshot than the rest. */
     void queryAll() {
         List<Query> queries = Stream.generate(inputs::query).limit(QUERIES).toList();
+        var request = QueryList.newBuilder().addAllQueries(queries).build();
         long sent = loop.nowMicros();
         client.queryAll(queries)
+                .thenApply(answers ->
+                        AnswerList.newBuilder().addAllAnswers(answers).build())
                 .thenAcceptAsync(
-                        answers -> {
-                            long snapshot = answers.get(0).getAnswer().getSnapshot();
-                            for (int i = 0; i < QUERIES; i++) {
-                                var answer = answers.get(i).getAnswer().toBuilder()
-                                        .setSnapshot(snapshot)
-                                        .build();
-                                loop.record(Event.of(
-                                        Kind.QUERY, Event.CLIENT, sent, loop.nowMicros(), queries.get(i), answer));
-                            }
-                        },
+                        reply ->
+                                loop.record(Event.of(Kind.BATCH, Event.CLIENT, sent, loop.nowMicros(), request, reply)),
                         loop);
     }
 

@@ -116,7 +116,7 @@ final class FenceUser {
     }
 
     private void changeNext() {
-        if (stopped) {
+        if (stopped && version >= FENCES) {
             return;
         }
         boolean isNew = version < FENCES;

@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 @SuppressWarnings("FutureReturnValueIgnored") // A task's failure ends the run.
 final class Loop implements Executor {
     final CompletableFuture<Void> ended = new CompletableFuture<>();
+    final Successes successes = new Successes();
 
     private final ScheduledThreadPoolExecutor thread =
             new ScheduledThreadPoolExecutor(1, new ThreadPoolExecutor.DiscardPolicy());
@@ -30,6 +31,7 @@ final class Loop implements Executor {
 
     void record(Event event) {
         history.accept(event);
+        successes.accept(event);
     }
 
     void note(Event.Kind kind, String source, String note) {

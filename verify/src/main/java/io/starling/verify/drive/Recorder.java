@@ -145,7 +145,7 @@ public final class Recorder {
         loop.note(Kind.SETTLE, "", "");
         movers.forEach(Mover::stop);
         fences.settle();
-        afterWrites(() -> readBack(snapshot -> removeObjects()));
+        afterWrites(() -> readBack(snapshot -> await(loop.successes::lacking, this::removeObjects)));
     }
 
     /** A write brings out the events that its object is still owed, so none can be missed at the end. */

@@ -4,7 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.starling.api.v1.AnswerList;
+import io.starling.api.v1.Answered;
+import io.starling.api.v1.Query;
+import io.starling.api.v1.QueryList;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One exchange with the cluster. Times are microseconds from the start of the run, on one monotonic clock.
@@ -38,6 +44,8 @@ public record Event(
         WRITE,
         /** A Query and its whole Answer. */
         QUERY,
+        /** A QueryList and its whole AnswerList. */
+        BATCH,
         /** A GetRequest and its GetReply. */
         GET,
         /** The gateway's stream of standing queries starts anew. */
@@ -90,6 +98,21 @@ public record Event(
 
     public boolean succeeded() {
         return note.isEmpty();
+    }
+
+    /** The queries of a batch, each as if it had been asked alone. */
+    public List<Event> queries() {
+        List<Query> queries = request(QueryList.parser()).getQueriesList();
+        List<Answered> answers = reply(AnswerList.parser()).getAnswersList();
+        return IntStream.range(0, queries.size())
+                .mapToObj(i -> of(
+                        Kind.QUERY,
+                        source,
+                        sent,
+                        got,
+                        queries.get(i),
+                        answers.get(i).getAnswer()))
+                .toList();
     }
 
     public <T> T request(Parser<T> parser) {

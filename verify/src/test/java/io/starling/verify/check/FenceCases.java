@@ -91,6 +91,31 @@ final class FenceCases {
                                         .down(2 * SECOND, 4 * SECOND)
                                         .write(update(2, IN), APPLIED, 5 * SECOND - (bad ? 0 : 1)),
                                 enter(1, 1))),
+                wrong(
+                        "a visit expires early beside a clock gap",
+                        (s, bad) -> read(fixedInAGap(s), enter(1, 1), leaveInPlace(1, bad ? 2 : 3, EXPIRED))),
+                wrong(
+                        "a visit never expires beside a clock gap",
+                        (s, bad) -> read(
+                                fixedInAGap(s).write(update(2, IN), APPLIED, (bad ? 5 : 2) * SECOND), enter(1, 1))),
+                wrong(
+                        "a fix of unknown fate expires early",
+                        (s, bad) -> read(
+                                fenced(s).write(fixedAt(700), UNKNOWN, 0),
+                                enter(1, 1).setTime(700),
+                                leaveInPlace(1, bad ? 2 : 3, EXPIRED).setEntered(700))),
+                wrong(
+                        "a fix of unknown fate never expires",
+                        (s, bad) -> read(
+                                fenced(s)
+                                        .write(fixedAt(700), UNKNOWN, 0)
+                                        .write(update(2, IN), APPLIED, (bad ? 5 : 2) * SECOND),
+                                enter(1, 1).setTime(700))),
+                new Case(
+                        "a list of members is old",
+                        Violation.MISSED_OWN_WRITE,
+                        (s, bad) -> read(passed(s), enter(1, 1), leave(2, 2))
+                                .visitors("f", bad ? 30 : 2 * SECOND, List.of())),
                 wrong("a new fence overlooks who is there", (s, bad) -> {
                     s.write(update(1, IN), APPLIED, 25);
                     fenced(s).write(update(2, OUT), APPLIED, 2 * SECOND);
@@ -147,6 +172,14 @@ final class FenceCases {
 
     private static Script expiringAt3(Script script) {
         return fenced(script).write(update(1, IN).setTtlSeconds(2), APPLIED, SECOND);
+    }
+
+    private static Script fixedInAGap(Script script) {
+        return fenced(script).gap(SECOND, -60 * SECOND).write(fixedAt(1000), APPLIED, SECOND);
+    }
+
+    private static Write.Builder fixedAt(long millis) {
+        return update(1, IN).setFixTime(millis).setTtlSeconds(2);
     }
 
     private static Script read(Script script, FenceEvent.Builder... events) {

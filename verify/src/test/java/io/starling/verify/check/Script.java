@@ -2,6 +2,7 @@ package io.starling.verify.check;
 
 import com.google.protobuf.MessageLite;
 import io.starling.api.v1.Answer;
+import io.starling.api.v1.AnswerList;
 import io.starling.api.v1.Change;
 import io.starling.api.v1.ClusterStatus;
 import io.starling.api.v1.Downtime;
@@ -18,6 +19,7 @@ import io.starling.api.v1.MembersRequest;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Progress;
 import io.starling.api.v1.Query;
+import io.starling.api.v1.QueryList;
 import io.starling.api.v1.Receipt;
 import io.starling.api.v1.Result;
 import io.starling.api.v1.StatusRequest;
@@ -141,6 +143,22 @@ final class Script {
                         .setSnapshot(snapshot)
                         .addAllMembers(List.of(members))
                         .build());
+    }
+
+    /** Asks the query once for each snapshot. */
+    Script batch(Query.Builder query, Member member, long... snapshots) {
+        var queries = QueryList.newBuilder();
+        var answers = AnswerList.newBuilder();
+        for (long snapshot : snapshots) {
+            queries.addQueries(query);
+            answers.addAnswersBuilder().getAnswerBuilder().setSnapshot(snapshot).addMembers(member);
+        }
+        return add(Kind.BATCH, queries.build(), answers.build());
+    }
+
+    Script gap(long snapshot, long micros) {
+        return status(
+                ClusterStatus.newBuilder().setLevel(6).setSnapshot(snapshot).setClockGapMicros(micros));
     }
 
     Script absent(String id, long snapshot) {

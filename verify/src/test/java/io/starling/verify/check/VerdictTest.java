@@ -510,6 +510,17 @@ class VerdictTest {
                         "a cut-off gateway answers",
                         MINORITY_ANSWERED,
                         (s, bad) -> s.cutOff(5000).sleep(bad ? 1001 : 990).absent("c", 20)),
+                new Case(
+                        "a batch has two snapshots",
+                        Violation.MIXED_SNAPSHOTS,
+                        (s, bad) -> s.batch(nearest(1), A, 20, bad ? 21 : 20)),
+                new Case("a batch skips a neighbour", MISSING, (s, bad) -> s.batch(nearest(1), bad ? B : A, 20, 20)),
+                new Case(
+                        "a clock gap is made up",
+                        INCONCLUSIVE,
+                        (s, bad) -> s.gap(bad ? 20 : 5_000_000, 5_000_000)
+                                .sleep(3000)
+                                .gap(bad ? 3_000_000 : 8_000_000, 5_000_000)),
                 new Case("nothing is acknowledged", INCONCLUSIVE, (s, bad) -> bad ? new Script().absent("a", 5) : s));
     }
 
