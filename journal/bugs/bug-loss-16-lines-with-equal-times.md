@@ -6,7 +6,7 @@
 
 **Cause.** Lines were sorted by `at` alone, though the manual allows any order.
 
-**Fix.** Within one time, an object's reports and removals swap places until they are in the order of `epoch` and `seq`. Marks, watches and other objects keep their places.
+**Fix.** Within one time, an object's reports and removals are put in the order of `epoch` and `seq`: a late one moves ahead of the first that outranks it.
 
 **Cost.** Lines that share a time are parsed once more.
 

@@ -1,5 +1,12 @@
 package io.starling.cli.trace;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Queue;
+import java.util.stream.IntStream;
 import io.starling.api.v1.Write;
 import io.starling.server.api.json.Line;
 import java.util.Arrays;
@@ -10,7 +17,7 @@ import java.util.stream.LongStream;
 
 /**
  * Puts one object's reports and removals with one time in the order of their versions, so that none is superseded and
- * loses its events. They only swap places with each other.
+ * loses its events. A late one moves ahead of the first with a higher version, so marks and queries follow all that they did.
  */
 final class Ties {
     private record Placed(int place, Step step, Write write) {}
@@ -42,6 +49,7 @@ final class Ties {
                 versioned.add(((long) line.write().getId().hashCode() << 32) | place);
             }
         }
+        Map<Integer, List<Step>> instead = new HashMap<>();
         long[] keys = versioned.build().sorted().toArray();
         for (int start = 0, end = 0; start < keys.length; start = end) {
             while (end < keys.length && keys[end] >> 32 == keys[start] >> 32) {
@@ -52,9 +60,12 @@ final class Ties {
                         .mapToObj(key -> placed(steps, (int) key))
                         .collect(Collectors.groupingBy(each -> each.write.getId()))
                         .values()
-                        .forEach(own -> swap(steps, own));
+                        .forEach(own -> moveAhead(own, instead));
             }
         }
+        Collections.copy(steps, IntStream.range(0, steps.size())
+                .mapToObj(place -> instead.getOrDefault(place, List.of(steps.get(place))))
+                .flatMap(List::stream).toList());
     }
 
     private static Placed placed(List<Step> steps, int place) {
@@ -62,12 +73,22 @@ final class Ties {
         return new Placed(place, step, ((Line.Writing) step.operation()).write());
     }
 
-    private static void swap(List<Step> steps, List<Placed> own) {
-        List<Placed> sorted = own.stream()
-                .sorted(Comparator.comparing(Placed::write, BY_VERSION))
-                .toList();
-        for (int i = 0; i < own.size(); i++) {
-            steps.set(own.get(i).place, sorted.get(i).step);
+    /** Notes what is played instead of the step at each place that changes. */
+    private static void moveAhead(List<Placed> own, Map<Integer, List<Step>> instead) {
+        Queue<Placed> due = new ArrayDeque<>(own.stream().sorted(Comparator.comparing(Placed::write, BY_VERSION)).toList());
+        for (Placed line : own) {
+            if (instead.containsKey(line.place)) {
+                continue;
+            }
+            List<Step> played = new ArrayList<>();
+            for (Placed late = due.remove(); late.place != line.place; late = due.remove()) {
+                played.add(late.step);
+                instead.put(late.place, List.of());
+            }
+            if (!played.isEmpty()) {
+                played.add(line.step);
+                instead.put(line.place, played);
+            }
         }
     }
 }

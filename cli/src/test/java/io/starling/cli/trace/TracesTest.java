@@ -466,7 +466,19 @@ class TracesTest {
                 {"at":0,"op":"update","id":"Aa","seq":7,"lon":1,"lat":1}
                 """;
 
-        assertThat(read(lines, false)).map(Step::line).containsExactly(5L, 4L, 2L, 3L, 1L);
+        assertThat(read(lines, false)).map(Step::line).containsExactly(5L, 4L, 3L, 1L, 2L);
+    }
+
+    @Test
+    void aMarkStaysBehindTheLinesOfItsTimeThatItFollowed() throws IOException {
+        String lines = """
+                {"at":5,"op":"remove","id":"a","seq":3}
+                {"at":5,"op":"mark","id":"a","add":["banned"],"key":"k"}
+                {"at":5,"op":"update","id":"a","seq":2,"lon":1,"lat":1}
+                {"at":5,"op":"update","id":"a","seq":4,"lon":1,"lat":1}
+                """;
+
+        assertThat(read(lines, false)).map(Step::line).containsExactly(3L, 1L, 2L, 4L);
     }
 
     @Test
