@@ -83,7 +83,7 @@ test('keeps its Restart buttons through a reload without a majority', async () =
     await page.locator('#nodes button').nth(button).getByText('Restart').waitFor();
   }
   await page.reload();
-  await shows(page, '#nodes button', /^Restart\|Restart\|Kill$/);
+  await shows(page, '#nodes button', /^Restart all\|Restart all\|Kill$/);
   await page.getByRole('button', { name: 'Kill' }).click();
   await shows(page, '#demo-note', /last node/);
   await page.getByRole('button', { name: 'Restart' }).first().click();
@@ -92,8 +92,8 @@ test('keeps its Restart buttons through a reload without a majority', async () =
 });
 
 test('empties the stadium', async () => {
-  await page.getByRole('button', { name: 'Empty the stadium' }).click();
-  await shows(page, '#crowd', /Fill the stadium/);
+  await page.getByRole('button', { name: 'Empty the stadium' }).press('Enter');
+  await shows(page, '#crowd:focus', /Fill the stadium/);
   await until('the crowd leaves', () => demo.output.includes('The crowd goes home'));
 });
 

@@ -189,8 +189,9 @@ test('has its queries again after a restart', async () => {
 test('shows all though a query for that is refused, unless the map is moved meanwhile', async () => {
   let counts = 0;
   let beforeRefusal;
+  const countsOutside = (request) => request.postDataJSON()?.count && request.postDataJSON().within.coordinates[1];
   await page.route('**/v1/query', async (route) => {
-    if (!route.request().postDataJSON().count || ++counts > 2) return route.continue();
+    if (!countsOutside(route.request()) || ++counts > 2) return route.continue();
     await beforeRefusal?.();
     await route.fulfill({ status: 503, json: { error: 'Try again.' } });
   });
@@ -198,7 +199,7 @@ test('shows all though a query for that is refused, unless the map is moved mean
   while ((await page.textContent('#sample')) !== '0 in view') await pan('Up');
 
   beforeRefusal = () => page.focus('#map').then(() => pan('Up'));
-  await Promise.all([page.waitForResponse((reply) => reply.request().postDataJSON()?.count), page.click('#fit')]);
+  await Promise.all([page.waitForResponse((reply) => countsOutside(reply.request())), page.click('#fit')]);
   for (let poll = 0; poll < 3; poll++) await page.waitForRequest('**/v1/status');
   assert.equal(counts, 1);
 

@@ -13,14 +13,16 @@ export async function startDemo(map) {
   let state = await (await call(path)).json();
 
   async function perform(button, action) {
-    button.disabled = true;
+    // A disabled button would lose the focus.
+    if (button.ariaDisabled) return;
+    button.ariaDisabled = 'true';
     say(byId('demo-note'), '');
     try {
       show(await (await call(path + action, '', ACTION_MS)).json());
     } catch (error) {
       say(byId('demo-note'), error.message);
     }
-    button.disabled = false;
+    button.ariaDisabled = null;
   }
 
   const buttons = state.nodes.map((node, index) => {
@@ -33,7 +35,8 @@ export async function startDemo(map) {
 
   function show(newest) {
     state = newest;
-    state.nodes.forEach((node, index) => say(buttons[index], node.running ? 'Kill' : 'Restart'));
+    const restart = state.nodes.filter((node) => !node.running).length > 1 ? 'Restart all' : 'Restart';
+    state.nodes.forEach((node, index) => say(buttons[index], node.running ? 'Kill' : restart));
     say(byId('crowd'), state.stadium.called ? 'Empty the stadium' : 'Fill the stadium');
     say(byId('verdict'), `${count(state.checked)} answers, ${count(state.wrong)} wrong`);
     byId('verdict').classList.toggle('error', state.wrong > 0);

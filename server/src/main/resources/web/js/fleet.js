@@ -30,8 +30,11 @@ export const polygonOf = (corners) => ({
   coordinates: [[...corners, corners[0]].map(({ lng, lat }) => [clamp(lng, 180), clamp(lat, 90)])],
 });
 
-const polygonAround = (box) =>
+export const polygonAround = (box) =>
   polygonOf([box.getSouthWest(), box.getSouthEast(), box.getNorthEast(), box.getNorthWest()]);
+
+/** How long to wait between two scans of so many objects. */
+export const pauseFor = (objects) => Math.max(LEAST_PAUSE_MS, objects / SCANNED_PER_MS);
 
 const sampleWithin = (box, oneIn) => query({ within: polygonAround(box), sampleOneIn: oneIn });
 
@@ -99,7 +102,7 @@ export class Fleet {
 
   async #refreshIfDue() {
     const box = this.#map.getBounds();
-    const pauseMs = Math.max(LEAST_PAUSE_MS, this.#regions.objectsTouching(box) / SCANNED_PER_MS);
+    const pauseMs = pauseFor(this.#regions.objectsTouching(box));
     if (performance.now() - this.#askedAt < (this.#moved ? pauseMs / 4 : pauseMs)) return;
     this.#moved = false;
     this.#askedAt = performance.now();

@@ -8,12 +8,13 @@ import { Finder } from './finder.js';
 import { FleetLayer, SPEED_CLASSES } from './fleet-layer.js';
 import { Fleet, WORLD } from './fleet.js';
 import { chartFreshness, SAMPLE_MS } from './freshness.js';
-import { showNodes } from './nodes.js';
+import { heardNodes, showNodes, showNoNodes } from './nodes.js';
 import { byId, count, element, labelsOf, plural, repeat, say, swatch } from './page.js';
 import { Regions } from './regions.js';
 import { Rider } from './rider.js';
 import { showSpace } from './spaces.js';
 import { Stream } from './stream.js';
+import { startTotal } from './total.js';
 
 const MARK_MS = 50;
 const STATUS_MS = 1000;
@@ -68,9 +69,10 @@ function showSample(sample) {
 function describePointer({ latlng, containerPoint }) {
   const object = fleetLayer.objectAt(containerPoint);
   const loadOf = (region) => `${plural(region.objects, 'object')}, ${plural(region.queries, 'query', 'queries')}`;
+  const scope = byId('space').parentElement.hidden ? '' : ', for all spaces';
   const lines = [
     object && `${object.id}  ${labelsOf(object)}`,
-    ...regions.at(latlng).map((region) => `Region ${region.id} on ${region.owner}: ${loadOf(region)}`),
+    ...regions.at(latlng).map((region) => `Region ${region.id} on ${region.owner}${scope}: ${loadOf(region)}`),
   ];
   say(byId('pointer'), lines.filter(Boolean).join('\n'));
 }
@@ -91,9 +93,11 @@ async function showAll() {
 }
 
 async function pollStatus() {
+  const overdue = setTimeout(markStatus, STATUS_MS, true);
   try {
     const status = await (await call('v1/status')).json();
-    regions.show(status.regions);
+    clearTimeout(overdue);
+    regions.show(status.regions, heardNodes(status));
     showNodes(status, regions.serving);
     const space = showSpace(status);
     regions.countOnly(space?.use.ids ?? Infinity, status.oneSpace);
@@ -104,10 +108,14 @@ async function pollStatus() {
     unansweredView = null;
     if (!fitted && regions.objectsTouching(WORLD) > 0) fit(await fleet.boundsOfMost());
     // Sampling waits for the first status, whose counts say how thin a sample must be.
-    if (!started) fleet.start();
+    if (!started) {
+      fleet.start();
+      startTotal(regions);
+    }
     started = true;
     return Math.max(STATUS_MS, STATUS_MS_PER_NODE * status.nodes.length);
   } catch {
+    clearTimeout(overdue);
     markStatus(true);
     return STATUS_MS;
   }
@@ -127,7 +135,7 @@ function describeCentre() {
 
 function markStatus(stale) {
   for (const part of [regions.pane, byId('totals'), byId('cluster')]) part.classList.toggle('stale', stale);
-  if (stale) byId('nodes-note').textContent = 'no status';
+  if (stale) showNoNodes();
 }
 
 function markStale() {

@@ -10,6 +10,14 @@ const known = new Map();
 
 const sum = (list, value) => list.reduce((total, each) => total + value(each), 0);
 
+/** A new leader may not have missed a node for long, but then it has no figures of it either. */
+export const heardNodes = (status) =>
+  new Set(
+    status.nodes
+      .filter((node) => node.silentMs <= LATE_MS && (status.oneSpace || node.cpuMicros > 0))
+      .map((node) => node.name),
+  );
+
 function troubleOf(node) {
   if (!node) return 'down';
   if (node.silentMs > LATE_MS) return `silent for ${count(node.silentMs)} ms`;
@@ -57,6 +65,12 @@ export function listNodes() {
   }
 }
 
+/** Without a status nothing is known of any node. */
+export function showNoNodes() {
+  byId('nodes-note').textContent = 'no status';
+  for (const { name, title, detail } of known.values()) [title.textContent, detail.textContent] = [name, 'no status'];
+}
+
 export function showNodes(status, regions) {
   const members = new Map(status.nodes.map((node) => [node.name, node]));
   const names = new Set([...members.keys(), ...status.lost.map((node) => node.name)]);
@@ -67,9 +81,8 @@ export function showNodes(status, regions) {
     else known.delete(entry.name);
   }
   listNodes();
-  byId('nodes-note').textContent = `${count(members.size)} of ${count(known.size)} up`;
+  byId('nodes-note').textContent = `${count(heardNodes(status).size)} of ${count(known.size)} up`;
   byId('problems').replaceChildren(...status.problems.slice(0, MOST_PROBLEMS).map((text) => element('li', '', text)));
-  byId('total-objects').textContent = count(sum(regions, (region) => region.objects));
   byId('total-queries').textContent = count(sum(status.nodes, (node) => node.gateway?.queries ?? 0));
   byId('total-regions').textContent = status.oneSpace ? '–' : count(regions.length);
 }

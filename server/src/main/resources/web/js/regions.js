@@ -39,8 +39,9 @@ export class Regions {
     this.#renderer = L.svg({ pane: 'regions', padding: 0.5 });
   }
 
-  show(regions) {
-    const serving = regions.filter((region) => region.phase === 'serving');
+  /** Only the regions of nodes that are heard count as served. */
+  show(regions, heard) {
+    const serving = regions.filter((region) => region.phase === 'serving' && heard.has(region.owner));
     this.serving = busiestTwins(serving);
     this.#answering = serving.filter((region) => region.share > 0 || region.queries > 0);
     const building = regions.filter((region) => region.phase === 'building');

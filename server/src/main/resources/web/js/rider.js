@@ -53,7 +53,8 @@ export class Rider {
   #ask() {
     const { lng, lat } = this.#marker.getLatLng().wrap();
     const all = byId('rider-tags')
-      .value.split(/[\s,]+/)
+      .value.split(',')
+      .map((tag) => tag.trim())
       .filter(Boolean);
     this.#stream.watch(NAME, { nearest: { lon: lng, lat: clamp(lat, 90), k: 5 }, filter: { all } }, (line) => {
       this.#show(line.objects ?? [], line.error ?? (line.objects.length === 0 ? 'No object matches.' : ''));

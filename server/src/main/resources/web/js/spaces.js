@@ -16,8 +16,6 @@ export function showSpace({ spaces }) {
   if (names.join() !== [...select.options].map(({ value }) => value).join()) {
     select.replaceChildren(...names.map((name) => new Option(name, name, false, name === own.name)));
   }
-  byId('total-objects').textContent = count(own.use.ids);
-  byId('total-objects').previousElementSibling.textContent = 'ids';
   byId('total-queries').textContent = count(own.use.standingQueries);
   return own;
 }

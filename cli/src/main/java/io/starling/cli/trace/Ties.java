@@ -1,18 +1,18 @@
 package io.starling.cli.trace;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Queue;
-import java.util.stream.IntStream;
 import io.starling.api.v1.Write;
 import io.starling.server.api.json.Line;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -63,9 +63,12 @@ final class Ties {
                         .forEach(own -> moveAhead(own, instead));
             }
         }
-        Collections.copy(steps, IntStream.range(0, steps.size())
-                .mapToObj(place -> instead.getOrDefault(place, List.of(steps.get(place))))
-                .flatMap(List::stream).toList());
+        Collections.copy(
+                steps,
+                IntStream.range(0, steps.size())
+                        .mapToObj(place -> instead.getOrDefault(place, List.of(steps.get(place))))
+                        .flatMap(List::stream)
+                        .toList());
     }
 
     private static Placed placed(List<Step> steps, int place) {
@@ -75,7 +78,9 @@ final class Ties {
 
     /** Notes what is played instead of the step at each place that changes. */
     private static void moveAhead(List<Placed> own, Map<Integer, List<Step>> instead) {
-        Queue<Placed> due = new ArrayDeque<>(own.stream().sorted(Comparator.comparing(Placed::write, BY_VERSION)).toList());
+        Queue<Placed> due = new ArrayDeque<>(own.stream()
+                .sorted(Comparator.comparing(Placed::write, BY_VERSION))
+                .toList());
         for (Placed line : own) {
             if (instead.containsKey(line.place)) {
                 continue;

@@ -15,6 +15,7 @@ import io.starling.cluster.manager.members.Roll;
 import io.starling.cluster.manager.members.Shortages;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.state.Configuration;
+import io.starling.cluster.wire.Bounds;
 import io.starling.cluster.wire.CutNews;
 import io.starling.cluster.wire.Loss;
 import io.starling.cluster.wire.NodeRecord;
@@ -22,9 +23,13 @@ import io.starling.cluster.wire.Region;
 import io.starling.cluster.wire.RegionReport;
 import io.starling.cluster.wire.Vitals;
 import io.starling.model.geo.Degrees;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Describes the cluster as its leader sees it. */
@@ -67,7 +72,7 @@ final class StatusReport {
         for (int shard = 0; shard < Shards.COUNT; shard++) {
             status.addShards(describe(shard));
         }
-        configuration.regions().forEach(region -> status.addRegions(describe(region.getRegion())));
+        status.addAllRegions(describeRegions());
         configuration.members().forEach(member -> status.addNodes(describe(member)));
         planner.drains.unfinished().forEach(node -> status.addNodes(describeUnfinished(node)));
         for (Loss loss : configuration.losses()) {
@@ -135,8 +140,23 @@ final class StatusReport {
         return status.build();
     }
 
-    private RegionStatus describe(Region region) {
-        RegionReport report = planner.regions.reportOf(region);
+    /** A region that has not reported to this leader has as many objects as its twins. */
+    private List<RegionStatus> describeRegions() {
+        Map<Region, RegionReport> reports = new LinkedHashMap<>();
+        configuration.regions().forEach(each -> reports.computeIfAbsent(each.getRegion(), planner.regions::reportOf));
+        Map<Bounds, Long> objects = new HashMap<>();
+        reports.forEach((region, report) -> objects.merge(region.getBounds(), (long) report.getObjects(), Math::max));
+        List<RegionStatus> regions = new ArrayList<>();
+        reports.forEach((region, report) -> regions.add(describe(region, report)
+                .setObjects(
+                        report.getId() == region.getId()
+                                ? report.getObjects()
+                                : objects.getOrDefault(region.getBounds(), 0L))
+                .build()));
+        return regions;
+    }
+
+    private static RegionStatus.Builder describe(Region region, RegionReport report) {
         return RegionStatus.newBuilder()
                 .setId(region.getId())
                 .setOwner(region.getOwner().getNode())
@@ -147,10 +167,8 @@ final class StatusReport {
                 .setSouth(Degrees.fromE7(region.getBounds().getSouth()))
                 .setEast(Degrees.fromE7(region.getBounds().getEast()))
                 .setNorth(Degrees.fromE7(region.getBounds().getNorth()))
-                .setObjects(report.getObjects())
                 .setQueries(report.getQueries())
-                .setBusy(report.getBusy())
-                .build();
+                .setBusy(report.getBusy());
     }
 
     private static NodeStatus.Builder identify(NodeRecord node) {

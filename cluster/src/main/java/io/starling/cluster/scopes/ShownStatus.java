@@ -120,6 +120,9 @@ final class ShownStatus {
                     .setCaughtUp(node.getCaughtUp())
                     .setStopping(node.getStopping()));
         }
+        whole.getLostList()
+                .forEach(
+                        node -> outline.addLostBuilder().setName(node.getName()).setSilentMs(node.getSilentMs()));
         whole.getShardsList()
                 .forEach(shard -> outline.addShardsBuilder()
                         .addAllReplicas(shard.getReplicasList())

@@ -16,7 +16,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The nodes that stay must serve, repair and tell the truth. */
 class DepartingNodesTest {
@@ -114,9 +113,6 @@ class DepartingNodesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "other-23: a dead leader's regions are listed as serving no objects, and the map counts by that",
-            withExceptions = AssertionError.class)
     void theStatusShowsNoEmptyRegionOfADeadLeaderAsServing() {
         var cluster = new TestCluster(3);
         cluster.place(OBJECTS, 10);

@@ -1,0 +1,22 @@
+// The number of objects in the page's space. A query gives it, since the figures in the status are not exact.
+import { query } from './api.js';
+import { pauseFor, polygonAround, WORLD } from './fleet.js';
+import { byId, count, repeat } from './page.js';
+import { STALE_MS } from './stream.js';
+
+export function startTotal(regions) {
+  const total = byId('total-objects');
+  const mark = (stale) => total.parentElement.classList.toggle('stale', stale);
+  repeat(async () => {
+    const overdue = setTimeout(mark, STALE_MS, true);
+    try {
+      const answer = await query({ within: polygonAround(WORLD), count: true });
+      total.textContent = count(answer.count);
+      mark(answer.stale);
+    } catch {
+      mark(true);
+    }
+    clearTimeout(overdue);
+    return pauseFor(regions.objectsTouching(WORLD));
+  });
+}
