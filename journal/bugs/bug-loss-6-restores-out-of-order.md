@@ -35,10 +35,30 @@ Noting a rewind in the horizon at the present time kept later backups out.
 | The backup by 0.6.0 of a remade space ended all that the former space's backup had brought. | It lacks `made`, so it covered both spaces. | Unless it is of `default`, it stands only for itself. | `RestoresTest` |
 | After `recover`, a driver whose id was reused in the lost time stayed out. | Only another space's backup could lower a version. | So can a later report from the lost time. | `BackupsAfterRecoveryTest` |
 | After `recover`, two backups left a lifted ban in a new space. | Every space counted as their own. | `made` must match. | `BackupsAfterRecoveryTest` |
-| A backup from before `recover` revived an id that a later one lacked. | Exports do not name the former cluster as an ancestor. | Open. | The same, expected to fail |
-| A ban that was restored before `upgrade` outlasted a later backup. | Below level 6 no source is noted. | Open. | The same, expected to fail |
+| A backup from before `recover` revived an id that a later one lacked. | Exports do not name the former cluster as an ancestor. | See below. | The same |
+| A ban that was restored before `upgrade` outlasted a later backup. | Below level 6 no source is noted. | See below. | The same |
 
 **Cost.** A fence does not note its backup. So one that an older backup brought, or whose deletion `recover` lost, is now named and must be deleted by hand. `RestoresTest` expected the deletion, and now expects the name.
 Backups by 0.6.0 of a space other than `default` are merged, so a later one ends nothing by lacking it.
 
-**Also left.** A file's fence with a higher version replaces a later one (`RestoresTest`, expected to fail). The command lists the live fences first, so it can still delete one that is put while it writes fences.
+## The remaining cases
+
+The last two costs were no fix: a fence had to be deleted by hand, and merged backups revived things silently. Both are gone from level 6 on.
+
+| How it showed | Fix |
+|---|---|
+| A file's fence replaced a later one, or its deletion ended one that was put during the restore. | The command decided from a list. Now each put and delete carries its backup, an edition notes it, and `RestoredFence` decides where the row commits. |
+| An older backup revived a fence whose deletion the later one no longer had. | The command asks a table how the space stands to the file. A later backup ends the fences that it lacks, and an earlier one's are named. |
+| Backups from before and after `recover` were unrelated. | An export names the former ids, and up to when every shard has their writes. |
+| Those from the lost time, and 0.6.0's of other spaces, revived ids and marks unnamed. | A `BackupId` has a span of doubt. What only the earlier backup has is left as it is, and named, in either order. |
+| An unrelated backup removed or rewound a reused id without `fixTime`. In the other order it left the later object out. | If the later of two reports has the lower version, the object is left alone and named. |
+| Marks that were restored before `upgrade` outlasted a later backup. | A table notes whether it had ids before level 6. There, a mark that is no newer than the file's report and differs from the file is named. |
+
+**What cannot be decided.** A reused id and a report that was delivered late, without `fixTime`, are the same rows. A space that was made again and one whose ids were all forgotten give the same backup under 0.6.0. So these are named, and not ordered.
+
+**What cannot even be named.** Below level 6 a table must come out byte for byte as under 0.6.0, where a restored id or fence equals a written one. A later backup that lacks it cannot tell it from the cluster's own.
+Nor has a fence's row a condition there, so before `upgrade` a restored deletion can still end a put that comes after the command's list. And 0.6.0 wrote no former id into a backup, so its files from before and after a recovery equal those of two fleets.
+
+**Cost.** A restore sends one more row for each live fence that the file lacks, and exports the space once if it must name lacking objects. A fleet that replays old reports without `fixTime` into a new cluster gets them named, until it has caught up.
+
+**Tests.** `RestoredBackupsTest`, `BackupsAfterRecoveryTest` and `RestoresTest`. Four of their cases were expected to fail until then, and `deletedFencesLiftedLimitsAndBansStayEndedInAnyOrder` is as it first was.

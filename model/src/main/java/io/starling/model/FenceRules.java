@@ -1,5 +1,6 @@
 package io.starling.model;
 
+import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
@@ -54,6 +55,7 @@ public final class FenceRules {
 
     public static void check(FenceOp op) {
         QueryRules.checkKnown("the operation", op);
+        check(op.getRestore());
         switch (op.getOpCase()) {
             case PUT -> check(op.getPut());
             case DELETE -> check(op.getDelete());
@@ -122,6 +124,16 @@ public final class FenceRules {
     /** The fence that an operation is about. */
     public static String name(FenceOp op) {
         return op.hasPut() ? op.getPut().getName() : op.getDelete().getName();
+    }
+
+    private static void check(FenceRestore restore) {
+        QueryRules.checkKnown("restore", restore);
+        if (restore.getAncestorsCount() > Restores.MOST_ANCESTORS) {
+            throw BadInput.of("restore may have at most %d ancestors", Restores.MOST_ANCESTORS);
+        }
+        QueryRules.checkKnown("restore.backup", restore.getBackup());
+        QueryRules.checkKnown("restore.target", restore.getTarget());
+        restore.getAncestorsList().forEach(backup -> QueryRules.checkKnown("restore.ancestors", backup));
     }
 
     private static void check(FenceDelete delete) {

@@ -1,5 +1,7 @@
 package io.starling.model;
 
+import io.starling.api.v1.BackupId;
+import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.StoredVersion;
 import io.starling.api.v1.Write;
@@ -55,6 +57,17 @@ public final class Restores {
             }
         }
         return mended.build();
+    }
+
+    /** What a space descends from by a recovery. Takes its origin under the former id, and when it was made. */
+    public static BackupId ancestor(FormerCluster former, long origin, long made) {
+        return BackupId.newBuilder()
+                .setOrigin(origin)
+                .setMade(made)
+                .setSnapshot(Math.max(made, former.getLostAfter()))
+                .setDoubtedFrom(made)
+                .setDoubtedUntil(former.getRecovered())
+                .build();
     }
 
     /** Whether a part's version is above that of the object's report, which may have none. */

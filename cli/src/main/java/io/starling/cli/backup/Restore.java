@@ -1,5 +1,10 @@
 package io.starling.cli.backup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.HashSet;
+import io.starling.api.v1.FenceRestore;
+import io.starling.cluster.ledger.catalog.Lineage;
 import com.google.common.collect.Iterables;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
@@ -47,17 +52,23 @@ public final class Restore {
                         + " fields from marks",
                 "Where an object has no room for the file's marks, drop some and run it again."),
         REUSED(
-                "Left out %s: a later object has its id",
-                "To put back an object in place of a later one, remove that first."),
+                "Left out %s: the cluster may have another object with its id",
+                "To put back an object in place of another, remove that, and run it again with --add-forgotten."),
+        LACKING(
+                "Kept %s: it is from an earlier backup, and this one lacks it, so it may have ended",
+                "Where the file lacks an object of an earlier backup, remove that if it has ended."),
         DISPUTED(
                 "Kept the marks of %s: the file has others from another cluster, which may be newer",
                 "Where two clusters have marked one object differently, check its marks and their fields."),
         OLD_FENCE(
-                "Left out the fence %s: it may have been deleted after the backup, over 30 days ago",
+                "Left out the fence %s: it may have been deleted after the backup",
                 "To put back fences that the cluster may have deleted, run it again with --add-forgotten."),
         LIVE_FENCE(
-                "Kept the fence %s: the file has it as deleted, but it may have been put since",
-                "To remove a fence that the file has as deleted, run `starling fences delete`."),
+                "Kept the fence %s: it is deleted or missing in the file, which may be newer",
+                "To remove a fence that is deleted or missing in the file, run `starling fences delete`."),
+        OTHER_FENCE(
+                "Kept the fence %s: the file has another of that name, which may be newer",
+                "Where two clusters have put one fence differently, check it, and put the right one."),
         INVALID("Cannot restore %s", "All but the invalid entries of the file can be restored.");
 
         public final String remedy;
@@ -152,8 +163,8 @@ public final class Restore {
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
-        if (target.ordersBackups() && leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)) {
-            conclude();
+        if (target.ordersBackups() && leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID) && conclude()) {
+            nameLacking();
         }
         if (!toInsistOn.isEmpty()) {
             outcomes += ". Those in conflict then got the file's marks that do not expire, where they had room";
@@ -168,76 +179,76 @@ public final class Restore {
     }
 
     private FenceLoad writeFences(Consumer<String> progress) throws IOException {
-        var fences =
-                new FenceLoad(client.fences(), (name, error) -> leftOut.add(new LeftOut(Cause.INVALID, name, error)));
-        boolean mayBeDeleted = target.status.getSnapshot() - backup.snapshot() >= FenceRules.DELETION_MICROS
-                && (target.wrote(saved.id) || !target.isEmpty())
-                && !overruled.contains(Cause.FORGOTTEN);
-        Map<String, Long> present = saved.fences.isEmpty() ? Map.of() : versionsOfFences();
-        for (ExportPart part : saved.fences) {
-            List<FenceOp> ops = BackupFile.fences(part);
-            if (mayBeDeleted) {
-                ops.stream()
-                        .filter(FenceOp::hasPut)
-                        .map(FenceOp::getPut)
-                        .filter(fence -> present.getOrDefault(fence.getName(), -1L) < fence.getVersion())
-                        .forEach(fence -> leftOut.add(new LeftOut(Cause.OLD_FENCE, fence.getName())));
-            } else {
-                fences.send(sparing(present, ops), progress);
-            }
-        }
-        return fences;
+        Outcome standing = target.ordersBackups() ? askStanding() : Outcome.UNKNOWN;
+        boolean own = standing == Outcome.DUPLICATE || target.wrote(saved.id);
+        boolean old = target.status.getSnapshot() - backup.snapshot() >= FenceRules.DELETION_MICROS;
+        var restore = FenceRestore.newBuilder()
+                .setBackup(saved.id)
+                .addAllAncestors(saved.ancestors)
+                .setTarget(target.id)
+                .setRevive(overruled.contains(Cause.FORGOTTEN))
+                .setOwn(own)
+                .setOutdated(standing == Outcome.CONFLICT || (old && (own || !target.isEmpty())));
+        var fences = new RestoredFences(client.fences(), restore.build(), leftOut::add);
+        return target.ordersBackups() ? fences.write(saved.fences, progress) : fences.writeByVersions(saved.fences, progress);
     }
 
-    /** Leaves out the deletions that would end a live fence. A name's versions start again in each space, so it may be the newer. */
-    private List<FenceOp> sparing(Map<String, Long> present, List<FenceOp> ops) {
-        List<FenceOp> harmless = new ArrayList<>();
-        for (FenceOp op : ops) {
-            Long live = op.hasDelete() ? present.get(op.getDelete().getName()) : null;
-            if (live != null && live <= op.getDelete().getVersion()) {
-                leftOut.add(new LeftOut(Cause.LIVE_FENCE, op.getDelete().getName()));
-            } else {
-                harmless.add(op);
-            }
-        }
-        return harmless;
+    /** See {@code Forget.asks}. */
+    private Outcome askStanding() {
+        var answer = new CompletableFuture<Outcome>();
+        var tally = new Tally(client);
+        send(tally, List.of(aboutBackup(Forget.newBuilder().setAsks(true))), (write, result) -> answer.complete(result.outcome()));
+        tally.finish();
+        return answer.join();
     }
 
-    private Map<String, Long> versionsOfFences() {
-        Map<String, Long> versions = new HashMap<>();
-        for (List<Fence> page = client.fences().list("").join();
-                !page.isEmpty();
-                page = client.fences().list(page.get(page.size() - 1).getName()).join()) {
-            page.forEach(fence -> versions.put(fence.getName(), fence.getVersion()));
-        }
-        return versions;
+    private Write aboutBackup(Forget.Builder forget) {
+        return Write.newBuilder()
+                .setOp(Write.Op.FORGET)
+                .setForget(forget.setGoneSeconds(Limits.TTL_SECONDS).setRestored(withOrigin(StoredObject.getDefaultInstance())))
+                .build();
     }
 
-    /** Tells every part of every shard that the backup is whole. */
-    private void conclude() {
-        StoredObject origin = withOrigin(StoredObject.getDefaultInstance());
+    /** Tells every part of every shard that the backup is whole. Returns whether any has kept objects that may have ended. */
+    private boolean conclude() {
+        var doubts = new AtomicBoolean();
         List<Integer> shards = IntStream.range(0, Shards.COUNT).boxed().toList();
         for (int part = 0; !shards.isEmpty(); part++) {
-            var forget = Forget.newBuilder()
-                    .setPart(part)
-                    .setGoneSeconds(Limits.TTL_SECONDS)
-                    .setRestored(origin);
-            List<Write> writes = shards.stream()
-                    .map(shard -> Write.newBuilder()
-                            .setOp(Write.Op.FORGET)
-                            .setForget(forget.setShard(shard))
-                            .build())
-                    .toList();
+            var forget = Forget.newBuilder().setPart(part);
+            List<Write> writes = shards.stream().map(shard -> aboutBackup(forget.setShard(shard))).toList();
             Queue<Integer> longer = new ConcurrentLinkedQueue<>();
             var tally = new Tally(client);
             send(tally, writes, (write, result) -> {
-                if (result.isApplied()) {
+                boolean disputed = result.reason() == WriteDetail.Reason.DISPUTED;
+                doubts.compareAndSet(false, disputed);
+                if (result.isApplied() || disputed) {
                     longer.add(write.getForget().getShard());
                 }
             });
             tally.finish();
             shards = List.copyOf(longer);
         }
+        return doubts.get();
+    }
+
+    /** Names the objects that the file lacks, and that came from backups which it may descend from. */
+    private void nameLacking() throws IOException {
+        Lineage lineage = new Lineage(saved.ancestors).with(Lineage.of(saved.id));
+        Set<String> ids = new HashSet<>();
+        try (var export = client.export()) {
+            for (ExportPart part = export.next(); part != null; part = export.next()) {
+                part.getObjectsList().stream()
+                        .filter(each -> each.getPlaced() || each.getMarksCount() + each.getMarkFieldsCount() > 0)
+                        .filter(each -> !each.getSourcesList().contains(saved.id) && !each.getPartialSourcesList().contains(saved.id))
+                        .filter(each -> lineage.doubtsAny(each.getSourcesList()) || lineage.doubtsAny(each.getPartialSourcesList()))
+                        .forEach(each -> ids.add(each.getId()));
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IOException("The restore was interrupted. It is safe to run it again", e);
+        }
+        saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
+        ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
     }
 
     private StoredObject.Builder dated(StoredObject stored) {

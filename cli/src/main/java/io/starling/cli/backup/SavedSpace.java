@@ -1,5 +1,7 @@
 package io.starling.cli.backup;
 
+import io.starling.model.Restores;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.Exports;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
@@ -58,12 +60,17 @@ public final class SavedSpace {
             SpaceOrigin origin = origins.getOrDefault(name, SpaceOrigin.getDefaultInstance());
             String trueName = summary.space().isEmpty() ? name : summary.space();
             // Early backups name no cluster, or do not tell a space from a former one of its name. Each of them
-            // stands only for itself.
+            // stands only for itself, and leaves the earlier ones in doubt.
             boolean namesItsSpace =
                     summary.cluster() != 0 && (origin.getMade() != 0 || trueName.equals(SpaceRules.DEFAULT));
             long made = namesItsSpace ? origin.getMade() : summary.snapshot();
-            saved.id = Target.idOf(summary.cluster(), trueName, made, summary.snapshot());
-            saved.ancestors = origin.getAncestorsList();
+            saved.id = Target.idOf(summary.cluster(), trueName, made, summary.snapshot()).toBuilder()
+                    .setDoubtedUntil(namesItsSpace ? 0 : summary.snapshot()).build();
+            saved.ancestors = origin.getFormerList().stream()
+                    .filter(former -> made < former.getRecovered())
+                    .map(former -> Lineage.of(Restores.ancestor(former, Target.originOf(former.getCluster(), trueName), made)))
+                    .reduce(new Lineage(origin.getAncestorsList()), Lineage::with)
+                    .backups();
         });
         return all;
     }

@@ -34,15 +34,18 @@ final class Target {
                 Math.max(rate / 2, 0.9 * rate - (double) space.getUse().getWritesPerSecond()));
     }
 
-    static BackupId idOf(long cluster, String space, long made, long snapshot) {
-        long origin = Hashing.sha256()
+    static long originOf(long cluster, String space) {
+        return Hashing.sha256()
                 .newHasher()
                 .putLong(cluster)
                 .putString(space, StandardCharsets.UTF_8)
                 .hash()
                 .asLong();
+    }
+
+    static BackupId idOf(long cluster, String space, long made, long snapshot) {
         return BackupId.newBuilder()
-                .setOrigin(origin)
+                .setOrigin(originOf(cluster, space))
                 .setMade(made)
                 .setSnapshot(snapshot)
                 .build();

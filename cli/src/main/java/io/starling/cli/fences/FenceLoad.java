@@ -22,7 +22,7 @@ public final class FenceLoad {
     private static final int MOST_NAMED = 20;
 
     private final Fences fences;
-    private final @Nullable BiConsumer<String, String> onInvalid;
+    private final @Nullable BiConsumer<FenceOp, FenceResult> onLeftOut;
     private final Map<Outcome, Long> counts = new EnumMap<>(Outcome.class);
     private final List<String> failures = new ArrayList<>();
 
@@ -30,9 +30,9 @@ public final class FenceLoad {
         this(fences, null);
     }
 
-    /** @param onInvalid takes the name and the error of an invalid one, which then stops nothing */
-    public FenceLoad(Fences fences, @Nullable BiConsumer<String, String> onInvalid) {
-        this.onInvalid = onInvalid;
+    /** @param onLeftOut takes one that is invalid or in conflict, which then stops nothing */
+    public FenceLoad(Fences fences, @Nullable BiConsumer<FenceOp, FenceResult> onLeftOut) {
+        this.onLeftOut = onLeftOut;
         this.fences = fences;
     }
 
@@ -45,20 +45,21 @@ public final class FenceLoad {
         for (List<FenceOp> some : Lists.partition(ops, FenceRules.OPS)) {
             List<FenceResult> results = fences.change(some).join();
             for (int i = 0; i < some.size(); i++) {
-                count(FenceRules.name(some.get(i)), results.get(i));
+                count(some.get(i), results.get(i));
             }
             progress.accept("Fences: " + outcomes());
         }
     }
 
-    private void count(String name, FenceResult result) {
+    private void count(FenceOp op, FenceResult result) {
+String name = FenceRules.name(op);
         counts.merge(result.getOutcome(), 1L, Long::sum);
         if (result.getOutcome() == Outcome.SUPERSEDED) {
             if (failures.size() < MOST_NAMED) {
                 failures.add(BadInput.quote(name) + " is unchanged: it needs a version above " + result.getVersion());
             }
-        } else if (result.getOutcome() == Outcome.INVALID && onInvalid != null) {
-            onInvalid.accept(name, result.getError());
+        } else if ((result.getOutcome() == Outcome.INVALID || result.getOutcome() == Outcome.CONFLICT) && onLeftOut != null) {
+            onLeftOut.accept(op, result);
         } else if (!isDone(result)) {
             throw new IllegalStateException("stopped at the fence " + BadInput.quote(name) + ", after " + outcomes()
                     + ". It is safe to run this again. " + result.getError());

@@ -1,5 +1,8 @@
 package io.starling.cli.formats;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.starling.api.v1.FenceOps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
@@ -71,8 +74,6 @@ class RestoresTest {
             second.client.spaces().put(COURIERS).join();
             assertThat(restore(second, older)).isEmpty();
             assertThat(second.client.spaces().list().join()).anyMatch(Space::hasMaxIds);
-            assertThat(restore(second, newer)).extracting(LeftOut::id).containsExactly(TOLL.getName());
-            second.client.fences().delete(TOLL.getName(), 2).join();
             for (Path file : List.of(newer, older)) {
                 assertThat(restore(second, file)).isEmpty();
                 assertAllHasEnded(second);
@@ -107,9 +108,6 @@ class RestoresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-6: a backup's fence with a higher version replaces one that was put later elsewhere",
-            withExceptions = AssertionError.class)
     void aBackupsFenceReplacesNoLaterOne() throws Exception {
         Path file = folder.resolve("backup");
         try (var first = new FixtureNode(folder.resolve("first"))) {
@@ -121,11 +119,72 @@ class RestoresTest {
                     .fences()
                     .put(TOLL.toBuilder().setChannel("later").build())
                     .join();
-            restore(second, file);
+            assertThat(restore(second, file)).containsExactly(new LeftOut(Cause.OTHER_FENCE, TOLL.getName()));
 
             assertThat(second.client.fences().list("").join())
                     .extracting(Fence::getChannel)
                     .containsExactly("later");
+        }
+    }
+
+    @Test
+    void aFenceThatIsPutDuringARestoreStays() throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            ExportPart part = withFences(node.export().getSnapshot(), TOLL.toBuilder().setName("other").build());
+            var deletions = FenceOps.newBuilder();
+            deletions.addOpsBuilder().getDeleteBuilder().setName(TOLL.getName()).setVersion(2);
+            Path file = HandMadeBackup.write(folder, part, part.toBuilder().setDeletedFences(deletions.build().toByteString()).build());
+
+            Restore.Report report = Restore.run(
+                    node.client,
+                    SavedSpace.allIn(file).get(SpaceRules.DEFAULT),
+                    BackupFile.read(file, each -> {}),
+                    Set.of(),
+                    progress -> node.client.fences().put(TOLL).join());
+
+            assertThat(node.client.fences().get(TOLL.getName()).join()).contains(TOLL);
+            assertThat(report.leftOut()).containsExactly(new LeftOut(Cause.LIVE_FENCE, TOLL.getName()));
+        }
+    }
+
+    @ParameterizedTest(name = "the older comes first: {0}")
+    @ValueSource(booleans = {false, true})
+    void aFenceStaysDeletedThoughTheLaterBackupHasNoTraceOfIt(boolean inOrder) throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            long now = node.export().getSnapshot();
+            Fence stadium = TOLL.toBuilder().setName("stadium").build();
+            Fence moved = stadium.toBuilder().setVersion(2).setChannel("moved").build();
+            ExportPart older = withFences(now - 1, TOLL, stadium);
+            ExportPart newer = withFences(now, moved);
+
+            assertThat(restore(node, HandMadeBackup.write(folder, inOrder ? older : newer))).isEmpty();
+            assertThat(restore(node, HandMadeBackup.write(folder, inOrder ? newer : older)))
+                    .isEqualTo(inOrder ? List.of() : List.of(new LeftOut(Cause.OLD_FENCE, TOLL.getName())));
+
+            assertThat(node.client.fences().list("").join()).containsExactly(moved);
+        }
+    }
+
+    @ParameterizedTest(name = "the older comes first: {0}")
+    @ValueSource(booleans = {false, true})
+    void backupsThatMayFollowEachOtherNameAllThatMayHaveEnded(boolean inOrder) throws Exception {
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            long now = node.export().getSnapshot();
+            var older = withFences(now - 1, TOLL).toBuilder().clearCluster();
+            var newer = ExportPart.newBuilder().setSnapshot(now);
+            String both = "objects{id:'same' seq:1 placed:true} objects{id:'pardoned' seq:1 placed:true ";
+            var objects = older.clone().clearFences();
+            TextFormat.merge(both + "marks:'banned'} objects{id:'gone' seq:1 placed:true}", objects);
+            TextFormat.merge(both + "}", newer);
+            ExportPart[][] files = {{objects.build(), older.build()}, {newer.build()}};
+            assertThat(restore(node, HandMadeBackup.write(folder, files[inOrder ? 0 : 1]))).isEmpty();
+
+            for (int run = 0; run < 2; run++) {
+                assertThat(restore(node, HandMadeBackup.write(folder, files[inOrder ? 1 : 0])))
+                        .extracting(LeftOut::id)
+                        .containsExactlyInAnyOrder("gone", "pardoned", TOLL.getName());
+                assertThat(node.export().getObjectsList()).filteredOn(StoredObject::getPlaced).hasSize(inOrder ? 3 : 2);
+            }
         }
     }
 
@@ -146,7 +205,7 @@ class RestoresTest {
                         .setReported(last.getSnapshot());
                 Path file = HandMadeBackup.write(
                         folder, last.clone().clearSpace().addObjects(object).build(), last.build());
-                assertThat(command(node, file)).isZero();
+                assertThat(command(node, file)).as("the later names what it lacks").isEqualTo(id.equals("later") ? 1 : 0);
             }
             try (var couriers = node.connect(COURIERS.getName())) {
                 assertThat(FixtureNode.export(couriers).getObjectsList())
@@ -221,6 +280,14 @@ class RestoresTest {
             assertThat(restore(node, file, Cause.FORGOTTEN)).isEmpty();
             assertThat(node.client.fences().list("").join()).hasSize(1);
         }
+    }
+
+    private static ExportPart withFences(long snapshot, Fence... fences) {
+        return ExportPart.newBuilder()
+                .setCluster(7)
+                .setSnapshot(snapshot)
+                .setFences(FenceList.newBuilder().addAllFences(List.of(fences)).build().toByteString())
+                .build();
     }
 
     private static int command(FixtureNode node, Path file) {

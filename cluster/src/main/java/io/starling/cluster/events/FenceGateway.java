@@ -182,6 +182,12 @@ public final class FenceGateway implements FencePort {
         FenceRules.check(op);
         var row = CommonRow.newBuilder();
         String name = own(FenceRules.name(op));
+        if (op.hasRestore()) {
+            if (reads.env.level().current() < Level.SIX) {
+                throw new BadInput("restore needs level 6; run `starling upgrade`, and restore again");
+            }
+            row.setRestore(op.getRestore());
+        }
         if (op.hasPut()) {
             row.setPut(op.getPut().toBuilder()
                     .setName(name)

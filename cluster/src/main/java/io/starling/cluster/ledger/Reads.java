@@ -223,7 +223,9 @@ final class Reads {
         } else if (ask.getStage() == Stage.KEYS) {
             takeObjects(slice, image.keyRuns(), slot -> image.keys(slot, snapshot), wanted);
         } else {
-            slice.addAllAncestors(ask.getSlot() == 0 ? image.ancestors() : List.of());
+            if (ask.getSlot() == 0) {
+                slice.addAllAncestors(image.ancestors()).addAllFormer(image.formerClusters());
+            }
             takeObjects(
                     slice,
                     image.slots(),

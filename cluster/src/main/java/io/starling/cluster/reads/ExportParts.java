@@ -1,5 +1,9 @@
 package io.starling.cluster.reads;
 
+import java.util.List;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.ListMultimap;
+import io.starling.api.v1.FormerCluster;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
@@ -48,6 +52,9 @@ final class ExportParts {
     /** By space, how many shards have taken in each backup. */
     private final Map<Integer, Multiset<BackupId>> ancestors = new HashMap<>();
 
+    /** By former id of the cluster, what each shard has lost of it. */
+    private final ListMultimap<Long, FormerCluster> former = MultimapBuilder.treeKeys().arrayListValues().build();
+
     ExportParts(int only, long madeAt) {
         made.put(only, madeAt);
         space = OptionalInt.of(only);
@@ -93,14 +100,26 @@ final class ExportParts {
             ancestors.getOrDefault(number, ImmutableMultiset.of()).entrySet().stream()
                     .filter(each -> each.getCount() == Shards.COUNT)
                     .forEach(each -> origin.addAncestors(each.getElement()));
-            if (origin.getMade() != 0 || origin.getAncestorsCount() > 0) {
+            former.keySet().forEach(cluster -> origin.addFormer(lostByAnyShard(cluster)));
+            if (origin.getMade() != 0 || origin.getAncestorsCount() + origin.getFormerCount() > 0) {
                 last.addOrigins(origin);
             }
         });
         return last;
     }
 
+    private FormerCluster lostByAnyShard(long cluster) {
+        List<FormerCluster> shards = former.get(cluster);
+        long after = shards.stream().mapToLong(FormerCluster::getLostAfter).min().orElseThrow();
+        return FormerCluster.newBuilder()
+                .setCluster(cluster)
+                .setLostAfter(shards.size() < Shards.COUNT ? 0 : after)
+                .setRecovered(shards.stream().mapToLong(FormerCluster::getRecovered).max().orElseThrow())
+                .build();
+    }
+
     void add(ExportSlice slice) {
+        slice.getFormerList().forEach(each -> former.put(each.getCluster(), each));
         slice.getAncestorsList()
                 .forEach(each -> ancestors
                         .computeIfAbsent(each.getSpace(), number -> LinkedHashMultiset.create())

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.catalog;
 
+import io.starling.cluster.ledger.catalog.RestoredFence.Choice;
+import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceResult;
@@ -186,13 +188,35 @@ public final class Catalog {
 
     private Edition nextEdition(@Nullable Edition known, CommonRow row) {
         long next = editions.count() + 1;
-        return new Edition(StoredEdition.newBuilder()
+        var edition = StoredEdition.newBuilder()
                 .setSerial(next)
                 .setFence(known == null ? next : known.fence)
                 .setStep(step)
                 .setSnapshot(snapshot)
-                .setRow(row)
-                .build());
+                .setRow(bare(row));
+        return new Edition((row.hasRestore() ? edition.setSource(row.getRestore().getBackup()) : edition).build());
+    }
+
+    private static CommonRow bare(CommonRow row) {
+        return row.toBuilder().clearRestore().build();
+    }
+
+    /** The outcome of a put or delete that is not the newest of its name, or may not be. */
+    private FenceResult.@Nullable Builder turnAway(@Nullable Edition known, CommonRow row) {
+        FenceRestore restore = row.getRestore();
+        if (known == null) {
+            return restore.getLacking()
+                    ? outcome(Outcome.DUPLICATE, snapshot)
+                    : row.hasPut() && restore.getOutdated() && !restore.getRevive() ? outcome(Outcome.CONFLICT, snapshot) : null;
+        } else if (Edition.versionOf(row) == known.version && known.stored().getRow().equals(bare(row))) {
+            return outcome(Outcome.DUPLICATE, known.snapshot);
+        }
+        Choice byVersion = Long.compareUnsigned(Edition.versionOf(row), known.version) > 0 ? Choice.TAKE : Choice.KEEP;
+        return switch (row.hasRestore() ? RestoredFence.choose(known, row) : byVersion) {
+            case TAKE -> null;
+            case KEEP -> outcome(Outcome.SUPERSEDED, snapshot).setVersion(known.version);
+            case DISPUTED -> outcome(Outcome.CONFLICT, snapshot);
+        };
     }
 
     private FenceResult.Builder edit(CommonRow row, int limit) {
@@ -201,10 +225,9 @@ public final class Catalog {
             return invalid(DELETED_SPACE);
         }
         Edition known = fences.getOrDefault(name, deletions.get(name));
-        if (known != null && Long.compareUnsigned(Edition.versionOf(row), known.version) <= 0) {
-            return known.stored().getRow().equals(row)
-                    ? outcome(Outcome.DUPLICATE, known.snapshot)
-                    : outcome(Outcome.SUPERSEDED, snapshot).setVersion(known.version);
+        FenceResult.Builder turnedAway = turnAway(known, row);
+        if (turnedAway != null) {
+            return turnedAway;
         }
         if (row.hasPut() && fences.size() >= FenceRules.FENCES && !fences.containsKey(name)) {
             return invalid("A cluster has at most " + FenceRules.FENCES + " fences. Delete some first.");

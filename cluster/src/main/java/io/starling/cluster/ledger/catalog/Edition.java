@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import io.starling.api.v1.BackupId;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.Fence;
 import io.starling.cluster.wire.CommonRow;
@@ -37,6 +38,9 @@ public final class Edition {
 
     final long step;
     final long version;
+    /** The backup that it is from. */
+    final @Nullable BackupId source;
+
     private final byte[] row;
     final long[] outline;
     /** The serial of its successor. */
@@ -53,6 +57,7 @@ public final class Edition {
         step = stored.getStep();
         snapshot = stored.getSnapshot();
         row = stored.getRow().toByteArray();
+        source = stored.hasSource() ? stored.getSource() : null;
         name = nameOf(stored.getRow());
         space = SpacePrefix.spaceOf(name);
         version = versionOf(stored.getRow());
@@ -96,13 +101,13 @@ public final class Edition {
     /** Any thread may call it. */
     public StoredEdition stored() {
         try {
-            return StoredEdition.newBuilder()
+            var stored = StoredEdition.newBuilder()
                     .setSerial(serial)
                     .setFence(fence)
                     .setStep(step)
                     .setSnapshot(snapshot)
-                    .setRow(CommonRow.parseFrom(row))
-                    .build();
+                    .setRow(CommonRow.parseFrom(row));
+            return (source == null ? stored : stored.setSource(source)).build();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("The fence " + name + " has been damaged in memory", e);
         }

@@ -110,6 +110,7 @@ public final class Applier {
             row.format = entries.format(entry);
             row.limit = entries.limit(entry);
             table.horizon.begin(table.applied > 0, table.snapshot);
+            table.unnoted.begin(row, table);
             // Only now, since the entry before it may have freed a slot.
             if (group.passes(table, from, ends[member], entries.legend(entry).prints(), checks[member])) {
                 applyRows(table, from, ends[member]);

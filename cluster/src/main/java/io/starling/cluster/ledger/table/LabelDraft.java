@@ -115,6 +115,10 @@ final class LabelDraft {
         marks.keySet().forEach(name -> versions.putIfAbsent(name, common));
     }
 
+    Version versionOf(String name, Version common) {
+        return versions.getOrDefault(name, common);
+    }
+
     void raiseVersion(String name, Version version) {
         versions.merge(name, version, Version::max);
     }
@@ -236,12 +240,14 @@ final class LabelDraft {
                     && provenance.settle(name, mark.getHolder());
             if (!settles || granted.contains(name)) {
                 provenance.ownMarks.add(name);
+                provenance.unsureMarks.remove(name);
             } else if (!known) {
                 unnoted.add(name);
             }
         }
         provenance.ownFields.addAll(mark.getSetFieldsMap().keySet());
         provenance.ownFields.addAll(mark.getDropFieldsList());
+        Iterables.concat(mark.getSetFieldsMap().keySet(), mark.getDropFieldsList()).forEach(provenance.unsureFields::remove);
         provenance.marked = true;
         return unnoted;
     }
@@ -261,6 +267,10 @@ final class LabelDraft {
         stored.addAllEndedFields(droppedFields);
         if (restored && !provenance.marked) {
             stored.addAllSources(provenance.sources.backups());
+        } else if ((restored && stored.getPlaced())
+                || !provenance.ownMarks.containsAll(marks.keySet())
+                || !stored.getMarkFieldsList().stream().map(MarkField::getName).allMatch(provenance::isOwnField)) {
+            stored.addAllPartialSources(provenance.sources.backups());
         }
     }
 

@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger.table;
 
+import java.util.TreeMap;
+import java.util.Map;
+import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.wire.LostTime;
 import java.util.ArrayList;
@@ -30,6 +33,16 @@ final class Losses {
     /** Whether the cluster had this id before a recovery. */
     boolean wasThis(long cluster) {
         return all.stream().anyMatch(lost -> lost.getClustersList().contains(cluster));
+    }
+
+    /** Each former id ended with the first recovery that names it. */
+    static List<FormerCluster> formerClusters(List<LostTime> losses) {
+        Map<Long, FormerCluster> former = new TreeMap<>();
+        for (LostTime lost : losses) {
+            var ended = FormerCluster.newBuilder().setLostAfter(lost.getAfter()).setRecovered(lost.getUntil());
+            lost.getClustersList().forEach(id -> former.putIfAbsent(id, ended.setCluster(id).build()));
+        }
+        return List.copyOf(former.values());
     }
 
     /** Takes the object with the times that it has in its backup. */

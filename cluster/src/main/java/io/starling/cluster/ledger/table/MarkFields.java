@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import java.util.Objects;
 import com.google.common.collect.Maps;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Mark;
@@ -94,6 +95,10 @@ final class MarkFields {
     /** A view, from which fields can be taken. */
     Map<String, Double> byName() {
         return Maps.transformValues(entries, Entry::value);
+    }
+
+    Version versionOf(String name) {
+        return Objects.requireNonNull(entries.get(name)).version;
     }
 
     Set<String> names() {

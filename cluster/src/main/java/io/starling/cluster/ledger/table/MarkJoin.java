@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import java.util.function.Function;
+import io.starling.cluster.ledger.catalog.Lineage;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.starling.api.v1.MarkField;
@@ -28,9 +30,9 @@ final class MarkJoin {
     private final Standing standing;
     private final Losses.Rank rank;
 
-    /** The marks with their holders, or the fields with their values. The first three are views of the object's. */
+    /** The marks with their holders, or the fields with their values. The first four are views of the object's. */
     private record Names(
-            Map<String, ?> held, Set<String> ended, Set<String> own, Map<String, ?> saved, List<String> savedEnds) {
+            Map<String, ?> held, Set<String> ended, Set<String> own, Set<String> unsure, Map<String, ?> saved, List<String> savedEnds) {
         Set<String> known() {
             return new TreeSet<>(Sets.union(held.keySet(), ended));
         }
@@ -85,19 +87,25 @@ final class MarkJoin {
                 labels.holders(),
                 labels.endedMarks(),
                 from.ownMarks,
+from.unsureMarks,
                 Maps.toMap(left.getMarksList(), name -> left.getMarkHoldersOrDefault(name, "")),
                 stored.getEndedMarksList());
         var values = new Names(
                 fields.byName(),
                 labels.endedFields(),
                 from.ownFields,
+from.unsureFields,
                 left.getMarkFieldsList().stream()
                         .collect(Collectors.toMap(MarkField::getName, MarkField::getValue, (one, other) -> other)),
                 stored.getEndedFieldsList());
+        if (from.sources.isEmpty() && table.unnoted.until() > 0) {
+            noteUnsure(marks, name -> labels.versionOf(name, join.ofMarks));
+            noteUnsure(values, fields::versionOf);
+        }
         Set<String> marksBefore = giveWay(marks, labels);
         Set<String> fieldsBefore = giveWay(values, labels);
         disputed = (standing.isNews() || from.sources.backups().contains(stored.getBackup()))
-                && (isDisputed(marks, left.getMarkHoldersMap().keySet()) || isDisputed(values, Set.of()));
+                && (isDisputed(marks, left.getMarkHoldersMap().keySet()) || isDisputed(values, Set.of()) || mayEndAny(marks, from) || mayEndAny(values, from));
 
         labels.spellOutVersions(join.ofMarks);
         left.getMarksList().stream()
@@ -166,6 +174,21 @@ final class MarkJoin {
                 .filter(name ->
                         names.differs(name) && (names.saved.containsKey(name) || names.savedEnds.contains(name)))
                 .anyMatch(name -> returns || !names.own.contains(name) || claims.contains(name));
+    }
+
+    /** What was set under a newer report than the backup's is newer, wherever it is from. */
+    private void noteUnsure(Names names, Function<String, Version> versions) {
+        names.held.keySet().stream()
+                .filter(name -> !versions.apply(name).isAfter(Version.ofReport(stored)))
+                .forEach(names.unsure::add);
+    }
+
+    /** Whether the backup lacks or changes a name that may be from one of its predecessors. */
+    private boolean mayEndAny(Names names, Provenance from) {
+        boolean mayFollow = Standing.lineageOf(stored).doubtsAny(from.sources.backups());
+        return names.held.keySet().stream()
+                .filter(names::differs)
+                .anyMatch(name -> names.own.contains(name) ? names.unsure.contains(name) : mayFollow);
     }
 
     /** Notes what has ended, as far as there is room, and returns those names. The {@link Lineage} guards the rest. */

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import com.google.common.collect.Sets;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.wire.LabelRecord;
 import io.starling.cluster.wire.LabelRecord.Claim;
 import java.util.ArrayList;
@@ -23,6 +25,11 @@ final class Provenance {
 
     final Set<String> ownFields;
 
+    /** Those of its own that may instead be from {@link UnnotedRestores}. */
+    final Set<String> unsureMarks;
+
+    final Set<String> unsureFields;
+
     /** Whether an object with sources has had a mark here. */
     boolean marked;
 
@@ -35,6 +42,8 @@ final class Provenance {
         seenIn = new Lineage(restored.getSeenInList());
         ownMarks = new TreeSet<>(restored.getOwnMarksList());
         ownFields = new TreeSet<>(restored.getOwnFieldsList());
+        unsureMarks = new TreeSet<>(restored.getUnsureMarksList());
+        unsureFields = new TreeSet<>(restored.getUnsureFieldsList());
         marked = restored.getMarked();
         settled = new ArrayList<>(record.getSettledList());
     }
@@ -63,6 +72,8 @@ final class Provenance {
                     .addAllSeenIn(seenIn.without(sources).backups())
                     .addAllOwnMarks(ownMarks)
                     .addAllOwnFields(ownFields)
+                    .addAllUnsureMarks(Sets.intersection(unsureMarks, ownMarks))
+                    .addAllUnsureFields(Sets.intersection(unsureFields, ownFields))
                     .setMarked(marked);
         }
         record.addAllSettled(settled);

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.v1.StoredObjectOrBuilder;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.feed.ShardWatcher;
@@ -12,6 +14,8 @@ final class Restoration {
         JOINED,
         /** Nothing is put back, since it may all have ended. */
         FORGOTTEN,
+        /** Nothing is put back, since the table may have another object with its id. */
+        REUSED,
         MARKS_LEFT_OUT,
         DISPUTED
     }
@@ -47,26 +51,31 @@ final class Restoration {
         Version held = found == IdIndex.ABSENT ? Version.NONE : record().version();
         boolean wasRestored = found == IdIndex.ABSENT || record().isRestored();
         isNewer = found == IdIndex.ABSENT || Version.ofReport(stored).isAfter(held);
-        anew = (standing == Standing.LATER && wasRestored) || (standing == Standing.OWN && wasReusedInLostTime(rank));
+        boolean mayBeTheNext = standing != Standing.OWN && isLaterButNoNewer(held);
+        anew = (standing == Standing.LATER && wasRestored)
+                || (standing == Standing.OWN && wasReusedInLostTime(rank))
+                || (mayBeTheNext && stored.getRevive() && !table.isPresent(found));
         boolean mayHaveEnded = !anew
                 && (standing == Standing.KNOWN
                         || RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.ofReport(stored))
-                        || (!held.equals(Version.NONE) && isOfAForgottenReport(bytes)));
+                        || (held.equals(Version.NONE)
+                                ? standing.isOutdated()
+                                : isOfAForgottenReport(bytes) || (standing.isNews() && isNewer && isEarlier())));
         wasHere = mayHaveEnded || !held.equals(Version.NONE);
 
         var tried = new Join(table, found);
         boolean outlasts = takeReported(tried, new MarkJoin(table, tried, stored, standing, rank));
-        boolean another = !anew && isOfAnotherObject(mayHaveEnded);
+        boolean another = !anew && (mayBeTheNext || isOfAnotherObject(mayHaveEnded));
         boolean takes = !another && (!mayHaveEnded || stored.getRevive());
-        boolean harms = tried.shows() || (isNewer && (stored.getPlaced() || table.isPresent(found)));
+        boolean harms = tried.shows() || ((isNewer || mayBeTheNext) && (stored.getPlaced() || table.isPresent(found)));
         join = takes ? tried : new Join(table, found);
         moves = takes && (isNewer || (anew && !isStored()));
         restored = wasRestored && (standing.isNews() || !(moves || join.shows()));
         if (!takes && harms) {
-            verdict = Verdict.FORGOTTEN;
+            verdict = another && stored.hasBackup() ? Verdict.REUSED : Verdict.FORGOTTEN;
         } else {
             var marks = new MarkJoin(table, join, stored, standing, rank);
-            boolean whole = marks.run(standing == Standing.KNOWN
+            boolean whole = marks.run(standing.isOutdated() || (standing.isNews() && mayPrecedeAnUnnotedBackup(held))
                     || (standing != Standing.LATER
                             && RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.NONE)));
             verdict = !whole
@@ -111,7 +120,7 @@ final class Restoration {
         table.versions.setTies(
                 slot, moves || join.hasTaken() || hasItsVersion(slot) ? ties.with(Ties.of(stored.getTies())) : ties);
         table.pages.record(slot).setRestored(restored);
-        if (verdict != Verdict.FORGOTTEN) {
+        if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {
             table.fences.afterRestore(slot, stored, wasHere);
         }
     }
@@ -141,6 +150,29 @@ final class Restoration {
     /** Whether the backup's report is the later without a higher version, and from a time that {@code recover} has lost. */
     private boolean wasReusedInLostTime(Losses.Rank rank) {
         return !isNewer && stored.hasSeq() && record().applied() < Math.min(stored.getReported(), rank.outdates());
+    }
+
+    /** Whether the backup's report was made before the table's. */
+    private boolean isEarlier() {
+        return wasMadeAfter(record().stored(), stored);
+    }
+
+    /** That is so if it is of the next object with the id, but also if it was merely delivered late. */
+    private boolean isLaterButNoNewer(Version held) {
+        return stored.hasSeq() && held.isAfter(Version.ofReport(stored)) && wasMadeAfter(stored, record().stored());
+    }
+
+    /** Without a fix time, only when it applied can tell. */
+    private static boolean wasMadeAfter(StoredObjectOrBuilder one, StoredObjectOrBuilder other) {
+        return other.getReported()
+                < (one.hasFixTime() ? one.getFixTime() * 1000 - ReportEffects.CLOCK_LEAD_MICROS : one.getReported());
+    }
+
+    private boolean mayPrecedeAnUnnotedBackup(Version held) {
+        return !held.equals(Version.NONE)
+                && Math.max(stored.getExported(), record().applied()) < table.unnoted.until()
+                && record().applied() >= stored.getReported()
+                && new LabelDraft(table.labels(found)).provenance.sources.isEmpty();
     }
 
     /** Whether the table's report has the lower version, but is the later. Its id has then been forgotten and used again. */

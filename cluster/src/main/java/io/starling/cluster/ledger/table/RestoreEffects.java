@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.MarkKey;
@@ -36,6 +37,9 @@ final class RestoreEffects {
         if (row.follows(RowRule.TRANSLATED_BACKUPS)) {
             stored = BackupTimes.translate(stored, table);
         }
+        if (!stored.hasKey() && !(stored.hasBackup() && row.follows(RowRule.BACKUPS_JOIN))) {
+            table.unnoted.add(table.snapshot);
+        }
         if (stored.hasKey()) {
             restoreKey(table, row, bytes, stored.getKey());
         } else if (row.follows(RowRule.BACKUPS_JOIN)) {
@@ -64,6 +68,7 @@ final class RestoreEffects {
         }
         switch (restoration.verdict) {
             case FORGOTTEN -> exceptions.conflict(WriteDetail.Reason.FORGOTTEN, table.snapshot);
+            case REUSED -> exceptions.conflict(WriteDetail.Reason.REUSED, table.snapshot);
             case MARKS_LEFT_OUT -> exceptions.give(Outcome.CONFLICT, table.snapshot);
             case DISPUTED -> exceptions.conflict(WriteDetail.Reason.DISPUTED, table.snapshot);
             case JOINED -> {
@@ -91,10 +96,20 @@ final class RestoreEffects {
                 .setTarget(given.getTarget())
                 .build();
         int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
+        if (forget.getAsks()) {
+            tell(Standing.of(nothing, new LabelDraft(LabelSet.EMPTY).provenance, table.spaces.ancestorsOf(space), table.losses), table);
+            return;
+        }
+        boolean doubts = false;
         long from = Integer.toUnsignedLong(forget.getPart()) * Table.PART_SLOTS;
         for (long each = from; each < Math.min(table.slots, from + Table.PART_SLOTS); each++) {
             int slot = (int) each;
-            if (table.freeSlots.get(slot) || table.spaces.of(slot) != space || !isMissingFrom(nothing, table, slot)) {
+            if (table.freeSlots.get(slot) || table.spaces.of(slot) != space) {
+                continue;
+            }
+            Standing standing = standingOfLack(nothing, table, slot);
+            doubts |= standing == Standing.PERHAPS_LATER;
+            if (standing != Standing.LATER) {
                 continue;
             } else if (!table.fences.hasTimeFor(slot) || !table.fences.settle(slot)) {
                 exceptions.refuseAsBusy();
@@ -110,13 +125,21 @@ final class RestoreEffects {
         }
         if (from >= table.slots) {
             exceptions.give(Outcome.CONFLICT, table.snapshot);
+        } else if (doubts) {
+            exceptions.conflict(WriteDetail.Reason.DISPUTED, table.snapshot);
         }
     }
 
-    private static boolean isMissingFrom(StoredObject backup, Table table, int slot) {
+    private void tell(Standing standing, Table table) {
+        if (standing == Standing.OWN || standing.isOutdated()) {
+            exceptions.give(standing == Standing.OWN ? Outcome.DUPLICATE : Outcome.CONFLICT, table.snapshot);
+        }
+    }
+
+    /** It is known unless the backup lacks the object. */
+    private static Standing standingOfLack(StoredObject backup, Table table, int slot) {
         Provenance from = new LabelDraft(table.labels(slot)).provenance;
-        return !from.seenIn.covers(backup.getBackup())
-                && Standing.of(backup, from, Lineage.NONE, table.losses) == Standing.LATER;
+        return from.seenIn.covers(backup.getBackup()) ? Standing.KNOWN : Standing.of(backup, from, Lineage.NONE, table.losses);
     }
 
     /** As {@link #restoreReport}, but a backup without a report takes the stored one away. */

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.StoredObject;
 
@@ -14,6 +15,10 @@ enum Standing {
     KNOWN,
     /** It descends from all backups that the table's object is from. */
     LATER,
+    /** A later backup of its fleet has been restored here, which may or may not descend from it. */
+    PERHAPS_EARLIER,
+    /** The other way round. */
+    PERHAPS_LATER,
     /** Neither knows of the other. */
     UNRELATED;
 
@@ -27,6 +32,10 @@ enum Standing {
             return lineageOf(stored).covers(restored) ? OWN : KNOWN;
         } else if (object.sources.covers(sources) || restored.covers(sources) || here.covers(stored.getBackup())) {
             return KNOWN;
+        } else if (restored.doubtsAny(sources.backups()) || object.sources.doubtsAny(sources.backups())) {
+            return PERHAPS_EARLIER;
+        } else if (lineageOf(stored).doubtsAny(object.sources.backups())) {
+            return PERHAPS_LATER;
         }
         return !object.sources.isEmpty() && lineageOf(stored).covers(object.sources) ? LATER : UNRELATED;
     }
@@ -56,6 +65,11 @@ enum Standing {
     }
 
     boolean isNews() {
-        return this == LATER || this == UNRELATED;
+        return this != OWN && this != KNOWN;
+    }
+
+    /** Whether what the table lacks of it may have ended without a trace. */
+    boolean isOutdated() {
+        return this == KNOWN || this == PERHAPS_EARLIER;
     }
 }

@@ -47,6 +47,7 @@ public final class Table implements ShardWatcher.Contents {
     final TableFields fields = new TableFields();
     final Horizon horizon = new Horizon();
     final Losses losses = new Losses();
+    final UnnotedRestores unnoted = new UnnotedRestores();
     final IdIndex index;
     final LabelSetPool labelSets;
     final MarkKeys keys;

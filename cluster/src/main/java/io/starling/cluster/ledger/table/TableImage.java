@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.v1.FormerCluster;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.fences.FenceImage;
@@ -60,7 +61,7 @@ public final class TableImage implements AutoCloseable {
         labelParts = (labels.size() + LABELS_PER_PART - 1) / LABELS_PER_PART;
         pageParts = (table.slots + Pages.PAGE_SLOTS - 1) / Pages.PAGE_SLOTS;
         head = table.markClock
-                .addTo(ImageHead.newBuilder())
+                .addTo(table.unnoted.addTo(ImageHead.newBuilder()))
                 .setApplied(table.applied)
                 .setSnapshot(table.snapshot)
                 .setClonedFrom(table.clonedFrom)
@@ -121,6 +122,10 @@ public final class TableImage implements AutoCloseable {
 
     public List<SpaceAncestors> ancestors() {
         return head.getAncestorsList();
+    }
+
+    public List<FormerCluster> formerClusters() {
+        return Losses.formerClusters(head.getLostList());
     }
 
     public int space(int slot) {
@@ -214,6 +219,7 @@ public final class TableImage implements AutoCloseable {
         table.horizon.load(forgotten, head.getUntracedUntil());
         table.spaces.loadAncestors(head.getAncestorsList());
         table.losses.all.addAll(head.getLostList());
+        table.unnoted.load(head);
         table.keys.clock.load(head);
         table.applied = head.getApplied();
         table.snapshot = head.getSnapshot();

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.catalog.Spaces;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowRule;

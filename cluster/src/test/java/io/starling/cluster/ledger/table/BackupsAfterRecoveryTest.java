@@ -56,9 +56,6 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-6: backups from before and after a recovery count as unrelated",
-            withExceptions = AssertionError.class)
     void aBackupFromBeforeARecoveryRevivesNothingThatALaterOneLacks() {
         first.write(REPORT + 1);
         Backup older = first.backup();
@@ -71,9 +68,6 @@ class BackupsAfterRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-6: a restore below level 6 notes no backup, so its marks count as written here",
-            withExceptions = AssertionError.class)
     void aLaterBackupEndsOrNamesABanWhoseBackupWasNotNoted() {
         first.write(REPORT + 1, BAN);
         second.take(List.of(), Restores.writesOf(first.backup().objects().get(0)));
@@ -82,5 +76,60 @@ class BackupsAfterRecoveryTest {
         boolean named = second.restore(first.backup()).contains("car");
 
         assertThat(named || second.object("car").getMarksList().isEmpty()).isTrue();
+    }
+
+    @Test
+    void anOlderBackupRevivesNoBanThatAnUnnotedOneHadLifted() {
+        first.write(REPORT + 1, BAN);
+        Backup older = first.backup();
+        first.write(PARDON);
+        second.take(List.of(), Restores.writesOf(first.backup().objects().get(0)));
+
+        assertThat(second.restore(older)).containsExactly("car");
+        assertThat(second.object("car").getMarksList()).isEmpty();
+    }
+
+    @Test
+    void aBackupFromAfterARecoveryEndsWhatItLacks() {
+        first.write(REPORT + 1);
+        second.restore(first.backup());
+        first.write(REMOVAL + 2);
+        first.recoverFrom(first);
+        first.forget();
+
+        assertThat(second.restore(first.backup())).isEmpty();
+        assertThat(second.object("car").getPlaced()).isFalse();
+    }
+
+    @Test
+    void aBackupFromTheLostTimeRevivesNothingThatALaterOneLacks() {
+        second.write();
+        first.write(REPORT + 1);
+        Backup lost = first.backup();
+        second.recoverFrom(first);
+        second.write(REMOVAL + 2);
+        second.forget();
+        var third = new BackedUpTable(first);
+        third.restore(second.backup());
+
+        assertThat(third.restore(lost)).containsExactly("car");
+        assertThat(third.backup().objects()).isEmpty();
+        assertThat(third.restoreWithForgotten(lost)).isEmpty();
+        assertThat(third.object("car").getPlaced()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-6: an id that was restored below level 6 equals one that was written there",
+            withExceptions = AssertionError.class)
+    void aLaterBackupEndsACarWhoseBackupWasNotNoted() {
+        first.write(REPORT + 1);
+        second.take(List.of(), Restores.writesOf(first.backup().objects().get(0)));
+        first.write(REMOVAL + 2);
+        first.forget();
+
+        second.restore(first.backup());
+
+        assertThat(second.object("car").getPlaced()).isFalse();
     }
 }

@@ -117,9 +117,6 @@ class RestoredBackupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-6: between unrelated clusters, a reused id without a fix time loses to a higher seq",
-            withExceptions = AssertionError.class)
     void anUnrelatedBackupLeavesTheNextObjectWithItsId() {
         first.write(REPORT + 8, REMOVAL + 9);
         BackedUpTable.Backup backup = first.backup();
@@ -127,11 +124,44 @@ class RestoredBackupsTest {
         second.write(REPORT + 1);
         checkState(backup.objects().size() == 1 && second.object("car").getPlaced());
 
-        second.restore(backup);
+        assertThat(second.restore(backup)).containsExactly("car");
 
         assertThat(second.object("car"))
                 .extracting(StoredObject::getPlaced, StoredObject::getSeq)
                 .containsExactly(true, 1L);
+    }
+
+    @Test
+    void anUnrelatedBackupRevivesNoCarThatWasRemovedLaterUnderALowerSeq() {
+        first.write(REPORT + 8);
+        second.write(REPORT + 1, REMOVAL + 2);
+
+        assertThat(second.restore(first.backup())).containsExactly("car");
+        assertThat(second.object("car").getPlaced()).isFalse();
+    }
+
+    @Test
+    void aLaterCarWithALowerSeqIsNamedUntilTheOperatorPutsItBack() {
+        first.write(REPORT + 8, REMOVAL + 9);
+        second.write(REPORT + 1);
+        BackedUpTable.Backup later = second.backup();
+        var third = new BackedUpTable(first);
+        third.restore(first.backup());
+
+        assertThat(third.restore(later)).containsExactly("car");
+        assertThat(third.restore(later)).containsExactly("car");
+        assertThat(third.restoreWithForgotten(later)).isEmpty();
+        assertThat(third.object("car")).isEqualTo(second.object("car"));
+    }
+
+    @Test
+    void aFixTimeShowsThatALowerSeqWasOnlyDeliveredLate() {
+        long taken = first.steps.rows.snapshot / 1000 - 5;
+        first.write(REPORT + 8);
+        second.write(REPORT + "7 fix_time:" + taken);
+
+        assertThat(second.restore(first.backup())).isEmpty();
+        assertThat(second.object("car").getSeq()).isEqualTo(8);
     }
 
     private static String claim(String ride) {

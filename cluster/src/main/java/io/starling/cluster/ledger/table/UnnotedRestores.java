@@ -1,0 +1,40 @@
+package io.starling.cluster.ledger.table;
+
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
+import io.starling.cluster.wire.ImageHead;
+
+/**
+ * Until when a table may have taken in backups without a {@link Provenance}: below level 6, or from a command that names none. Their
+ * data look like the cluster's own.
+ */
+final class UnnotedRestores {
+    private boolean noting;
+    private long until;
+
+    /** Comes before each entry. */
+    void begin(Row row, Table table) {
+        if (!noting && row.follows(RowRule.BACKUPS_JOIN)) {
+            noting = true;
+            until = table.ids > 0 ? table.snapshot : 0;
+        }
+    }
+
+    void add(long snapshot) {
+        until = snapshot;
+    }
+
+    /** 0 if it has taken in none. */
+    long until() {
+        return until;
+    }
+
+    ImageHead.Builder addTo(ImageHead.Builder head) {
+        return noting ? head.setUnnotedUntil(until) : head;
+    }
+
+    void load(ImageHead head) {
+        noting = head.hasUnnotedUntil();
+        until = head.getUnnotedUntil();
+    }
+}
