@@ -24,3 +24,12 @@ And a write that first comes after its rival was overtaken cannot be told from a
 
 After a restore into a new cluster the replayed removal won again, since backups lacked `Ties`. The restore of level 6, which came after the tested commit, exports and joins them, and the case passes with it.
 `RestoredBackupsTest.aRemovalThatHasLostChangesNothingAfterARestore` covers it.
+
+## The remaining cases
+
+**Two ties over 62 apart blocked all older late writes.** `TableTies` now keeps an object's last 128 exactly, and weighs them. Without room for one, the losing write is refused.
+
+**A loser that first came after a newer report passed as late.** A bit of the record now says that the seq before it applied too, and a column says where that row began. A fleet that counts from 1, or by the clock, needs no memory for it. Any other needs 8 bytes a slot.
+
+**What no fix can do.** To tell a late write from a second one at any age, a table must know exactly which seqs have applied. Senders may skip seqs, so after *n* reports that set can take *n* bits and more, for each object and for ever.
+The same holds for the set of ties. So in bounded memory a loser from before the last gap still passes as late, and a late write from before 128 ties is ignored. `TiesTest` has both, expected to fail.

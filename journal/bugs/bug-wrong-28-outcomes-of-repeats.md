@@ -14,9 +14,9 @@ All but the deadline act from level 6 on.
 
 **Cost.** One comparison for each report, and some 40 bytes for each space in a run of the horizon. A deadline shorter than the round trip is never met.
 
-**What is left.** Fix times that are ahead of the cluster are all stored as the snapshot, so two reports that differ only in those count as the same.
+**Fix times that were ahead of the cluster** were all stored as the snapshot, so two reports that differed only in those counted as the same. The one that was sent is now kept beside the record, at 8 bytes a slot in pages that have such a report. `TiesTest` expected that case to fail until then.
 
-**A first version called a true retry `superseded`,** if a gap between the clocks had opened since its first attempt. A seed of the simulation showed that. Fix times are now compared as they were sent, and not at all if the stored one was moved.
+**A first version called a true retry `superseded`,** if a gap between the clocks had opened since its first attempt. A seed of the simulation showed that. Fix times are now compared as they were sent.
 `RepeatedWritesTest.aRetryIsADuplicateThoughTheClocksGapHasChanged` covers it.
 
 ## What broke these fixes

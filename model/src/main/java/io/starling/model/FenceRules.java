@@ -1,9 +1,9 @@
 package io.starling.model;
 
-import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Forwarder;
 import io.starling.api.v1.Outcome;

@@ -13,6 +13,9 @@ public final class Restores {
     /** A space or an object lets go of older ones. This is part of the disk format. */
     public static final int MOST_ANCESTORS = 16;
 
+    /** An object tells so many versions apart under which it has turned a write away. This is part of the disk format. */
+    public static final int MOST_TIES = 128;
+
     /** With the longest names, they take about a third of what a write may. */
     private static final int VISITS_PER_WRITE = 2048;
 

@@ -257,7 +257,8 @@ public final class WriteRules {
                 .forEach(field -> checkVersion("stored.markFields.version", field.getVersion(), stored));
         FieldRules.checkStored(stored);
         checkVersion("stored.lastRemoval", stored.getLastRemoval(), stored);
-        checkVersion("stored.ties.newest", stored.getTies().getNewest(), stored);
+        checkRange("the number of stored.ties", stored.getTies().getVersionsCount(), 0, Restores.MOST_TIES);
+        stored.getTies().getVersionsList().forEach(version -> checkVersion("stored.ties", version, stored));
         checkVersion("stored.ties.floor", stored.getTies().getFloor(), stored);
         checkLabels("stored.endedMarks", stored.getEndedMarksList());
         checkLabels("stored.endedFields", stored.getEndedFieldsList());

@@ -1,14 +1,8 @@
 package io.starling.cli.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashSet;
-import io.starling.api.v1.FenceRestore;
-import io.starling.cluster.ledger.catalog.Lineage;
 import com.google.common.collect.Iterables;
 import io.starling.api.v1.ExportPart;
-import io.starling.api.v1.Fence;
-import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
@@ -18,6 +12,7 @@ import io.starling.cli.fences.FenceLoad;
 import io.starling.cli.trace.Tally;
 import io.starling.client.StarlingClient;
 import io.starling.client.WriteResult;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
@@ -27,12 +22,13 @@ import io.starling.model.WriteRules;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -190,14 +186,19 @@ public final class Restore {
                 .setOwn(own)
                 .setOutdated(standing == Outcome.CONFLICT || (old && (own || !target.isEmpty())));
         var fences = new RestoredFences(client.fences(), restore.build(), leftOut::add);
-        return target.ordersBackups() ? fences.write(saved.fences, progress) : fences.writeByVersions(saved.fences, progress);
+        return target.ordersBackups()
+                ? fences.write(saved.fences, progress)
+                : fences.writeByVersions(saved.fences, progress);
     }
 
     /** See {@code Forget.asks}. */
     private Outcome askStanding() {
         var answer = new CompletableFuture<Outcome>();
         var tally = new Tally(client);
-        send(tally, List.of(aboutBackup(Forget.newBuilder().setAsks(true))), (write, result) -> answer.complete(result.outcome()));
+        send(
+                tally,
+                List.of(aboutBackup(Forget.newBuilder().setAsks(true))),
+                (write, result) -> answer.complete(result.outcome()));
         tally.finish();
         return answer.join();
     }
@@ -205,7 +206,8 @@ public final class Restore {
     private Write aboutBackup(Forget.Builder forget) {
         return Write.newBuilder()
                 .setOp(Write.Op.FORGET)
-                .setForget(forget.setGoneSeconds(Limits.TTL_SECONDS).setRestored(withOrigin(StoredObject.getDefaultInstance())))
+                .setForget(forget.setGoneSeconds(Limits.TTL_SECONDS)
+                        .setRestored(withOrigin(StoredObject.getDefaultInstance())))
                 .build();
     }
 
@@ -215,7 +217,9 @@ public final class Restore {
         List<Integer> shards = IntStream.range(0, Shards.COUNT).boxed().toList();
         for (int part = 0; !shards.isEmpty(); part++) {
             var forget = Forget.newBuilder().setPart(part);
-            List<Write> writes = shards.stream().map(shard -> aboutBackup(forget.setShard(shard))).toList();
+            List<Write> writes = shards.stream()
+                    .map(shard -> aboutBackup(forget.setShard(shard)))
+                    .toList();
             Queue<Integer> longer = new ConcurrentLinkedQueue<>();
             var tally = new Tally(client);
             send(tally, writes, (write, result) -> {
@@ -239,8 +243,10 @@ public final class Restore {
             for (ExportPart part = export.next(); part != null; part = export.next()) {
                 part.getObjectsList().stream()
                         .filter(each -> each.getPlaced() || each.getMarksCount() + each.getMarkFieldsCount() > 0)
-                        .filter(each -> !each.getSourcesList().contains(saved.id) && !each.getPartialSourcesList().contains(saved.id))
-                        .filter(each -> lineage.doubtsAny(each.getSourcesList()) || lineage.doubtsAny(each.getPartialSourcesList()))
+                        .filter(each -> !each.getSourcesList().contains(saved.id)
+                                && !each.getPartialSourcesList().contains(saved.id))
+                        .filter(each -> lineage.doubtsAny(each.getSourcesList())
+                                || lineage.doubtsAny(each.getPartialSourcesList()))
                         .forEach(each -> ids.add(each.getId()));
             }
         } catch (InterruptedException e) {

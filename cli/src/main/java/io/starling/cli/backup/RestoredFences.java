@@ -46,11 +46,17 @@ final class RestoredFences {
         for (ExportPart part : parts) {
             List<FenceOp> ops = BackupFile.fences(part);
             ops.forEach(op -> lacking.remove(FenceRules.name(op)));
-            load.send(ops.stream().map(op -> op.toBuilder().setRestore(restore).build()).toList(), progress);
+            load.send(
+                    ops.stream()
+                            .map(op -> op.toBuilder().setRestore(restore).build())
+                            .toList(),
+                    progress);
         }
         var lack = FenceOp.newBuilder().setRestore(restore.toBuilder().setLacking(true));
         List<FenceOp> lacks = new ArrayList<>();
-        lacking.forEach((name, version) -> lacks.add(lack.setDelete(FenceDelete.newBuilder().setName(name).setVersion(version)).build()));
+        lacking.forEach((name, version) ->
+                lacks.add(lack.setDelete(FenceDelete.newBuilder().setName(name).setVersion(version))
+                        .build()));
         new FenceLoad(fences, this::name).send(lacks, unused -> {});
         return load;
     }
@@ -62,8 +68,11 @@ final class RestoredFences {
             List<FenceOp> harmless = new ArrayList<>();
             for (FenceOp op : BackupFile.fences(part)) {
                 Long present = live.get(FenceRules.name(op));
-                long version = op.hasPut() ? op.getPut().getVersion() : op.getDelete().getVersion();
-                if (present == null ? op.hasPut() && restore.getOutdated() && !restore.getRevive() : present < version) {
+                long version =
+                        op.hasPut() ? op.getPut().getVersion() : op.getDelete().getVersion();
+                if (present == null
+                        ? op.hasPut() && restore.getOutdated() && !restore.getRevive()
+                        : present < version) {
                     name(op, FenceResult.getDefaultInstance());
                 } else {
                     harmless.add(op);

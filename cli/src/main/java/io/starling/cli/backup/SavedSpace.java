@@ -1,13 +1,13 @@
 package io.starling.cli.backup;
 
-import io.starling.model.Restores;
-import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.Exports;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceOrigin;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.model.BadInput;
+import io.starling.model.Restores;
 import io.starling.model.SpaceRules;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,10 +65,12 @@ public final class SavedSpace {
                     summary.cluster() != 0 && (origin.getMade() != 0 || trueName.equals(SpaceRules.DEFAULT));
             long made = namesItsSpace ? origin.getMade() : summary.snapshot();
             saved.id = Target.idOf(summary.cluster(), trueName, made, summary.snapshot()).toBuilder()
-                    .setDoubtedUntil(namesItsSpace ? 0 : summary.snapshot()).build();
+                    .setDoubtedUntil(namesItsSpace ? 0 : summary.snapshot())
+                    .build();
             saved.ancestors = origin.getFormerList().stream()
                     .filter(former -> made < former.getRecovered())
-                    .map(former -> Lineage.of(Restores.ancestor(former, Target.originOf(former.getCluster(), trueName), made)))
+                    .map(former ->
+                            Lineage.of(Restores.ancestor(former, Target.originOf(former.getCluster(), trueName), made)))
                     .reduce(new Lineage(origin.getAncestorsList()), Lineage::with)
                     .backups();
         });

@@ -52,13 +52,14 @@ public final class FenceLoad {
     }
 
     private void count(FenceOp op, FenceResult result) {
-String name = FenceRules.name(op);
+        String name = FenceRules.name(op);
         counts.merge(result.getOutcome(), 1L, Long::sum);
         if (result.getOutcome() == Outcome.SUPERSEDED) {
             if (failures.size() < MOST_NAMED) {
                 failures.add(BadInput.quote(name) + " is unchanged: it needs a version above " + result.getVersion());
             }
-        } else if ((result.getOutcome() == Outcome.INVALID || result.getOutcome() == Outcome.CONFLICT) && onLeftOut != null) {
+        } else if ((result.getOutcome() == Outcome.INVALID || result.getOutcome() == Outcome.CONFLICT)
+                && onLeftOut != null) {
             onLeftOut.accept(op, result);
         } else if (!isDone(result)) {
             throw new IllegalStateException("stopped at the fence " + BadInput.quote(name) + ", after " + outcomes()

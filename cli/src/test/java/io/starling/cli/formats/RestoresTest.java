@@ -1,14 +1,12 @@
 package io.starling.cli.formats;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.starling.api.v1.FenceOps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.ExportPart;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
+import io.starling.api.v1.FenceOps;
 import io.starling.api.v1.Mark;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.StoredObject;
@@ -32,7 +30,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Backups of real nodes, restored as by the command. */
@@ -130,10 +129,17 @@ class RestoresTest {
     @Test
     void aFenceThatIsPutDuringARestoreStays() throws Exception {
         try (var node = new FixtureNode(folder.resolve("node"))) {
-            ExportPart part = withFences(node.export().getSnapshot(), TOLL.toBuilder().setName("other").build());
+            ExportPart part = withFences(
+                    node.export().getSnapshot(),
+                    TOLL.toBuilder().setName("other").build());
             var deletions = FenceOps.newBuilder();
             deletions.addOpsBuilder().getDeleteBuilder().setName(TOLL.getName()).setVersion(2);
-            Path file = HandMadeBackup.write(folder, part, part.toBuilder().setDeletedFences(deletions.build().toByteString()).build());
+            Path file = HandMadeBackup.write(
+                    folder,
+                    part,
+                    part.toBuilder()
+                            .setDeletedFences(deletions.build().toByteString())
+                            .build());
 
             Restore.Report report = Restore.run(
                     node.client,
@@ -157,7 +163,8 @@ class RestoresTest {
             ExportPart older = withFences(now - 1, TOLL, stadium);
             ExportPart newer = withFences(now, moved);
 
-            assertThat(restore(node, HandMadeBackup.write(folder, inOrder ? older : newer))).isEmpty();
+            assertThat(restore(node, HandMadeBackup.write(folder, inOrder ? older : newer)))
+                    .isEmpty();
             assertThat(restore(node, HandMadeBackup.write(folder, inOrder ? newer : older)))
                     .isEqualTo(inOrder ? List.of() : List.of(new LeftOut(Cause.OLD_FENCE, TOLL.getName())));
 
@@ -177,13 +184,16 @@ class RestoresTest {
             TextFormat.merge(both + "marks:'banned'} objects{id:'gone' seq:1 placed:true}", objects);
             TextFormat.merge(both + "}", newer);
             ExportPart[][] files = {{objects.build(), older.build()}, {newer.build()}};
-            assertThat(restore(node, HandMadeBackup.write(folder, files[inOrder ? 0 : 1]))).isEmpty();
+            assertThat(restore(node, HandMadeBackup.write(folder, files[inOrder ? 0 : 1])))
+                    .isEmpty();
 
             for (int run = 0; run < 2; run++) {
                 assertThat(restore(node, HandMadeBackup.write(folder, files[inOrder ? 1 : 0])))
                         .extracting(LeftOut::id)
                         .containsExactlyInAnyOrder("gone", "pardoned", TOLL.getName());
-                assertThat(node.export().getObjectsList()).filteredOn(StoredObject::getPlaced).hasSize(inOrder ? 3 : 2);
+                assertThat(node.export().getObjectsList())
+                        .filteredOn(StoredObject::getPlaced)
+                        .hasSize(inOrder ? 3 : 2);
             }
         }
     }
@@ -205,7 +215,9 @@ class RestoresTest {
                         .setReported(last.getSnapshot());
                 Path file = HandMadeBackup.write(
                         folder, last.clone().clearSpace().addObjects(object).build(), last.build());
-                assertThat(command(node, file)).as("the later names what it lacks").isEqualTo(id.equals("later") ? 1 : 0);
+                assertThat(command(node, file))
+                        .as("the later names what it lacks")
+                        .isEqualTo(id.equals("later") ? 1 : 0);
             }
             try (var couriers = node.connect(COURIERS.getName())) {
                 assertThat(FixtureNode.export(couriers).getObjectsList())
@@ -286,7 +298,10 @@ class RestoresTest {
         return ExportPart.newBuilder()
                 .setCluster(7)
                 .setSnapshot(snapshot)
-                .setFences(FenceList.newBuilder().addAllFences(List.of(fences)).build().toByteString())
+                .setFences(FenceList.newBuilder()
+                        .addAllFences(List.of(fences))
+                        .build()
+                        .toByteString())
                 .build();
     }
 

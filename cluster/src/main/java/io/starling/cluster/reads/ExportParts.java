@@ -1,11 +1,9 @@
 package io.starling.cluster.reads;
 
-import java.util.List;
-import com.google.common.collect.MultimapBuilder;
-import com.google.common.collect.ListMultimap;
-import io.starling.api.v1.FormerCluster;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.BackupId;
@@ -14,6 +12,7 @@ import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceList;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceOps;
+import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.Space;
 import io.starling.api.v1.SpaceOrigin;
 import io.starling.cluster.port.Encodings;
@@ -23,6 +22,7 @@ import io.starling.cluster.wire.ExportSlice;
 import io.starling.model.SpacePrefix;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -53,7 +53,8 @@ final class ExportParts {
     private final Map<Integer, Multiset<BackupId>> ancestors = new HashMap<>();
 
     /** By former id of the cluster, what each shard has lost of it. */
-    private final ListMultimap<Long, FormerCluster> former = MultimapBuilder.treeKeys().arrayListValues().build();
+    private final ListMultimap<Long, FormerCluster> former =
+            MultimapBuilder.treeKeys().arrayListValues().build();
 
     ExportParts(int only, long madeAt) {
         made.put(only, madeAt);
@@ -110,11 +111,15 @@ final class ExportParts {
 
     private FormerCluster lostByAnyShard(long cluster) {
         List<FormerCluster> shards = former.get(cluster);
-        long after = shards.stream().mapToLong(FormerCluster::getLostAfter).min().orElseThrow();
+        long after =
+                shards.stream().mapToLong(FormerCluster::getLostAfter).min().orElseThrow();
         return FormerCluster.newBuilder()
                 .setCluster(cluster)
                 .setLostAfter(shards.size() < Shards.COUNT ? 0 : after)
-                .setRecovered(shards.stream().mapToLong(FormerCluster::getRecovered).max().orElseThrow())
+                .setRecovered(shards.stream()
+                        .mapToLong(FormerCluster::getRecovered)
+                        .max()
+                        .orElseThrow())
                 .build();
     }
 

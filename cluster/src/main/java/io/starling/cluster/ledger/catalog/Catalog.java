@@ -1,13 +1,13 @@
 package io.starling.cluster.ledger.catalog;
 
-import io.starling.cluster.ledger.catalog.RestoredFence.Choice;
-import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceDelete;
+import io.starling.api.v1.FenceRestore;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Space;
 import io.starling.cluster.env.Level;
+import io.starling.cluster.ledger.catalog.RestoredFence.Choice;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.ledger.rows.Malformed;
@@ -194,7 +194,8 @@ public final class Catalog {
                 .setStep(step)
                 .setSnapshot(snapshot)
                 .setRow(bare(row));
-        return new Edition((row.hasRestore() ? edition.setSource(row.getRestore().getBackup()) : edition).build());
+        return new Edition(
+                (row.hasRestore() ? edition.setSource(row.getRestore().getBackup()) : edition).build());
     }
 
     private static CommonRow bare(CommonRow row) {
@@ -207,8 +208,11 @@ public final class Catalog {
         if (known == null) {
             return restore.getLacking()
                     ? outcome(Outcome.DUPLICATE, snapshot)
-                    : row.hasPut() && restore.getOutdated() && !restore.getRevive() ? outcome(Outcome.CONFLICT, snapshot) : null;
-        } else if (Edition.versionOf(row) == known.version && known.stored().getRow().equals(bare(row))) {
+                    : row.hasPut() && restore.getOutdated() && !restore.getRevive()
+                            ? outcome(Outcome.CONFLICT, snapshot)
+                            : null;
+        } else if (Edition.versionOf(row) == known.version
+                && known.stored().getRow().equals(bare(row))) {
             return outcome(Outcome.DUPLICATE, known.snapshot);
         }
         Choice byVersion = Long.compareUnsigned(Edition.versionOf(row), known.version) > 0 ? Choice.TAKE : Choice.KEEP;

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.catalog;
 
-import io.starling.api.v1.BackupId;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.starling.api.v1.BackupId;
 import io.starling.api.v1.Fence;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.StoredEdition;

@@ -40,12 +40,14 @@ public record Lineage(List<BackupId> backups) {
 
     private boolean doubtsSpan(long origin, long from, long until) {
         return backups.stream()
-                .anyMatch(each -> each.getOrigin() == origin && each.getDoubtedFrom() <= from && until <= each.getDoubtedUntil());
+                .anyMatch(each ->
+                        each.getOrigin() == origin && each.getDoubtedFrom() <= from && until <= each.getDoubtedUntil());
     }
 
     private boolean standsFor(BackupId other) {
         return covers(other)
-                && (other.getDoubtedUntil() == 0 || doubtsSpan(other.getOrigin(), other.getDoubtedFrom(), other.getDoubtedUntil()));
+                && (other.getDoubtedUntil() == 0
+                        || doubtsSpan(other.getOrigin(), other.getDoubtedFrom(), other.getDoubtedUntil()));
     }
 
     public Lineage with(Lineage others) {

@@ -3,7 +3,6 @@ package io.starling.cluster.ledger.catalog;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.FenceRestore;
 import io.starling.cluster.wire.CommonRow;
-import io.starling.cluster.wire.StoredEdition;
 
 /** Orders a backup's put or delete against the catalog's. Versions alone cannot, since a name's start again in each space. */
 final class RestoredFence {
@@ -21,7 +20,8 @@ final class RestoredFence {
         FenceRestore restore = row.getRestore();
         BackupId backup = restore.getBackup();
         Lineage lineage = new Lineage(restore.getAncestorsList()).with(Lineage.of(backup));
-        BackupId here = restore.getTarget().toBuilder().setSnapshot(known.snapshot).build();
+        BackupId here =
+                restore.getTarget().toBuilder().setSnapshot(known.snapshot).build();
         BackupId source = known.source != null ? known.source : here;
         boolean followsSource = known.source != null && !restore.getOwn() && lineage.covers(source);
         boolean mayFollow = lineage.doubts(source) || (restore.getOwn() && known.snapshot <= backup.getSnapshot());
@@ -29,7 +29,9 @@ final class RestoredFence {
         boolean deleted = known.shape == null;
 
         if (restore.getLacking()) {
-            return deleted ? Choice.KEEP : followsSource ? Choice.TAKE : mayFollow || lineage.covers(here) ? Choice.DISPUTED : Choice.KEEP;
+            return deleted
+                    ? Choice.KEEP
+                    : followsSource ? Choice.TAKE : mayFollow || lineage.covers(here) ? Choice.DISPUTED : Choice.KEEP;
         } else if (followsSource || lineage.covers(here) || (mayFollow && higher)) {
             return Choice.TAKE;
         } else if ((deleted && row.hasDelete())

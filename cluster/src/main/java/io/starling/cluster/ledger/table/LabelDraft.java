@@ -247,7 +247,8 @@ final class LabelDraft {
         }
         provenance.ownFields.addAll(mark.getSetFieldsMap().keySet());
         provenance.ownFields.addAll(mark.getDropFieldsList());
-        Iterables.concat(mark.getSetFieldsMap().keySet(), mark.getDropFieldsList()).forEach(provenance.unsureFields::remove);
+        Iterables.concat(mark.getSetFieldsMap().keySet(), mark.getDropFieldsList())
+                .forEach(provenance.unsureFields::remove);
         provenance.marked = true;
         return unnoted;
     }

@@ -1,12 +1,12 @@
 package io.starling.cluster.ledger.table;
 
-import java.util.TreeMap;
-import java.util.Map;
 import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.wire.LostTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The spans of time whose writes a table may lack since {@code recover}. A backup from within one knows better than the table,
@@ -40,7 +40,8 @@ final class Losses {
         Map<Long, FormerCluster> former = new TreeMap<>();
         for (LostTime lost : losses) {
             var ended = FormerCluster.newBuilder().setLostAfter(lost.getAfter()).setRecovered(lost.getUntil());
-            lost.getClustersList().forEach(id -> former.putIfAbsent(id, ended.setCluster(id).build()));
+            lost.getClustersList()
+                    .forEach(id -> former.putIfAbsent(id, ended.setCluster(id).build()));
         }
         return List.copyOf(former.values());
     }

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.table;
 
-import java.util.Objects;
 import com.google.common.collect.Maps;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Mark;
@@ -11,6 +10,7 @@ import io.starling.model.Limits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;

@@ -1,11 +1,10 @@
 package io.starling.cluster.ledger.table;
 
-import java.util.function.Function;
-import io.starling.cluster.ledger.catalog.Lineage;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.starling.api.v1.MarkField;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.model.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -32,7 +32,12 @@ final class MarkJoin {
 
     /** The marks with their holders, or the fields with their values. The first four are views of the object's. */
     private record Names(
-            Map<String, ?> held, Set<String> ended, Set<String> own, Set<String> unsure, Map<String, ?> saved, List<String> savedEnds) {
+            Map<String, ?> held,
+            Set<String> ended,
+            Set<String> own,
+            Set<String> unsure,
+            Map<String, ?> saved,
+            List<String> savedEnds) {
         Set<String> known() {
             return new TreeSet<>(Sets.union(held.keySet(), ended));
         }
@@ -87,14 +92,14 @@ final class MarkJoin {
                 labels.holders(),
                 labels.endedMarks(),
                 from.ownMarks,
-from.unsureMarks,
+                from.unsureMarks,
                 Maps.toMap(left.getMarksList(), name -> left.getMarkHoldersOrDefault(name, "")),
                 stored.getEndedMarksList());
         var values = new Names(
                 fields.byName(),
                 labels.endedFields(),
                 from.ownFields,
-from.unsureFields,
+                from.unsureFields,
                 left.getMarkFieldsList().stream()
                         .collect(Collectors.toMap(MarkField::getName, MarkField::getValue, (one, other) -> other)),
                 stored.getEndedFieldsList());
@@ -105,7 +110,10 @@ from.unsureFields,
         Set<String> marksBefore = giveWay(marks, labels);
         Set<String> fieldsBefore = giveWay(values, labels);
         disputed = (standing.isNews() || from.sources.backups().contains(stored.getBackup()))
-                && (isDisputed(marks, left.getMarkHoldersMap().keySet()) || isDisputed(values, Set.of()) || mayEndAny(marks, from) || mayEndAny(values, from));
+                && (isDisputed(marks, left.getMarkHoldersMap().keySet())
+                        || isDisputed(values, Set.of())
+                        || mayEndAny(marks, from)
+                        || mayEndAny(values, from));
 
         labels.spellOutVersions(join.ofMarks);
         left.getMarksList().stream()

@@ -37,8 +37,11 @@ final class ObjectRecord {
     /** The report, tags and fields are all from backups of other spaces or clusters. */
     private static final int RESTORED = 32;
 
-    /** The fix time was moved by a gap between the clocks, so the one that was sent is not known. */
+    /** The fix time was moved by a gap between the clocks, or was ahead of the cluster. Versions has the one that was sent. */
     static final int SHIFTED = 64;
+
+    /** The seq before this one has applied too. */
+    static final int IN_A_ROW = 128;
 
     // Offsets of the fields of eight bytes.
     private static final int SEQ = 0;
@@ -72,10 +75,6 @@ final class ObjectRecord {
 
     int state() {
         return page[at + STATE] & STATE_BITS;
-    }
-
-    boolean hasUnknownBits() {
-        return (page[at + STATE] & ~(STATE_BITS | TAGS_BEHIND | MARKS_BEHIND | WITH_FIELDS | RESTORED | SHIFTED)) != 0;
     }
 
     boolean isBehind(int part) {
@@ -217,16 +216,13 @@ final class ObjectRecord {
         return state() == PLACED && lonE7() == otherLonE7 && latE7() == otherLatE7;
     }
 
-    /**
-     * Whether it has this report's place, motion and times. Fix times that were ahead of the cluster all count as the snapshot.
-     */
+    /** Whether it has this report's place, motion and time to live. */
     boolean holdsReport(Row row) {
         long expires = getLong(EXPIRES);
         return isPlacedAt(row.lonE7, row.latE7)
                 && row.speedMicros == (speedMicros() < 0 ? ObjectState.NO_SPEED : speedMicros())
                 && row.headingE7 == getInt(HEADING)
                 && row.ttlMicros == (expires == ObjectState.NEVER ? 0 : expires - taken(page, at))
-                && (isBehind(SHIFTED) || Math.min(row.sentFixTime * 1000, applied()) == taken(page, at))
                 && row.hasPayload == !isBehind(TAGS_BEHIND)
                 && row.hasFields == cameWithFields(page, at);
     }
@@ -275,8 +271,8 @@ final class ObjectRecord {
         LONG.set(page, at + SPEED, pair(row.speedMicros, row.headingE7));
     }
 
-    void unplace(Row row, long applied) {
-        setOrder(page, at, row, applied, REMOVED, 0);
+    void unplace(Row row, long applied, int bits) {
+        setOrder(page, at, row, applied, REMOVED | bits, 0);
     }
 
     static void readReport(byte[] page, int at, ObjectState into) {
@@ -292,7 +288,7 @@ final class ObjectRecord {
 
     /** Fills a row of {@link PageRows}. Its kind is the state's byte. A restore may have made the time to live negative. */
     void save(Sheet sheet, int row) {
-        sheet.set(Columns.KIND, row, page[at + STATE]);
+        sheet.set(Columns.KIND, row, Byte.toUnsignedInt(page[at + STATE]));
         sheet.setText(Columns.ID, row, page, at + ID, idLength());
         sheet.set(PageRows.LABELS, row, labels());
         if (state() >= REMOVED) {

@@ -26,11 +26,7 @@ final class PageRows {
 
     static final int FIRST_VERSION = LABELS + 1;
 
-    /** The versions take the last of a page's own columns, so this has the number of one that only writes use. */
-    static final int EARLIER_LIVES_END = Columns.MOST_IDS;
-
     private static final long COLUMNS = (WriteRows.COLUMNS & ~Columns.mask(Columns.LIST))
-            | Columns.mask(EARLIER_LIVES_END)
             | Columns.mask(
                     IntStream.range(APPLIED, FIRST_VERSION + Versions.COLUMNS).toArray());
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.api.v1.Write;
 import io.starling.cluster.feed.ShardWatcher;
 import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
@@ -108,7 +109,10 @@ final class ReportEffects {
         if (row.hasFields) {
             join.takeFields(Version.of(row), row.fields);
         }
-        if (join.hasTaken() && !losesTie(table, slot, row)) {
+        if (join.hasTaken() && losesTie(table, slot, row)) {
+            turnAway(table, slot, row, repeats);
+            return;
+        } else if (join.hasTaken()) {
             boolean mayBeForgotten = row.follows(RowRule.HORIZON_OF_REUSED_IDS) || bringsAFirstPart(table, slot, row);
             if (mayBeForgotten && isBehindHorizon(table, row, bytes)) {
                 exceptions.invalid(RowResult.Fault.FORGOTTEN);
@@ -126,20 +130,39 @@ final class ReportEffects {
         ObjectRecord record = table.pages.record(slot);
         return record.compareTo(row.epoch, row.seq) == 0
                 && (row.follows(RowRule.FIRST_STAYS)
-                        ? record.holdsReport(row)
+                        ? record.holdsReport(row) && hasFixTimeOf(table, slot, row)
                         : record.isPlacedAt(row.lonE7, row.latE7))
                 && !changesTags(table, table.labelsNumber(slot), row, bytes)
                 && !changesFields(table, slot, row);
     }
 
-    /** For a late write that would change something: whether another has taken its version. That is then noted for its retries. */
-    private static boolean losesTie(Table table, int slot, Row row) {
-        boolean loses = row.follows(RowRule.FIRST_STAYS) && table.versions.isTaken(slot, Version.of(row));
-        if (loses) {
-            table.beforeChange(slot);
-            table.versions.setTies(slot, table.versions.ties(slot).with(Version.of(row)));
+    /** What was sent is not known of a restored report, nor of one that was ahead of the cluster below level 6. */
+    private static boolean hasFixTimeOf(Table table, int slot, Row row) {
+        ObjectRecord record = table.pages.record(slot);
+        boolean shifted = record.isBehind(ObjectRecord.SHIFTED);
+        if (shifted && table.versions.sentFixTime(slot) != 0) {
+            return table.versions.sentFixTime(slot) == row.sentFixTime;
         }
-        return loses;
+        boolean ahead = row.sentFixTime != Row.NO_FIX_TIME && row.sentFixTime * 1000 >= record.applied();
+        return Math.min((shifted ? row.fixTime : row.sentFixTime) * 1000, record.applied())
+                        == ObjectRecord.taken(record.page, record.at)
+                && (!ahead || shifted || record.applied() < table.unnoted.until());
+    }
+
+    /** For a late write that would change something: whether another has taken its version. */
+    private static boolean losesTie(Table table, int slot, Row row) {
+        return row.follows(RowRule.FIRST_STAYS) && table.versions.isTaken(slot, Version.of(row));
+    }
+
+    /** It gets a final outcome only once its retries are sure to get the same. */
+    private void turnAway(Table table, int slot, Row row, boolean repeats) {
+        Ties ties = table.versions.ties.of(slot).with(Version.of(row));
+        if (Growth.allowsKey(table, row, table.versions.ties.weightOfChange(slot, ties))) {
+            table.versions.ties.set(slot, ties);
+            exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
+        } else {
+            exceptions.refuse();
+        }
     }
 
     private void save(Table table, int slot, Join join) {
@@ -176,10 +199,14 @@ final class ReportEffects {
         boolean overtaken = record.version().isAfter(removal);
         var join = new Join(table, slot);
         join.takeRemoval(removal);
-        if (join.hasTaken() && !losesTie(table, slot, row) && overtaken && row.follows(RowRule.VERSIONED_LABELS)) {
+        boolean repeats = !overtaken && record.state() == ObjectRecord.REMOVED;
+        if (join.hasTaken() && losesTie(table, slot, row)) {
+            turnAway(table, slot, row, repeats);
+            return;
+        } else if (join.hasTaken() && overtaken && row.follows(RowRule.VERSIONED_LABELS)) {
             save(table, slot, join);
         }
-        exceptions.passOver(!overtaken && record.state() == ObjectRecord.REMOVED, record, table.snapshot);
+        exceptions.passOver(repeats, record, table.snapshot);
     }
 
     private static LabelSet withoutMarks(LabelSet labels) {
@@ -217,7 +244,7 @@ final class ReportEffects {
         table.beforeChange(slot);
         table.versions.keepFields(slot);
         table.versions.beforeEpoch(slot, row.epoch - record.epoch());
-        record.unplace(row, applied);
+        record.unplace(row, applied, table.versions.noteWrite(slot, record.page, record.at, row, false));
         if (wasPlaced && watcher != null) {
             watcher.removed(table.key(slot), record.lonE7(), record.latE7());
         }
@@ -236,9 +263,11 @@ final class ReportEffects {
             table.versions.keepFields(slot);
         }
         table.versions.beforeEpoch(slot, row.epoch - ObjectRecord.epoch(page, at));
-        int shifted = row.fixTime != row.sentFixTime && row.follows(RowRule.FIRST_STAYS) ? ObjectRecord.SHIFTED : 0;
+        boolean ahead = row.fixTime != Row.NO_FIX_TIME && row.fixTime * 1000 >= applied;
+        int noted = table.versions.noteWrite(
+                slot, page, at, row, ahead || row.fixTime != row.sentFixTime || row.op == Write.Op.RESTORE_VALUE);
         ObjectRecord.place(
-                page, at, row, applied, expires, behind | shifted | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
+                page, at, row, applied, expires, behind | noted | (row.hasFields ? ObjectRecord.WITH_FIELDS : 0));
     }
 
     private static long taken(Row row, long snapshot) {

@@ -1,10 +1,10 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.api.v1.StoredObjectOrBuilder;
-import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.StoredObjectOrBuilder;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.rows.Row;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,8 @@ final class Restoration {
             verdict = another && stored.hasBackup() ? Verdict.REUSED : Verdict.FORGOTTEN;
         } else {
             var marks = new MarkJoin(table, join, stored, standing, rank);
-            boolean whole = marks.run(standing.isOutdated() || (standing.isNews() && mayPrecedeAnUnnotedBackup(held))
+            boolean whole = marks.run(standing.isOutdated()
+                    || (standing.isNews() && mayPrecedeAnUnnotedBackup(held))
                     || (standing != Standing.LATER
                             && RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.NONE)));
             verdict = !whole
@@ -91,7 +92,9 @@ final class Restoration {
     }
 
     boolean fits() {
-        return join.fits(row) && (!moves || !stored.getPlaced() || Growth.allowsPlace(table, found, row));
+        return join.fits(row)
+                && Growth.allowsKey(table, row, table.versions.ties.weightOfChange(found, Ties.of(stored.getTies())))
+                && (!moves || !stored.getPlaced() || Growth.allowsPlace(table, found, row));
     }
 
     /** Whether the table has the backup's very report or removal. */
@@ -103,7 +106,7 @@ final class Restoration {
 
     /** The object's fences have been told that it will change. */
     void save(int slot, RestoreEffects effects, @Nullable ShardWatcher watcher) {
-        Ties ties = anew ? Ties.NONE : table.versions.ties(slot);
+        Ties ties = anew ? Ties.NONE : table.versions.ties.of(slot);
         if (moves && !isNewer) {
             table.horizon.add(row, record(), record().applied(), table.slots);
         }
@@ -117,7 +120,7 @@ final class Restoration {
             table.versions.free(slot);
         }
         join.saveVersions(slot);
-        table.versions.setTies(
+        table.versions.ties.set(
                 slot, moves || join.hasTaken() || hasItsVersion(slot) ? ties.with(Ties.of(stored.getTies())) : ties);
         table.pages.record(slot).setRestored(restored);
         if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {

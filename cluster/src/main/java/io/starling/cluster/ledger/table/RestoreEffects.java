@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.rows.FieldSet;
 import io.starling.api.v1.Forget;
 import io.starling.api.v1.MarkKey;
@@ -8,6 +7,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.feed.ShardWatcher;
+import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.ledger.rows.EarlierRows;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.ledger.rows.Row;
@@ -97,7 +97,13 @@ final class RestoreEffects {
                 .build();
         int space = SpacePrefix.spaceOf(bytes, row.idOffset, row.idLength);
         if (forget.getAsks()) {
-            tell(Standing.of(nothing, new LabelDraft(LabelSet.EMPTY).provenance, table.spaces.ancestorsOf(space), table.losses), table);
+            tell(
+                    Standing.of(
+                            nothing,
+                            new LabelDraft(LabelSet.EMPTY).provenance,
+                            table.spaces.ancestorsOf(space),
+                            table.losses),
+                    table);
             return;
         }
         boolean doubts = false;
@@ -139,7 +145,9 @@ final class RestoreEffects {
     /** It is known unless the backup lacks the object. */
     private static Standing standingOfLack(StoredObject backup, Table table, int slot) {
         Provenance from = new LabelDraft(table.labels(slot)).provenance;
-        return from.seenIn.covers(backup.getBackup()) ? Standing.KNOWN : Standing.of(backup, from, Lineage.NONE, table.losses);
+        return from.seenIn.covers(backup.getBackup())
+                ? Standing.KNOWN
+                : Standing.of(backup, from, Lineage.NONE, table.losses);
     }
 
     /** As {@link #restoreReport}, but a backup without a report takes the stored one away. */

@@ -1,8 +1,8 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.catalog.Lineage;
 
 /**
  * How a backup's object stands to the table's. Versions cannot tell: marks have no order of their own, and a forgotten id starts

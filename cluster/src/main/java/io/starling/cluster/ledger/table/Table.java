@@ -229,6 +229,7 @@ public final class Table implements ShardWatcher.Contents {
                 + labelSets.weight()
                 + labelSets.copiesWeight()
                 + keys.weight()
+                + versions.ties.weight()
                 + fields.weight()
                 + fences.weight();
     }

@@ -1,7 +1,7 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.api.v1.FormerCluster;
 import com.google.protobuf.ByteString;
+import io.starling.api.v1.FormerCluster;
 import io.starling.api.v1.StoredObject;
 import io.starling.cluster.ledger.fences.FenceImage;
 import io.starling.cluster.ledger.rows.DiskFormat;
@@ -170,6 +170,7 @@ public final class TableImage implements AutoCloseable {
         } else if (page < pageParts) {
             pageRows = pageRows == null ? new PageRows() : pageRows;
             part.getPageBuilder().setRows(pageRows.save(page, slots(), records, versions, fields));
+            versions.ties.save(page, part.getPageBuilder());
         } else if (page < pageParts + keys.size()) {
             part.setClaims(MarkKeys.decode(keys.get(page - pageParts)));
         } else {
@@ -214,6 +215,7 @@ public final class TableImage implements AutoCloseable {
                 table.pages.load(page, pages.get(page).getRecords());
             } else {
                 rows.load(page, pages.get(page).getRows(), table);
+                table.versions.ties.load(pages.get(page));
             }
         }
         table.horizon.load(forgotten, head.getUntracedUntil());
@@ -258,7 +260,7 @@ public final class TableImage implements AutoCloseable {
             table.freeSlots.set(slot);
             return;
         }
-        Malformed.unless(!record.hasUnknownBits() && number >= 0 && number < labels.size(), "a record is out of range");
+        Malformed.unless(number >= 0 && number < labels.size(), "a record is out of range");
         ObjectRecord.setLabels(record.page, record.at, LabelSetPool.EMPTY);
         table.setLabels(slot, labels.get(number));
         table.index.add(slot);

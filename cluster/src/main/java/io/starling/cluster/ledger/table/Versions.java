@@ -2,6 +2,9 @@ package io.starling.cluster.ledger.table;
 
 import io.starling.api.rows.Sheet;
 import io.starling.api.v1.StoredObject;
+import io.starling.api.v1.Write;
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -31,29 +34,37 @@ final class Versions {
         }
     }
 
-    static final int COLUMNS = 13;
+    static final int COLUMNS = 11;
 
     private static final int REMOVAL_COLUMN = 4;
     private static final int FIELDS_COLUMN = 6;
-    private static final int TIE_COLUMN = 8;
-    private static final int TIE_FLOOR_COLUMN = 10;
 
-    /** From here on they are no part of a version. */
-    private static final int TIE_BITS_COLUMN = 12;
+    /** From here on each is a plain number, and no part of a version. */
+    private static final int EARLIER_LIVES_COLUMN = 8;
 
-    /** A page has it apart from the others. */
-    private static final int EARLIER_LIVES_COLUMN = COLUMNS;
+    /** With {@link ObjectRecord#IN_A_ROW}: every higher seq up to the record's has applied. So a fleet that counts from 1 has only zeros. */
+    private static final int ROW_AFTER_COLUMN = 9;
+
+    /** With {@link ObjectRecord#SHIFTED}: the fix time as it was sent, or 0 if that is not known. */
+    private static final int SENT_FIX_COLUMN = 10;
+
+    final TableTies ties;
 
     /**
      * A version takes two: how far its epoch is below the record's, which is seldom anything, and its seq plus one. Their order
      * is part of the disk format.
      */
-    private final SlotColumn[] columns = new SlotColumn[COLUMNS + 1];
+    private final SlotColumn[] columns = new SlotColumn[COLUMNS];
 
     private final IntFunction<ObjectRecord> records;
 
     Versions(IntFunction<ObjectRecord> records) {
+        this(records, new TableTies());
+    }
+
+    private Versions(IntFunction<ObjectRecord> records, TableTies ties) {
         this.records = records;
+        this.ties = ties;
         Arrays.setAll(columns, column -> new SlotColumn());
     }
 
@@ -113,17 +124,6 @@ final class Versions {
         write(REMOVAL_COLUMN, slot, version);
     }
 
-    Ties ties(int slot) {
-        return new Ties(read(TIE_COLUMN, slot), columns[TIE_BITS_COLUMN].get(slot), read(TIE_FLOOR_COLUMN, slot));
-    }
-
-    /** As {@link #set}. */
-    void setTies(int slot, Ties ties) {
-        write(TIE_COLUMN, slot, ties.newest());
-        write(TIE_FLOOR_COLUMN, slot, ties.floor());
-        columns[TIE_BITS_COLUMN].set(slot, ties.below());
-    }
-
     /** What {@link Horizon#earlierLivesEnd} said when the id got its slot. Whatever was forgotten since was another id. */
     long earlierLivesEnd(int slot) {
         return columns[EARLIER_LIVES_COLUMN].get(slot);
@@ -138,7 +138,39 @@ final class Versions {
         return version.equals(records.apply(slot).version())
                 || version.equals(of(Part.TAGS, slot))
                 || version.equals(ofFields(slot))
-                || ties(slot).has(version);
+                || isInItsRow(slot, version)
+                || ties.of(slot).has(version);
+    }
+
+    private boolean isInItsRow(int slot, Version version) {
+        ObjectRecord record = records.apply(slot);
+        return record.isBehind(ObjectRecord.IN_A_ROW)
+                && version.epoch() == record.epoch()
+                && version.seq() <= record.seq()
+                && version.seq() > columns[ROW_AFTER_COLUMN].get(slot);
+    }
+
+    /** Comes before a newer report or removal is stored, and notes what tells it from another with its version. Returns the record's bits for that. */
+    int noteWrite(int slot, byte[] page, int at, Row row, boolean shifted) {
+        if (!row.follows(RowRule.FIRST_STAYS)) {
+            return 0;
+        }
+        if (shifted || ObjectRecord.areBehind(page, at, ObjectRecord.SHIFTED)) {
+            columns[SENT_FIX_COLUMN].set(slot, shifted && row.sentFixTime != Row.NO_FIX_TIME ? row.sentFixTime : 0);
+        }
+        long last = ObjectRecord.reportedSeq(page, at);
+        boolean inARow = row.seq == last + 1
+                && last >= 0
+                && row.epoch == ObjectRecord.epoch(page, at)
+                && row.op != Write.Op.RESTORE_VALUE;
+        if (inARow && !ObjectRecord.areBehind(page, at, ObjectRecord.IN_A_ROW)) {
+            columns[ROW_AFTER_COLUMN].set(slot, last - 1);
+        }
+        return (shifted ? ObjectRecord.SHIFTED : 0) | (inARow ? ObjectRecord.IN_A_ROW : 0);
+    }
+
+    long sentFixTime(int slot) {
+        return columns[SENT_FIX_COLUMN].get(slot);
     }
 
     /** Takes over from the stored report the versions that its successor will not stand for. */
@@ -153,7 +185,7 @@ final class Versions {
 
     /** Comes before a record's epoch changes by so much. */
     void beforeEpoch(int slot, long rise) {
-        for (int column = 0; column < TIE_BITS_COLUMN && rise != 0; column += 2) {
+        for (int column = 0; column < EARLIER_LIVES_COLUMN && rise != 0; column += 2) {
             if (columns[column + 1].get(slot) != 0) {
                 columns[column].set(slot, columns[column].get(slot) + rise);
             }
@@ -174,6 +206,7 @@ final class Versions {
     }
 
     void free(int slot) {
+        ties.set(slot, Ties.NONE);
         for (SlotColumn column : columns) {
             column.set(slot, 0);
         }
@@ -200,13 +233,13 @@ final class Versions {
         if (stored.getPlaced() && !ofLastRemoval(slot).equals(Version.NONE)) {
             stored.setLastRemoval(ofLastRemoval(slot).stored());
         }
-        if (!ties(slot).equals(Ties.NONE)) {
-            stored.setTies(ties(slot).stored());
+        if (!ties.of(slot).equals(Ties.NONE)) {
+            stored.setTies(ties.of(slot).stored());
         }
     }
 
     long bytes() {
-        long bytes = 0;
+        long bytes = ties.weight();
         for (SlotColumn column : columns) {
             bytes += column.bytes();
         }
@@ -215,20 +248,19 @@ final class Versions {
 
     /** The versions as they are now, for these records of the same moment. */
     Versions frozen(IntFunction<ObjectRecord> kept) {
-        var copy = new Versions(kept);
+        var copy = new Versions(kept, ties.frozen());
         Arrays.setAll(copy.columns, column -> columns[column].frozen());
         return copy;
     }
 
     /** Adds to the slot's row of {@link PageRows} the epoch and the seq of each version that is kept. */
     void save(int slot, long epoch, Sheet sheet, int row) {
-        if (earlierLivesEnd(slot) != 0) {
-            sheet.set(PageRows.EARLIER_LIVES_END, row, earlierLivesEnd(slot));
+        for (int column = EARLIER_LIVES_COLUMN; column < COLUMNS; column++) {
+            if (columns[column].get(slot) != 0) {
+                sheet.set(PageRows.FIRST_VERSION + column, row, columns[column].get(slot));
+            }
         }
-        if (columns[TIE_BITS_COLUMN].get(slot) != 0) {
-            sheet.set(PageRows.FIRST_VERSION + TIE_BITS_COLUMN, row, columns[TIE_BITS_COLUMN].get(slot));
-        }
-        for (int column = 0; column < TIE_BITS_COLUMN; column += 2) {
+        for (int column = 0; column < EARLIER_LIVES_COLUMN; column += 2) {
             long seq = columns[column + 1].get(slot) - 1;
             if (seq >= 0) {
                 sheet.set(PageRows.FIRST_VERSION + column, row, epoch - columns[column].get(slot));
@@ -238,9 +270,10 @@ final class Versions {
     }
 
     void load(int slot, Sheet sheet, int row) {
-        setEarlierLivesEnd(slot, sheet.get(PageRows.EARLIER_LIVES_END, row, 0));
-        columns[TIE_BITS_COLUMN].set(slot, sheet.get(PageRows.FIRST_VERSION + TIE_BITS_COLUMN, row, 0));
-        for (int column = 0; column < TIE_BITS_COLUMN; column += 2) {
+        for (int column = EARLIER_LIVES_COLUMN; column < COLUMNS; column++) {
+            columns[column].set(slot, sheet.get(PageRows.FIRST_VERSION + column, row, 0));
+        }
+        for (int column = 0; column < EARLIER_LIVES_COLUMN; column += 2) {
             int epochs = PageRows.FIRST_VERSION + column;
             if (sheet.has(epochs, row)) {
                 write(column, slot, new Version(sheet.get(epochs, row), sheet.get(epochs + 1, row)));

@@ -72,8 +72,10 @@ final class BackedUpTable {
         try (TableImage image = steps.rows.table.image()) {
             return new Backup(
                     id(clock[0]),
-                    Stream.concat(image.ancestors().stream().flatMap(each -> each.getBackupsList().stream()),
- image.formerClusters().stream().map(former -> Restores.ancestor(former, former.getCluster(), made)))
+                    Stream.concat(
+                                    image.ancestors().stream().flatMap(each -> each.getBackupsList().stream()),
+                                    image.formerClusters().stream()
+                                            .map(former -> Restores.ancestor(former, former.getCluster(), made)))
                             .toList(),
                     IntStream.range(0, image.slots())
                             .mapToObj(slot -> image.exported(slot, clock[0]))

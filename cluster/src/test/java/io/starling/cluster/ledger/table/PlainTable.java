@@ -31,9 +31,6 @@ final class PlainTable {
     /** For each id and mark, the object as it was when that mark was last added or renewed. */
     private final Map<List<String>, StoredObject> lastMarked = new HashMap<>();
 
-    /** A known fault of the table, which is no rule of the API. */
-    boolean mergesDistantTies;
-
     private long down;
 
     /** For each id, its stored report or removal, and the writes that would count but for another with their version. */
@@ -41,6 +38,9 @@ final class PlainTable {
 
     private final Map<String, NavigableSet<Write>> losers = new HashMap<>();
     private final Map<String, Write> lastRemoval = new HashMap<>();
+
+    /** For each id, the reports and removals that have applied since the last gap in its seqs. */
+    private final Map<String, NavigableSet<Write>> inARow = new HashMap<>();
 
     private record Claim(Write write, Result result, long served) {}
 
@@ -88,8 +88,9 @@ final class PlainTable {
         Write removal = lastRemoval.get(write.getId());
         boolean counts = removes ? removal == null || ORDER.compare(write, removal) > 0 : hasNewestTags;
         NavigableSet<Write> lost = losers.computeIfAbsent(write.getId(), id -> new TreeSet<>(ORDER));
+        NavigableSet<Write> row = inARow.computeIfAbsent(write.getId(), id -> new TreeSet<>(ORDER));
         boolean ties = order == 0 || (!earlier.isEmpty() && ORDER.compare(write, earlier.get(earlier.size() - 1)) == 0);
-        if (counts && (ties || (mergesDistantTies ? hasLost(write, lost) : lost.contains(write)))) {
+        if (counts && (ties || lost.contains(write) || row.contains(write))) {
             lost.add(write);
             counts = false;
         }
@@ -102,6 +103,10 @@ final class PlainTable {
         if (order <= 0) {
             return late(before, write, counts && hasNewestTags, counts && removes, snapshot);
         }
+        if (write.getEpoch() != before.getEpoch() || write.getSeq() != before.getSeq() + 1) {
+            row.clear();
+        }
+        row.add(write);
         newest.put(write.getId(), write);
         var after = StoredObject.newBuilder()
                 .setId(write.getId())
@@ -127,20 +132,10 @@ final class PlainTable {
         return first != null && first.write.equals(write) ? first.result : Result.of(Outcome.INVALID, 0);
     }
 
-    /** A tie that is over 62 below the newest stands for all versions up to it. */
-    private static boolean hasLost(Write write, NavigableSet<Write> lost) {
-        Write next = lost.ceiling(write);
-        return next != null
-                && (lost.contains(write)
-                        || next.getEpoch() != lost.last().getEpoch()
-                        || next.getSeq() < lost.last().getSeq() - 62);
-    }
-
-    /** A fix time that is ahead counts as none. */
     private static List<Object> whatItSays(Write write, long snapshot) {
         var placed = StoredObject.newBuilder();
         place(placed, StoredObject.getDefaultInstance(), write, snapshot);
-        return List.of(write.getOp(), write.hasTags(), placed.build());
+        return List.of(write.getOp(), write.hasTags(), write.getFixTime(), placed.build());
     }
 
     private Result late(StoredObject before, Write write, boolean hasNewestTags, boolean endsMarks, long snapshot) {

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TableTest {
     private final TestTable one = new TestTable();
@@ -41,18 +40,8 @@ class TableTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-13: a tie over 62 seqs below the newest also blocks all older late writes",
-            withExceptions = AssertionError.class)
     void matchesItWhereTiesAreFarApart() {
         compare(3, new PlainTable());
-    }
-
-    @Test
-    void differsFromItThereInNothingElse() {
-        var model = new PlainTable();
-        model.mergesDistantTies = true;
-        compare(3, model);
     }
 
     private void compare(long seed, PlainTable model) {

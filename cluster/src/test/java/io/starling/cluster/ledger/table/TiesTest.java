@@ -72,9 +72,6 @@ class TiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-13: a tie over 62 seqs below the newest also blocks all older late writes",
-            withExceptions = AssertionError.class)
     void aLateWriteBeforeTwoDistantTiesStillCounts() {
         checkState(table.write(REPORT + "seq:5", REMOVAL + "seq:5", REPORT + "seq:67", REMOVAL + "seq:67")
                 .equals(List.of(APPLIED, SUPERSEDED, APPLIED, SUPERSEDED)));
@@ -88,9 +85,6 @@ class TiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "loss-13: a losing write that first comes after its rival was overtaken passes as late",
-            withExceptions = AssertionError.class)
     void aLoserChangesNothingThoughItFirstComesAfterANewerReport() {
         checkState(table.write(REPORT + "seq:4 tags{values:'taxi'}", REPORT + "seq:5", REPORT + "seq:6")
                 .equals(List.of(APPLIED, APPLIED, APPLIED)));
@@ -102,14 +96,59 @@ class TiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "wrong-28: two reports that differ only in future fix times are called duplicate",
-            withExceptions = AssertionError.class)
     void aReportWithAnotherFutureFixTimeIsNoDuplicate() {
         String report = REPORT + "seq:7 fix_time:";
         long nowMillis = table.snapshot / 1000;
         checkState(table.write(report + (nowMillis + 5000)).equals(List.of(APPLIED)));
 
         assertThat(table.write(report + (nowMillis + 9000))).containsExactly(SUPERSEDED);
+        table.reload();
+        assertThat(table.write(report + (nowMillis + 5000), REPORT + "seq:7")).containsExactly(DUPLICATE, SUPERSEDED);
+        assertThat(table.write(REPORT + "seq:8", REPORT + "seq:8 fix_time:" + (nowMillis + 9000)))
+                .containsExactly(APPLIED, SUPERSEDED);
+    }
+
+    @Test
+    void aSenderThatAlwaysTiesTakesBoundedMemory() {
+        table.write(REPORT + "seq:1 tags{values:'taxi'}");
+        tie(1, 200);
+        long weight = table.table.weight();
+        tie(200, 1000);
+        table.reload();
+
+        assertThat(table.table.weight()).isEqualTo(weight);
+        table.write(REMOVAL + "seq:10");
+        assertThat(table.object("car").getTagsList()).containsExactly("taxi");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-13: an object tells only its last 128 ties apart",
+            withExceptions = AssertionError.class)
+    void aLateWriteBeforeAnyNumberOfTiesStillCounts() {
+        tie(1, 1000);
+
+        table.write(REPORT + "seq:3 tags{values:'busy'}");
+
+        assertThat(table.object("car").getTagsList()).containsExactly("busy");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "loss-13: an object does not know which seqs it had before its last gap",
+            withExceptions = AssertionError.class)
+    void aLoserChangesNothingThoughItFirstComesAfterAGap() {
+        table.write(REPORT + "seq:4 tags{values:'taxi'}", REPORT + "seq:5", REPORT + "seq:9");
+
+        table.write(REMOVAL + "seq:5");
+
+        assertThat(table.object("car").getTagsList()).containsExactly("taxi");
+    }
+
+    private void tie(int from, int to) {
+        for (int seq = 10 * from; seq < 10 * to; seq += 10) {
+            checkState(
+                    table.write(REPORT + "seq:" + seq, REMOVAL + "seq:" + seq).equals(List.of(APPLIED, SUPERSEDED)));
+        }
     }
 }
