@@ -17,7 +17,7 @@ They read past the page cache, which would hide damage to the medium until a reb
 | A segment of the log | It is ended, and every copy takes a checkpoint at once. |
 | Events | Cut at the damage. The rest is fetched like any other gap, and `status` shows it meanwhile. |
 
-The voters' log needs no rereading, since it is written anew from memory every 512 entries.
+The voters' log was left out, [wrongly](bug-loss-22-voters-log-never-reread.md).
 
 **Cost.** Each ledger node reads up to 5 MB a second, also when idle. A read error now stops a node, as any error of its disk does, where it used to wait for the next start.
 

@@ -111,8 +111,10 @@ final class Checkpoints {
     List<Expected> expected() {
         return Streams.stream(copies)
                 .filter(copy -> copy.saved != ShardCopy.NONE)
-                .map(copy ->
-                        new Expected(() -> LedgerFiles.checkpoint(copy.shard), StoredFiles.checkpointEnding(), () -> {
+                .map(copy -> new Expected(
+                        () -> LedgerFiles.checkpoint(copy.shard),
+                        StoredFiles.checkpointEnding(copy.shard, copy.saved),
+                        () -> {
                             copy.saved = ShardCopy.NONE;
                             copy.unsoundThrough = Math.max(copy.unsoundThrough, 0);
                             return copies.any(copy.shard) == copy;

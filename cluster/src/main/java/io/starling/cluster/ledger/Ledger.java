@@ -39,6 +39,7 @@ public final class Ledger implements Actor {
     /** For tests, which listen to what the feeds are told. */
     Ledger(Env env, long heapBytes, Retention retention, UnaryOperator<ShardWatcher> listening) {
         this.env = env;
+        Fork.checkNone(env.disk());
         feeds = new FeedPublisher(env);
         long startNanos = env.nanos();
         long mostBacklogBytes = heapBytes / HEAP_PER_BACKLOG;

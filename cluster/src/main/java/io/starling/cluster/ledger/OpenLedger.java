@@ -209,6 +209,8 @@ final class OpenLedger {
         for (Step step : message.getSteps().getStepsList()) {
             if (!DiskFormat.isKnown(step.getLevel())) {
                 intake.turnAway(DiskFormat.mismatch(step));
+            } else if (backlog.contradicts(step)) {
+                Fork.stop(env.disk());
             } else if (backlog.add(step)) {
                 log.add(LogFact.newBuilder().setStep(step));
                 stepper.onNews();

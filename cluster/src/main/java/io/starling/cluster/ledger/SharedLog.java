@@ -9,6 +9,7 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.ledger.files.LedgerFiles;
 import io.starling.cluster.ledger.files.SegmentWriter;
+import io.starling.cluster.ledger.files.StoredFiles;
 import io.starling.cluster.ledger.rows.DiskFormat;
 import io.starling.cluster.storage.Expected;
 import io.starling.cluster.wire.LogFact;
@@ -218,18 +219,17 @@ final class SharedLog {
     List<Expected> expected(Runnable onDamage) {
         return Stream.concat(finished.stream(), Stream.of(segment))
                 .filter(each -> each.lastOffset >= 0)
-                .map(each -> {
-                    long lastOffset = each.lastOffset;
-                    return new Expected(
-                            () -> LedgerFiles.segment(each.number), (record, end) -> end > lastOffset, () -> {
-                                boolean needed = each == segment || finished.contains(each);
-                                if (needed) {
-                                    each.damaged = true;
-                                    onDamage.run();
-                                }
-                                return needed;
-                            });
-                })
+                .map(each -> new Expected(
+                        () -> LedgerFiles.segment(each.number),
+                        StoredFiles.segmentEnding(each.number, each.lastOffset),
+                        () -> {
+                            boolean needed = each == segment || finished.contains(each);
+                            if (needed) {
+                                each.damaged = true;
+                                onDamage.run();
+                            }
+                            return needed;
+                        }))
                 .toList();
     }
 

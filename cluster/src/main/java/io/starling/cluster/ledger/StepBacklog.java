@@ -82,6 +82,14 @@ final class StepBacklog {
         return bytes;
     }
 
+    /** Whether the step is of another history than those that are, or were, here. */
+    boolean contradicts(Step step) {
+        Step known = step.getNumber() == base.getNumber() ? base : step(step.getNumber());
+        return known != null
+                ? known.getSnapshot() != step.getSnapshot()
+                : step.getNumber() < head.getNumber() && step.getSnapshot() >= head.getSnapshot();
+    }
+
     /** Returns whether the step is news. */
     boolean add(Step step) {
         Step known = step.getNumber() <= base.getNumber() ? step : step(step.getNumber());

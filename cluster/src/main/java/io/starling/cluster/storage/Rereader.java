@@ -2,6 +2,8 @@ package io.starling.cluster.storage;
 
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
+import java.io.EOFException;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -75,22 +77,40 @@ public final class Rereader {
     private void readSlice(List<Runnable> repairs) {
         while (creditBytes > 0 && !rest.isEmpty()) {
             Expected expected = rest.getFirst();
-            Open current = open != null ? open : open(expected.name().get());
-            ByteBuffer record = current.records.next();
-            if (record == null) {
-                repairs.add(() -> {
-                    if (expected.repair().getAsBoolean()) {
-                        onDamage.accept(current.name);
-                    }
-                });
-            } else {
-                creditBytes -= Records.HEADER_BYTES + record.remaining();
+            if (expected.ending().equals(Expected.EMPTY)) {
+                String name = rest.removeFirst().name().get();
+                if (!env.disk().list().contains(name)) {
+                    repairs.add(() -> repair(expected, name));
+                }
+                continue;
             }
-            open = record == null || expected.ending().isLast(record, current.records.offset()) ? null : current;
+            Open current = open != null ? open : open(expected.name().get());
+            try {
+                open = readRecord(current, expected.ending()) ? null : current;
+            } catch (IOException damage) {
+                open = null;
+                repairs.add(() -> repair(expected, current.name));
+            }
             if (open == null) {
                 current.file.close();
                 rest.removeFirst();
             }
+        }
+    }
+
+    /** Returns whether it was the last. */
+    private boolean readRecord(Open current, Expected.Ending ending) throws IOException {
+        ByteBuffer record = current.records.next();
+        if (record == null) {
+            throw new EOFException();
+        }
+        creditBytes -= Records.HEADER_BYTES + record.remaining();
+        return ending.isLast(record, current.records.offset());
+    }
+
+    private void repair(Expected expected, String name) {
+        if (expected.repair().getAsBoolean()) {
+            onDamage.accept(name);
         }
     }
 

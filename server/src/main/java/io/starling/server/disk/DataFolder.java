@@ -14,6 +14,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +32,10 @@ public final class DataFolder implements AutoCloseable {
             .mapToObj(Integer::toString)
             .toList();
     private static final String IDENTITY_FILE = "identity";
+
+    /** Its files are large, and it rereads them itself. */
+    private static final String LEDGER = "ledger";
+
     private static final Pattern FORMAT_LINE = Pattern.compile("format=(\\d+)\n");
     private static final Pattern OWNER_LINES = Pattern.compile("cluster=(\\p{Graph}+)\nnode=(\\p{Graph}+)\n");
 
@@ -44,6 +50,7 @@ public final class DataFolder implements AutoCloseable {
     private final Path folder;
     private final FileChannel lock;
     private final String ownerLines;
+    private final Map<String, MirroredDisk> mirrored = new ConcurrentHashMap<>();
     private int format;
 
     private DataFolder(Path folder, FileDisk top, FileChannel lock, String ownerLines) {
@@ -66,7 +73,7 @@ public final class DataFolder implements AutoCloseable {
                 opened.adoptFormat();
             }
             var unused = opened.rereading.scheduleWithFixedDelay(
-                    opened::mendIdentity, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
+                    opened::mend, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
             return opened;
         } catch (IOException | RuntimeException e) {
             lock.close();
@@ -98,6 +105,23 @@ public final class DataFolder implements AutoCloseable {
         return ("format=" + level + "\n" + ownerLines).getBytes(ISO_8859_1);
     }
 
+    synchronized void mend() {
+        mendIdentity();
+        for (MirroredDisk disk : mirrored.values()) {
+            try {
+                if (lock.isOpen()) {
+                    disk.mend();
+                }
+            } catch (UncheckedIOException failure) {
+                warnOf(failure);
+            }
+        }
+    }
+
+    private static void warnOf(UncheckedIOException failure) {
+        LoggerFactory.getLogger(DataFolder.class).error("{}. Check this node's disk.", failure.getMessage());
+    }
+
     /** Damage to this file would keep the node from its next start. A folder that has been emptied stays so. */
     synchronized void mendIdentity() {
         byte[] right = identityAt(format);
@@ -112,12 +136,14 @@ public final class DataFolder implements AutoCloseable {
                 raiseTo(format);
             }
         } catch (UncheckedIOException failure) {
-            LoggerFactory.getLogger(DataFolder.class).error("{}. Check this node's disk.", failure.getMessage());
+            warnOf(failure);
         }
     }
 
     public Disk diskOf(String actor) {
-        return new FileDisk(folder.resolve(actor));
+        return actor.equals(LEDGER)
+                ? new FileDisk(folder.resolve(actor))
+                : mirrored.computeIfAbsent(actor, name -> new MirroredDisk(new FileDisk(folder.resolve(name))));
     }
 
     @Override

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The events of all a node's shards. It deletes the oldest files, by their age and by the room that they take. */
@@ -86,8 +87,16 @@ public final class EventStore {
     }
 
     public List<Expected> expected() {
-        return logs.stream()
-                .flatMap(log -> log.files.stream().map(log::expected))
+        long noted = floor;
+        var ofFloor = new Expected(() -> FLOOR_FILE + noted, Expected.EMPTY, () -> {
+            if (noted == floor) {
+                onLane(0, folder -> folder.open(FLOOR_FILE + noted).close(), () -> {});
+            }
+            return noted == floor;
+        });
+        return Stream.concat(
+                        Stream.of(ofFloor).filter(unused -> noted > 0),
+                        logs.stream().flatMap(log -> log.files.stream().map(log::expected)))
                 .toList();
     }
 

@@ -35,6 +35,9 @@ public final class CatalogFile {
     /** How much of the file is known to have been whole. The lane sets it. */
     private volatile long soundBytes;
 
+    /** The step that those bytes reach. */
+    private volatile long soundStep;
+
     public CatalogFile(Disk disk) {
         this.disk = disk;
     }
@@ -58,6 +61,7 @@ public final class CatalogFile {
                 head = part.hasHead() ? part.getHead() : head;
             }
             soundBytes = reader.offset();
+            soundStep = head.getStep();
             LedgerFiles.checkFormat(NAME, head.getFormat());
             return new Catalog(head, editions);
         } catch (Malformed | InvalidProtocolBufferException e) {
@@ -93,13 +97,19 @@ public final class CatalogFile {
     /** The file, if there is one. After damage, the task must call {@link #save}, which then writes it anew. */
     public List<Expected> expected(Runnable save) {
         var bytes = new AtomicLong();
+        var awaitedStep = new AtomicLong();
         Supplier<String> open = () -> {
             bytes.set(soundBytes);
+            awaitedStep.set(soundStep);
             return NAME;
+        };
+        Expected.Ending ending = (record, end) -> {
+            awaitedStep.compareAndSet(CatalogPart.parseFrom(record).getHead().getStep(), 0);
+            return end >= bytes.get() && awaitedStep.get() == 0;
         };
         return soundBytes == 0
                 ? List.of()
-                : List.of(new Expected(open, (record, end) -> end >= bytes.get(), () -> {
+                : List.of(new Expected(open, ending, () -> {
                     saved = null;
                     save.run();
                     return true;
@@ -130,6 +140,7 @@ public final class CatalogFile {
             }
             file.sync();
             soundBytes = end;
+            soundStep = head.getStep();
         }
         if (anew) {
             disk.rename(DRAFT, NAME);

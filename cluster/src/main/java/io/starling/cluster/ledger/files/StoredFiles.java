@@ -8,9 +8,11 @@ import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.rows.Malformed;
 import io.starling.cluster.storage.Expected;
 import io.starling.cluster.storage.Records;
+import io.starling.cluster.wire.CheckpointHead;
 import io.starling.cluster.wire.ImagePart;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,23 +57,30 @@ public final class StoredFiles {
         }
     }
 
-    /** Finds the last record of one checkpoint. The second says how many follow it. */
-    public static Expected.Ending checkpointEnding() {
+    /** Finds the last record of a checkpoint of this step or a later one. The second says how many follow it. */
+    public static Expected.Ending checkpointEnding(int shard, long leastStep) {
         return new Expected.Ending() {
             private long read;
             private long all;
 
             @Override
-            public boolean isLast(ByteBuffer record, long end) {
-                try {
-                    all = ++read == 2
-                            ? read + ImagePart.parseFrom(record).getHead().getParts()
-                            : all;
-                    return read == all;
-                } catch (InvalidProtocolBufferException e) {
-                    return false;
+            public boolean isLast(ByteBuffer record, long end) throws IOException {
+                if (++read == 1) {
+                    CheckpointHead head = CheckpointHead.parseFrom(record);
+                    Expected.checkCurrent(head.getShard() == shard && head.getStep() >= leastStep);
+                } else if (read == 2) {
+                    all = read + ImagePart.parseFrom(record).getHead().getParts();
                 }
+                return read == all;
             }
+        };
+    }
+
+    /** Finds a segment's record at this offset. Its file may have been an earlier segment's. */
+    public static Expected.Ending segmentEnding(long segment, long lastOffset) {
+        return (record, end) -> {
+            Expected.checkCurrent(LogRecord.parseFrom(record).getSegment() == segment);
+            return end > lastOffset;
         };
     }
 
