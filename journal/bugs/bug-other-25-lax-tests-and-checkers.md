@@ -30,10 +30,10 @@ Each expected failure has a twin that bounds today's cost, and a line in the [kn
 | Any expiry beside a clock gap or unknown outcome | Bounded by the fix time, the gap and downtime | `FenceCases` |
 | Any clock gap in `status` | The recorder's clock must bear out one that lasts 3 s | `VerdictTest` |
 | The bench set no latest expiry | Exact, while acknowledgements rule out a downtime | `EventOracleTest` |
-| Late tags in doubt could flicker | The first sighting binds later answers | the simulation's `OracleTest` |
+| Late tags in doubt could flicker, and no doubt had an `until` | The first sighting binds later answers, and must fit the `until` | the simulation's `OracleTest` |
 
 ## The fault tests
 
-`ForwardFaultsIT` kills a forwarder, its broker and its node. `RecoveredSpacesTest` recovers spaces and a forwarder's position. `SeveralAddressesIT` looks up a name whose first address is silent. None found a bug. The balancers' check says when its own stalls make a missed limit inconclusive.
+`ForwardFaultsIT` kills a forwarder, its broker and its node. `RecoveredSpacesTest` recovers spaces and a forwarder's position. `SeveralAddressesIT` looks up a name whose first address is silent. `UpkeepInFaultsTest` strikes bookmarks and `forget` with five kinds of fault. None found a bug. The balancers' check says when its own stalls make a missed limit inconclusive.
 
-**Still missing.** Sources and `forget` have only scripted cases.
+**Still missing.** Neither the random simulation nor `verify` uses sources or `forget`. The simulation checks no `until` for renewals without a key.

@@ -35,15 +35,7 @@ final class Timeline {
     }
 
     /** A plain or late report, or a mark with no key, which applied after the one snapshot and by the other, or never. */
-    record Doubt(Write report, long afterSnapshot, long untilSnapshot, boolean late) {
-        Doubt(Write report, long afterSnapshot) {
-            this(report, afterSnapshot, false);
-        }
-
-        Doubt(Write report, long afterSnapshot, boolean late) {
-            this(report, afterSnapshot, Long.MAX_VALUE, late);
-        }
-    }
+    record Doubt(Write report, long afterSnapshot, long untilSnapshot, boolean late) {}
 
     /** A mark's expiry and holder, and the report that was stored when it was last added or renewed. */
     record Tenure(long expiry, String holder, Write under) {}

@@ -53,6 +53,9 @@ final class Writers {
         /** Of each attempt that has had its reply from a gateway: the last snapshot at which it can have applied. */
         final List<Long> lastChances = new ArrayList<>();
 
+        /** The latest of those among its unknown outcomes. */
+        long unknownUntil;
+
         boolean appliedByKnownAttempt;
 
         /** The library has sent it more than once in one call. */
@@ -75,6 +78,11 @@ final class Writers {
 
         Errand(Write write) {
             this.write = write;
+        }
+
+        Timeline.Doubt doubt(boolean isLate) {
+            return new Timeline.Doubt(
+                    write, absentAt, lastChances.size() == attempts ? unknownUntil : Long.MAX_VALUE, isLate);
         }
 
         boolean lacksKey() {
@@ -282,7 +290,7 @@ final class Writers {
         for (Errand errand : errands) {
             if (errand.lacksKey()
                     && (errand.hiddenAttempts || (errand.snapshot == 0 && errand.unrefusedAttempts > 0))) {
-                history.doubted(new Timeline.Doubt(errand.write, errand.absentAt));
+                history.doubted(errand.doubt(false));
             }
             if (errand.snapshot != 0) {
                 if (errand.arrivals.isEmpty()) {
@@ -304,7 +312,7 @@ final class Writers {
             } else if (errand.outcome == Outcome.SUPERSEDED && errand.late) {
                 history.settled(Timeline.Event.late(errand.write, errand.supersededAt), world.nanos());
                 if (errand.unrefusedAttempts > 1 || errand.hiddenAttempts) {
-                    history.doubted(new Timeline.Doubt(errand.write, errand.absentAt, true));
+                    history.doubted(errand.doubt(true));
                 }
             } else if (errand.outcome == Outcome.SUPERSEDED) {
                 if (phones.get(errand.write.getId()).reportsAfter(errand).stream()
@@ -312,7 +320,7 @@ final class Writers {
                     throw broken(errand, "was overtaken by no report that applied");
                 }
                 if (!errand.arrivals.isEmpty()) {
-                    history.doubted(new Timeline.Doubt(errand.write, errand.absentAt));
+                    history.doubted(errand.doubt(false));
                 }
             }
         }
@@ -456,6 +464,9 @@ final class Writers {
                     gateway.served("an outcome to a write", arrivedNanos);
                 }
                 batch.get(i).lastChances.add(lastChance(reply, i));
+                if (outcome == Outcome.UNKNOWN) {
+                    batch.get(i).unknownUntil = Math.max(batch.get(i).unknownUntil, reply.getUntil());
+                }
                 take(i, outcome, reply.getSnapshots(i));
             }
         }
