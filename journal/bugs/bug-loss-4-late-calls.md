@@ -30,10 +30,13 @@ and repeats a rejected call was considered and left out: its first attempt may h
 **Cost.** One read before each such call, and level 6. Of two differing calls for one name at once, one can fail. A put over
 HTTP without `seen` waits 50 ms. The catalog's head grows by up to 0.8 MB.
 
-**Left open.** A request with neither `seen` nor an id equals a new one if it is late on its way to the node. A write
-is refused if its stamp is older than its space. Unstamped writes and changes of fences say nothing of the kind, so a late
-copy reaches the next space of the name. That fix was not tried.
+**Writes and fences.** Both are refused if their stamp is older than their space, and the clients stamp both. A client that
+does not know the time yet says so. A space that may have had a forerunner refuses that attempt, and the reply gives the
+time. That costs a new client one retry, in a space that was made after any deletion.
+
+**What cannot be fixed.** A request with no `seen`, id or stamp that is late on its way to the node has the very bytes of
+a new one, at the same moment. The new one must apply, so the late one does.
 
 **Tests.** `LateCallsTest` delivers calls again at random later times, across a power cut. Also
 `RemadeSpaceTest.noReportAppliesAfterTheDeletion`, `aLateCopyOfAStampedWriteDoesNotReachTheNextSpace` and `BalancerTest.aNumberedPostAppliesOnceAndNeverAfterALaterOne`.
-`RemadeSpaceTest.aLateCopyOfAFenceDoesNotReachTheNextSpace` is expected to fail.
+`RemadeSpaceTest.aLateCopyOfAStampedChangeOfFencesDoesNotReachTheNextSpace` covers fences. Its twin without a stamp is expected to fail.

@@ -1,7 +1,10 @@
-"""A reader of events against a mock node whose first answer is a late failure."""
+"""A reader of events against a mock node that fails late, or never ends."""
 import asyncio
+import contextlib
 import unittest
+from unittest import mock
 
+import aiohttp
 from aiohttp import test_utils, web
 from starling_client import Starling
 
@@ -25,3 +28,46 @@ class EventsTest(unittest.IsolatedAsyncioTestCase):
         await anext(reader)
         await reader.aclose()
         self.assertRegex(asked[1], r"^now-\d{3,}$")
+
+    async def test_a_cancellation_that_meets_arriving_data_ends_the_reader(self):
+        async def events(request):
+            reply = web.StreamResponse()
+            await reply.prepare(request)
+            await reply.write(b'{"cursor":"c","event":"enter"}\n')
+            return reply
+
+        async def cancel_on_data(content):
+            part = await readany(content)
+            reading.cancel()
+            return part
+
+        async def read():
+            async with contextlib.aclosing(aiter(starling.events("tolls"))) as reader:
+                await anext(reader)
+                await asyncio.sleep(0)
+
+        app = web.Application()
+        app.add_routes([web.get("/v1/events", events)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=60))
+        await read()
+        readany = aiohttp.StreamReader.readany
+        with mock.patch.object(aiohttp.StreamReader, "readany", cancel_on_data):
+            reading = asyncio.create_task(read())
+            await asyncio.wait([reading])
+        self.assertTrue(reading.cancelled())
+
+    async def test_a_change_of_fences_is_stamped(self):
+        async def fences(request):
+            stamps.append(int(request.headers.get("Starling-Sent", 0)))
+            return web.Response(text='{"fence":"toll","outcome":"applied"}\n', headers=headers)
+
+        stamps, headers = [], {"Starling-Cluster": "c", "Starling-Time": "5000"}
+        app = web.Application()
+        app.add_routes([web.post("/v1/fences", fences)])
+        server = await self.enterAsyncContext(test_utils.TestServer(app))
+        starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=60))
+        for version in (1, 2):
+            await starling.change_fences([{"op": "delete", "fence": "toll", "version": version}])
+        self.assertEqual(stamps[0], -1)
+        self.assertGreaterEqual(stamps[1], 4999)

@@ -63,6 +63,13 @@ class IdentityTest(unittest.IsolatedAsyncioTestCase):
         await self.outcome(starling)
         self.assertEqual(self.applied, ["c1"])
 
+    async def test_it_writes_nothing_until_half_of_the_servers_have_answered(self):
+        starling = await self.client(a=None, b="other", c=None)
+        self.assertIn("may be of another cluster", (await self.outcome(starling)).get("error", ""))
+        self.clusters = {"a": "ours", "b": "ours", "c": None}
+        await self.outcome(starling)
+        self.assertEqual(self.applied, ["ours"])
+
     async def test_an_id_is_hexadecimal(self):
         for id in ("0", "production", "1" * 17):
             with self.assertRaisesRegex(ValueError, id):

@@ -135,6 +135,18 @@ class StreamTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(StarlingError, "full"):
             await until(lambda: new.result)
 
+    async def test_a_moved_watch_waits_for_room_too(self):
+        async def on_line(line, socket, _):
+            if line["op"] == "watch":
+                full = {"query": line["query"], "version": line["version"], "error": "full", "noRoom": True}
+                await socket.send_json(full if script.pop(0) else {**result_of(line), "snapshot": line["version"]})
+
+        script = [False, True, True, False]
+        rider = (await self.connect(on_line, patience=60)).watch(SMALL)
+        await until(lambda: rider.result)
+        rider.replace(AREA)
+        await until(lambda: rider.result.snapshot == 2)
+
     async def test_the_patience_comes_back_though_some_watch_always_waits(self):
         state = {"speaks": False, "pings": 0, "pongs": 0}
 

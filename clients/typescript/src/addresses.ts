@@ -48,6 +48,15 @@ export class Addresses {
     clearTimeout(timer);
   }
 
+  /** Of the servers. Each needs half of its IPv4 or of its IPv6 addresses, since it may listen on one kind. */
+  areHalf(some: ReadonlySet<Address>): boolean {
+    const speakers = [...some].filter(({ url, family }) => {
+      const kind = this.queue.filter((each) => each.url === url && each.family === family);
+      return 2 * kind.filter((each) => some.has(each)).length >= kind.length;
+    });
+    return 2 * new Set(speakers.map(({ url }) => url)).size >= this.urls.length;
+  }
+
   putLast(isLast: (address: Address) => boolean): void {
     this.queue.sort((one, other) => Number(isLast(one)) - Number(isLast(other)));
   }

@@ -1,6 +1,8 @@
 // Stamps writes with the cluster's time, so that a node can tell how long one was on its way, as in a balancer.
 import type { Reply } from './visit.js';
 
+const UNTIMED = '-1';
+
 /** The cluster's time as replies have told it, plus what has passed here since. */
 export class ClusterClock {
   #aheadMs: number | undefined;
@@ -13,7 +15,7 @@ export class ClusterClock {
 
   /** The headers of an attempt that leaves now. */
   stamp(validMs: number): Record<string, string> {
-    if (this.#aheadMs === undefined) return {};
+    if (this.#aheadMs === undefined) return { 'starling-sent': UNTIMED };
     const sent = Math.floor(performance.now() + this.#aheadMs);
     return { 'starling-sent': String(sent), 'starling-deadline': String(sent + Math.floor(validMs)) };
   }

@@ -169,7 +169,8 @@ export class Nodes {
     ticket: Ticket,
     method?: string,
   ): Promise<Reply> {
-    const stamp = path.startsWith('/v1/write') ? this.route.clock.stamp(attempt.validMs) : {};
+    const changesData = body !== undefined && /^\/v1\/(write|fences)/.test(path);
+    const stamp = changesData ? this.route.clock.stamp(attempt.validMs) : {};
     const headers = { ...this.route.headers, 'starling-dialed': visit.address.dialed, ...stamp, ...ticket.headers };
     const abort = new AbortController();
     const timer = setTimeout(() => abort.abort(), attempt.silenceMs);

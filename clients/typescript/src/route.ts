@@ -85,25 +85,37 @@ export class Route {
     setMaxListeners(0, abort.signal);
     const timers = [setTimeout(() => abort.abort(), this.#patienceMs)];
     this.#failure = '';
+    let hasOwn = false;
     await Promise.all(
       this.addresses.queue.map(async (address) => {
         const reply = await this.#ask(address, abort.signal);
         if (reply) answered.add(address);
-        if (reply && this.identity.isOwn(reply.headers)) {
+        hasOwn ||= reply !== undefined && this.identity.isOwn(reply.headers);
+        if (hasOwn && this.#areEnough(answered)) {
           timers.push(setTimeout(() => abort.abort(), this.identity.isCertain ? 0 : GRACE_MS));
         }
       }),
     );
     timers.forEach(clearTimeout);
-    // The servers may just be far away.
-    if (answered.size === 0 && abort.signal.aborted && this.#patienceMs <= LONG_SURVEY_MS) this.#patienceMs *= 2;
+    this.#surveyedAt = performance.now();
+    if (!this.#areEnough(answered)) {
+      // The servers may just be far away.
+      if (abort.signal.aborted && this.#patienceMs <= LONG_SURVEY_MS) this.#patienceMs *= 2;
+      if (answered.size === 0) return;
+      const few = `only ${[...answered].join(', ')} answered, which may be of another cluster`;
+      this.#failure = `${few}. Give the id of yours, or only servers that run. ${this.#failure}`.trim();
+      return;
+    }
     this.identity.settle(this.addresses.queue);
     if (!this.#hasStarted) {
       this.addresses.queue = shuffled(this.addresses.queue);
       this.addresses.putLast((each) => !answered.has(each));
     }
-    this.#hasStarted ||= answered.size > 0;
-    this.#surveyedAt = performance.now();
+    this.#hasStarted = true;
+  }
+
+  #areEnough(answered: ReadonlySet<Address>): boolean {
+    return this.identity.cluster ? answered.size > 0 : this.addresses.areHalf(answered);
   }
 
   /** The answer may be a proxy's, which passes on only the paths under /v1. */

@@ -62,7 +62,6 @@ export class Stream {
       this.#publish(changed);
     });
     state.replace(query);
-    if (!this.#running) void this.#run();
     return state;
   }
 
@@ -76,6 +75,7 @@ export class Stream {
     if (!state.closed && !state.resting) {
       this.#watches.set(state.name, state);
       this.#send(state.line);
+      if (!this.#running) void this.#run();
     } else if (this.#watches.delete(state.name)) {
       this.#awaited.delete(state.name);
       this.#send(JSON.stringify({ op: 'unwatch', query: state.name }));
@@ -240,8 +240,10 @@ export class Stream {
   }
 
   #askAgainLater(state: WatchState): void {
-    const socket = this.#socket;
-    setTimeout(() => socket === this.#socket && !state.answered && this.#publish(state), LONGEST_PAUSE_MS).unref();
+    const [socket, version] = [this.#socket, state.version];
+    setTimeout(() => {
+      if (socket === this.#socket && version === state.version && !state.answered) this.#publish(state);
+    }, LONGEST_PAUSE_MS).unref();
   }
 
   /** When it keeps happening, gives up the watches that are likeliest to be too large, so that the rest go on. */

@@ -113,7 +113,6 @@ export class WatchState implements Watch {
     [this.#query, this.line, this.resting] = [JSON.parse(JSON.stringify(query)), line, false];
     this.isArea = changes;
     this.version++;
-    this.hasRun = false;
     this.onUnregistered();
     this.#publish(this);
   }

@@ -67,6 +67,14 @@ test('with an id it waits for its own cluster', async (context) => {
   assert.deepEqual(applied, ['c1']);
 });
 
+test('it writes nothing until half of the servers have answered', async (context) => {
+  const starling = client(context, { a: undefined, b: 'other', c: undefined });
+  assert.match((await write(starling)).error, /may be of another cluster/);
+  clusters = { a: 'ours', b: 'ours' };
+  await write(starling);
+  assert.deepEqual(applied, ['ours']);
+});
+
 test('an id is hexadecimal', () => {
   for (const clusterId of ['0', 'production', '1'.repeat(17)]) {
     assert.throws(() => new Starling(['127.0.0.1:1'], { clusterId }), new RegExp(clusterId));

@@ -131,6 +131,35 @@ test('a running watch waits for room, and a new one throws', async (context) => 
   );
 });
 
+test('a moved watch waits for room too', async (context) => {
+  const script = [false, true, true, false];
+  const node = await connect(context, { patienceMs: 60_000 }, (line, send) => {
+    const full = { query: line.query, version: line.version, error: 'full', noRoom: true };
+    if (line.op === 'watch') send(script.shift() ? full : { ...resultOf(line), snapshot: line.version });
+  });
+  const rider = node.starling.watch(SMALL);
+  await until(() => rider.result);
+  rider.replace(AREA);
+  await until(() => rider.result.snapshot === 2);
+});
+
+test('a watch resumes though its stream has ended while it rested', async (context) => {
+  let hasEnded = false;
+  const node = await connect(context, { patienceMs: 60_000 }, (line, send, connection) => {
+    if (line.op === 'watch') send({ ...resultOf(line), snapshot: line.version });
+    if (line.op !== 'unwatch') return;
+    connection.on('close', () => (hasEnded = true));
+    send({ leaving: true });
+  });
+  const watch = node.starling.watch(SMALL);
+  const loop = watch[Symbol.asyncIterator]();
+  await loop.next();
+  await loop.return();
+  await until(() => hasEnded);
+  await sleep(100); // Past the pause before another connection.
+  await until(() => watch.result.snapshot === 2);
+});
+
 test('the patience comes back though some watch always waits', async (context) => {
   let [speaks, pings, pongs] = [false, 0, 0];
   const node = await connect(context, { patienceMs: 400 }, (line, send) => {

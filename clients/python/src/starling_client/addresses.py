@@ -1,5 +1,6 @@
 """The addresses that the given servers stand for. Each is judged by itself, so the order of DNS does not matter."""
 import asyncio
+import collections
 import functools
 import ipaddress
 import random
@@ -55,6 +56,12 @@ class Addresses:
             pending.append(lookup)
         if pending:
             await asyncio.wait(pending, timeout=seconds)
+
+    def are_half(self, some: set[Address]) -> bool:
+        """Of the servers. Each needs half of its IPv4 or of its IPv6 addresses, since it may listen on one kind."""
+        kinds = collections.Counter((each.url, each.is_ipv6) for each in self.queue)
+        heard = collections.Counter((each.url, each.is_ipv6) for each in some)
+        return 2 * len({kind[0] for kind in heard if 2 * heard[kind] >= kinds[kind]}) >= len(set(self.urls))
 
     def put_last(self, address: Address) -> None:
         self.queue.sort(key=lambda each: each == address)

@@ -2,6 +2,8 @@
 import time
 from typing import Mapping
 
+UNTIMED = "-1"
+
 
 class ClusterClock:
     """The cluster's time as replies have told it, plus what has passed here since."""
@@ -18,6 +20,6 @@ class ClusterClock:
     def stamp(self, valid_seconds: float) -> dict[str, str]:
         """The headers of an attempt that leaves now."""
         if self._ahead_ms is None:
-            return {}
+            return {"Starling-Sent": UNTIMED}
         sent = int(1000 * time.monotonic() + self._ahead_ms)
         return {"Starling-Sent": str(sent), "Starling-Deadline": str(sent + int(1000 * valid_seconds))}

@@ -145,7 +145,7 @@ class Events:
                         URL(f"{visit.address.url}/v1/events?{query}", encoded=True), headers=route.identity.headers)
                 async with reply:
                     rest = b""
-                    while part := await asyncio.wait_for(reply.content.readany(), self._nodes.patience):
+                    while part := await self._next_part(reply):
                         if reply.status != 200:
                             rest = part[:MOST_QUOTED_BYTES]
                             break
@@ -160,3 +160,8 @@ class Events:
             pass
         self._nodes.leave(visit)
         raise Unanswered(f"{visit.address}: the stream has ended")
+
+    async def _next_part(self, reply: aiohttp.ClientResponse) -> bytes:
+        """On Python 3.11, `asyncio.wait_for` swallows a cancellation that meets arriving data."""
+        async with asyncio.timeout(self._nodes.patience):
+            return await reply.content.readany()

@@ -124,7 +124,7 @@ class Nodes:
         visit = attempt.visit = await self.route.visit()
         address, identity, asked_at = visit.address, self.route.identity, time.monotonic()
         headers = identity.headers | {"Starling-Dialed": address.dialed}
-        if path.startswith("/v1/write"):
+        if method == "POST" and path.startswith(("/v1/write", "/v1/fences")):
             attempt.deadline = asked_at + attempt.valid_seconds
             headers |= self.route.clock.stamp(attempt.valid_seconds) | ticket.headers
         try:

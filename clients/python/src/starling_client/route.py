@@ -112,12 +112,14 @@ class Route:
     async def _ask_all(self) -> None:
         await self.addresses.refresh(self._patience)
         loop, answered = asyncio.get_running_loop(), set[Address]()
-        self._failure = ""
+        self._failure, has_own = "", False
 
         async def ask(address: Address) -> None:
+            nonlocal has_own
             if (headers := await self._ask(address)) is not None:
                 answered.add(address)
-                if self.identity.is_own(headers) and not timer.expired():
+                has_own |= self.identity.is_own(headers)
+                if has_own and self._are_enough(answered) and not timer.expired():
                     grace = 0 if self.identity.is_certain else GRACE_SECONDS
                     timer.reschedule(min(timer.when() or math.inf, loop.time() + grace))
 
@@ -126,14 +128,22 @@ class Route:
                 for address in self.addresses.queue:
                     asking.create_task(ask(address))
         except TimeoutError:
-            if not answered and self._patience <= LONG_SURVEY_SECONDS:
+            if not self._are_enough(answered) and self._patience <= LONG_SURVEY_SECONDS:
                 self._patience *= 2  # The servers may just be far away.
+        self._surveyed_at = time.monotonic()
+        if not self._are_enough(answered):
+            if answered:
+                self._failure = (f"only {', '.join(sorted(map(str, answered)))} answered, which may be of another "
+                                 f"cluster. Give the id of yours, or only servers that run. {self._failure}").strip()
+            return
         self.identity.settle(self.addresses.queue)
         if not self._has_started:
             random.shuffle(self.addresses.queue)
             self.addresses.queue.sort(key=lambda each: each not in answered)
-        self._has_started |= bool(answered)
-        self._surveyed_at = time.monotonic()
+        self._has_started = True
+
+    def _are_enough(self, answered: set[Address]) -> bool:
+        return bool(answered) if self.identity.cluster else self.addresses.are_half(answered)
 
     async def _ask(self, address: Address) -> Mapping[str, str] | None:
         """Returns the headers of an answer. It may be a proxy's, which passes on only the paths under /v1."""

@@ -217,7 +217,8 @@ class Stream:
         if state is None or line.get("version", state.version) != state.version:
             return False
         if line.get("noRoom") and state.has_run:
-            asyncio.get_running_loop().call_later(LONGEST_PAUSE_SECONDS, self._ask_again, state, self._opened_at)
+            asyncio.get_running_loop().call_later(
+                LONGEST_PAUSE_SECONDS, self._ask_again, state, state.version, self._opened_at)
         elif "error" in line:
             self._fail(state, line["error"])
         elif "snapshot" in line:
@@ -236,8 +237,8 @@ class Stream:
         self._search_times.append(now)
         return True
 
-    def _ask_again(self, state: WatchState, opened_at: float) -> None:
-        if opened_at == self._opened_at and not state.answered:
+    def _ask_again(self, state: WatchState, version: int, opened_at: float) -> None:
+        if opened_at == self._opened_at and version == state.version and not state.answered:
             self._publish(state)
 
     def _on_no_room(self, error: str) -> None:

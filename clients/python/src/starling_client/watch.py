@@ -30,6 +30,7 @@ class WatchState:
         self.name = name
         self.version = 0
         self.answered = False
+        self.has_run = False
         self.closed = False
         self.resting = False
         self.error: str | None = None
@@ -52,7 +53,6 @@ class WatchState:
         self.query, self.line, self.resting = copy_of(query), line, False
         self.is_area = changes
         self.version += 1
-        self.has_run = False
         self.on_unregistered()
 
     @property

@@ -13,7 +13,7 @@ public final class WriteHeaders {
 
     /**
      * {@code true} from a proxy that may send a request to several nodes, so no write is called refused. {@code false} from
-     * a caller who knows that no other copy exists. Only that caller is told that a mark was refused.
+     * a caller who knows that no other copy exists. Only that caller is told that a write was refused.
      */
     public static final Metadata.Key<String> MAY_REPEAT =
             Metadata.Key.of("starling-may-repeat", Metadata.ASCII_STRING_MARSHALLER);
@@ -24,6 +24,9 @@ public final class WriteHeaders {
      */
     public static final Metadata.Key<String> DIALED =
             Metadata.Key.of("starling-dialed", Metadata.ASCII_STRING_MARSHALLER);
+
+    /** For a change of fences, what {@code WriteRequest.sent} is for writes. It is -1 while the time is not known. */
+    public static final Metadata.Key<String> SENT = Metadata.Key.of("starling-sent", Metadata.ASCII_STRING_MARSHALLER);
 
     private WriteHeaders() {}
 }

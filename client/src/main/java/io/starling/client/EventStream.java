@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.grpc.ClientStreamTracer;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.Metadata;
@@ -70,11 +72,8 @@ public final class EventStream implements AutoCloseable {
             if (closed || failure != null) {
                 throw failure != null ? failure : Failure.closed();
             }
-            long beganNanos = loop.now();
-            long patienceNanos = (PATIENCE_NANOS << Math.min(failures, MOST_DOUBLINGS)) - attempt.stillNanos;
-            Object news = attempt.news.poll(Math.min(untilNanos - beganNanos, patienceNanos), TimeUnit.NANOSECONDS);
-            long waitedNanos = loop.now() - beganNanos;
-            attempt.stillNanos += waitedNanos;
+            long patienceNanos = PATIENCE_NANOS << Math.min(failures, MOST_DOUBLINGS);
+            Object news = attempt.await(Math.min(untilNanos - loop.now(), patienceNanos - attempt.stillNanos));
             if (news instanceof EventsFrame frame) {
                 if (!frame.getCursor().equals(cursor)) {
                     cursor = frame.getCursor();
@@ -86,7 +85,7 @@ public final class EventStream implements AutoCloseable {
             } else if (news instanceof StarlingException lasting) {
                 failure = lasting;
                 throw lasting;
-            } else if (!closed && (news != null || waitedNanos >= patienceNanos)) {
+            } else if (!closed && (news != null || attempt.stillNanos >= patienceNanos)) {
                 attempt.cancel();
                 TimeUnit.NANOSECONDS.sleep(Backoff.delayNanos(loop, ++failures, 0));
                 attempt = new Attempt();
@@ -112,8 +111,12 @@ public final class EventStream implements AutoCloseable {
         /** Frames, and then a status that is worth another attempt, or an exception that is not. */
         final BlockingQueue<Object> news = new LinkedBlockingQueue<>();
 
-        /** For how long the reader has waited since the cursor last moved. */
+        /** For how long the reader has had nothing to read, since the cursor last moved or part of a frame came. */
         long stillNanos;
+
+        private boolean foundNothing;
+        private long lookedNanos;
+        private final AtomicBoolean frameGrew = new AtomicBoolean();
 
         private final String after = cursor;
         private @Nullable ClientCall<?, ?> call;
@@ -131,6 +134,33 @@ public final class EventStream implements AutoCloseable {
                                     : none));
         }
 
+        /** The caller's own time counts only after a look that has found nothing. */
+        @Nullable
+        Object await(long nanos) throws InterruptedException {
+            long beganNanos = foundNothing ? lookedNanos : loop.now();
+            Object next = news.poll(nanos, TimeUnit.NANOSECONDS);
+            foundNothing = next == null;
+            lookedNanos = loop.now();
+            stillNanos = foundNothing && frameGrew.getAndSet(false) ? 0 : stillNanos + lookedNanos - beganNanos;
+            return next;
+        }
+
+        private CallOptions noticingBytes() {
+            return CallOptions.DEFAULT.withStreamTracerFactory(new ClientStreamTracer.Factory() {
+                @Override
+                public ClientStreamTracer newClientStreamTracer(ClientStreamTracer.StreamInfo info, Metadata headers) {
+                    return new ClientStreamTracer() {
+                        @Override
+                        public void inboundWireSize(long bytes) {
+                            if (bytes > 0) {
+                                frameGrew.set(true);
+                            }
+                        }
+                    };
+                }
+            });
+        }
+
         private void start(Gateway gateway) {
             if (!cancelled && !closed) {
                 long lateMs = (loop.now() - openedNanos) / Loop.MILLI;
@@ -139,7 +169,7 @@ public final class EventStream implements AutoCloseable {
                         .setAfter(after.equals(NOW) && lateMs > PROMPT_MS ? NOW + "-" + lateMs : after)
                         .build();
                 address = gateway.address;
-                call = gateway.call(StarlingGrpc.getEventsMethod(), CallOptions.DEFAULT, loop.headers(), request, this);
+                call = gateway.call(StarlingGrpc.getEventsMethod(), noticingBytes(), loop.headers(), request, this);
                 call.request(FRAMES_AHEAD);
             }
         }
@@ -147,6 +177,7 @@ public final class EventStream implements AutoCloseable {
         @Override
         public void onMessage(EventsFrame frame) {
             news.add(frame);
+            frameGrew.set(false);
         }
 
         @Override

@@ -1,5 +1,8 @@
 package io.starling.client;
 
+import io.grpc.Metadata;
+import io.starling.api.WriteHeaders;
+import io.starling.client.internal.writes.ClusterClock;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceMembers;
@@ -31,6 +34,7 @@ public final class Fences {
     private final Loop loop;
     private final Calls calls;
     private final Settings settings;
+    private final ClusterClock clock = new ClusterClock();
 
     Fences(Loop loop, Calls calls, Settings settings) {
         this.loop = loop;
@@ -139,8 +143,13 @@ public final class Fences {
             List<FenceOp> ops, List<Integer> places, FenceResult[] results, long untilNanos) {
         var request =
                 FenceOps.newBuilder().addAllOps(places.stream().map(ops::get).toList());
-        return calls.change(StarlingGrpc.getChangeFencesMethod(), request.build())
+        long askedNanos = loop.now();
+        long sentMillis = clock.millisAt(askedNanos);
+        var stamp = new Metadata();
+        stamp.put(WriteHeaders.SENT, String.valueOf(sentMillis == 0 ? -1 : sentMillis));
+        return calls.change(StarlingGrpc.getChangeFencesMethod(), request.build(), stamp)
                 .thenCompose(last -> {
+                    clock.onReply(last.reply().getTime(), askedNanos, loop.now());
                     List<Integer> again = new ArrayList<>();
                     long delayNanos = 0;
                     for (int i = 0; i < places.size(); i++) {

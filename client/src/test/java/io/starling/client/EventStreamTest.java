@@ -1,5 +1,12 @@
 package io.starling.client;
 
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ClientStreamTracer;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventStreamTest extends TwoGateways {
     @Test
@@ -31,9 +37,6 @@ class EventStreamTest extends TwoGateways {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "hang-25: a reader that polls without waiting never leaves a gateway that stands still",
-            withExceptions = AssertionError.class)
     void aReaderThatOnlyPollsLeavesASilentGateway() throws Exception {
         List<String> asked = new CopyOnWriteArrayList<>();
         both.forEach(gateway -> gateway.onEvents = (request, frames) -> asked.add(gateway.address));
@@ -48,5 +51,33 @@ class EventStreamTest extends TwoGateways {
         }
 
         assertThat(asked).containsExactlyInAnyOrder(first.address, second.address);
+    }
+
+    @Test
+    void aFrameMayTakeAnyTimeWhileItsBytesCome() throws Exception {
+        List<String> asked = new CopyOnWriteArrayList<>();
+        List<ClientStreamTracer> wire = new CopyOnWriteArrayList<>();
+        both.forEach(gateway -> gateway.onEvents = (request, frames) -> asked.add(gateway.address));
+        time.interceptors.add(new ClientInterceptor() {
+            @Override
+            public <Q, A> ClientCall<Q, A> interceptCall(MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
+                var info = ClientStreamTracer.StreamInfo.newBuilder().build();
+                options.getStreamTracerFactories().forEach(each -> wire.add(each.newClientStreamTracer(info, new Metadata())));
+                return next.newCall(method, options);
+            }
+        });
+        try (EventStream events = connect(options(first, second)).fences().events("tolls", EventStream.OLDEST)) {
+            for (int part = 0; part < 40; part++) {
+                time.advance(500);
+                wire.forEach(stream -> stream.inboundWireSize(1000));
+                assertThat(events.next(Duration.ZERO)).isNull();
+            }
+            assertThat(asked).hasSize(1);
+
+            time.advance(1000);
+            assertThat(events.next(Duration.ZERO)).isNull();
+            time.settle();
+            assertThat(asked).hasSize(2);
+        }
     }
 }

@@ -1,5 +1,7 @@
 package io.starling.client;
 
+import io.grpc.ClientInterceptor;
+import java.util.ArrayList;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.inprocess.InProcessChannelBuilder;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * take no time, and the clock stands still while one is under way, so nothing here can lose a race.
  */
 final class Simulation implements Loop.Factory {
+    final List<ClientInterceptor> interceptors = new ArrayList<>();
+
     private static final int PATIENCE_MILLIS = 60_000;
 
     private record Task(long dueNanos, long number, Runnable body) {}
@@ -122,6 +126,7 @@ final class Simulation implements Loop.Factory {
             return InProcessChannelBuilder.forName(gateway)
                     .executor(this::execute)
                     .disableRetry()
+                    .intercept(interceptors)
                     .build();
         }
 

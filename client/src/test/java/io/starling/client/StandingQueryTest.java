@@ -542,6 +542,19 @@ class StandingQueryTest extends TwoGateways implements WatchListener {
     }
 
     @Test
+    void aMovedQueryWaitsForRoomAfterAFailover() {
+        streamOf(home).fail("it was killed");
+        query.replace(QUERY);
+        pass(50);
+        streamOf(spare).send(noRoom(2));
+        pass(1500);
+        streamOf(home).send(noRoom(2));
+        pass(4000);
+
+        assertThat(heard).doesNotContain("full");
+    }
+
+    @Test
     void aResultOfTheFormerClusterIsStaleThoughTheNewOnesClockIsBehind() {
         snapshot += 1_000_000;
         pass(100);

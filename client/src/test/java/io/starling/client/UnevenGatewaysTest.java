@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,7 +41,30 @@ class UnevenGatewaysTest extends TwoGateways {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "an assumption: without an id, a stranger at one of two addresses looks like the loss of one node",
+            withExceptions = AssertionError.class)
     void writesNothingToAStrangerWhileItsOwnClusterIsDown() {
+        first.down = true;
+        second.status = ScriptedGateway.cluster("stranger", second.node());
+        StarlingClient client = connect(options(first, second).timeout(Duration.ofSeconds(30)));
+
+        assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
+    void writesNothingToAStrangerAtOneOfThreeAddresses() {
+        try (var third = ScriptedGateway.inProcess()) {
+            both.forEach(gateway -> gateway.down = true);
+            third.status = ScriptedGateway.cluster("stranger", third.node());
+            StarlingClient client = connect(options(first, second, third).timeout(Duration.ofSeconds(30)));
+
+            assertThat(time.await(client.write(CAR)).outcome()).isEqualTo(Outcome.REFUSED);
+        }
+    }
+
+    @Test
+    void withAnIdItNeedsOnlyOneOfItsOwnNodes() {
         first.down = true;
         second.status = ScriptedGateway.cluster("stranger", second.node());
         StarlingClient client =

@@ -1,4 +1,23 @@
 package io.starling.cluster.port;
 
+import io.starling.api.v1.FenceOp;
+import io.starling.api.v1.FenceResult;
+import io.starling.api.v1.Outcome;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
 /** All that a gateway offers to its public interfaces. Writes, queries and fences reach one space. */
-public record Ports(WritePort writes, QueryPort queries, AdminPort admin, FencePort fences, SpacePort spaces) {}
+public record Ports(WritePort writes, QueryPort queries, AdminPort admin, FencePort fences, SpacePort spaces) {
+    /** As {@link FencePort#change}, unless the attempt may be meant for a former space of this name. */
+    public void changeFences(List<FenceOp> ops, Stamp stamp, Consumer<List<FenceResult>> reply) {
+        if (writes.mayPrecedeSpace(stamp)) {
+            var refusal = FenceResult.newBuilder()
+                    .setOutcome(Outcome.REFUSED)
+                    .setRetryAfterMs(1)
+                    .setError("This may have been sent before its space was made. Send it again, with a new stamp.");
+            reply.accept(Collections.nCopies(ops.size(), refusal.build()));
+        } else {
+            fences.change(ops, reply);
+        }
+    }
+}

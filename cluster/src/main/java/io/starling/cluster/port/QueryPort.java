@@ -36,6 +36,11 @@ public interface QueryPort {
         /** The bytes of frames that have not left yet. While they are many, changes merge instead of queueing. */
         long backlogBytes();
 
+        /** Grows as it reads, if its backlog does not tell of that. */
+        default long takenBytes() {
+            return 0;
+        }
+
         /**
          * Counts operations or results that wait in the gateway against the callers' memory, or gives it back if negative. Any thread
          * may call it. Returns whether they fit; they are counted either way.

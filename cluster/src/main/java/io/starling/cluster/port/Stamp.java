@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 public record Stamp(long sentMs, long deadlineMs) {
     public static final Stamp NONE = new Stamp(0, 0);
 
+    /** Its sender stamps its attempts, but no reply has told it the time yet. */
+    public static final Stamp UNTIMED = new Stamp(-1, 0);
+
     /** A write that takes longer to reach a node is missing from results that are called fresh. */
     public static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 

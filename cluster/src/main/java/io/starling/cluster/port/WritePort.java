@@ -69,4 +69,9 @@ public interface WritePort {
 
         void close();
     }
+
+    /** Whether an attempt with this stamp may be meant for a former space of this name. */
+    default boolean mayPrecedeSpace(Stamp stamp) {
+        return false;
+    }
 }

@@ -13,7 +13,6 @@ import io.starling.api.v1.WriteRequest;
 import io.starling.model.BadInput;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An encoded {@link WriteRequest}. Its writes are only counted here, so that a request that is refused costs little. */
@@ -296,29 +295,6 @@ public final class Writes {
                 reader.read(
                         row, sheet.texts(), Sheet.textStart(write), Sheet.textStart(write) + Sheet.textLength(write));
             }
-        }
-    }
-
-    /** Gives the index of each entry that is a mark, valid or not. */
-    public void forEachMark(IntConsumer marks) {
-        var write = new Fields();
-        forEach((index, entry, from, to) -> {
-            if (hasMark(write.open(entry, from, to))) {
-                marks.accept(index);
-            }
-        });
-    }
-
-    private static boolean hasMark(Fields write) {
-        try {
-            while (write.next()) {
-                if (write.number() == Write.MARK_FIELD_NUMBER) {
-                    return true;
-                }
-            }
-            return false;
-        } catch (Cursor.Broken broken) {
-            return false;
         }
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.scopes;
 
+import io.starling.cluster.port.Stamp;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
@@ -33,11 +34,19 @@ final class SpaceWrites implements WritePort {
 
     @Override
     public void write(Writes writes, Arrival arrival, Consumer<ByteString> reply) {
-        boolean isOlder = writes.count() > 0 && StampClock.isBefore(writes.stamp(), node.cluster(), account.made());
+        Stamp stamp = writes.wantsTime() && writes.stamp().sentMs() == 0 ? Stamp.UNTIMED : writes.stamp();
+        boolean isOlder = writes.count() > 0 && mayPrecedeSpace(stamp);
         router.write(
                 writes.inSpace(account.number),
                 isOlder ? new Arrival(arrival.earliestNanos(), Arrival.Kind.OLDER_THAN_SPACE) : arrival,
                 reply);
+    }
+
+    @Override
+    public boolean mayPrecedeSpace(Stamp stamp) {
+        return stamp.equals(Stamp.UNTIMED)
+                ? account.mayHaveForerunner
+                : StampClock.isBefore(stamp, node.cluster(), account.made());
     }
 
     @Override

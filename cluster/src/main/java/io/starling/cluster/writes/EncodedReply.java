@@ -1,5 +1,6 @@
 package io.starling.cluster.writes;
 
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
@@ -15,7 +16,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -36,7 +36,9 @@ public final class EncodedReply {
     private final LongSupplier time;
     private final WriteReply.Builder rest;
     private final List<WriteDetail> details = new ArrayList<>(0);
-    private @Nullable BitSet doubtedMarks;
+
+    /** Of the failures that are no lack of room. The longer wait for room tells a sender that nothing is missed. */
+    private int passingRetryMs;
 
     // What every write has, until the lists are laid out.
     private int commonOutcome;
@@ -62,19 +64,9 @@ public final class EncodedReply {
     /** The reply to a request that was not let in. Its writes are not checked, so that a refusal costs little. */
     public static ByteString refusal(Writes request, LongSupplier stampTime, String reason, int retryAfterMs) {
         var refusal = new EncodedReply(request, stampTime);
-        if (request.copies() == Copies.MARKS) {
-            request.forEachMark(refusal::onMark);
-        }
         refusal.setAll(Outcome.REFUSED_VALUE, 0);
         refusal.setFailure(reason, retryAfterMs);
         return refusal.finish();
-    }
-
-    void onMark(int index) {
-        if (copies == Copies.MARKS) {
-            doubtedMarks = doubtedMarks == null ? new BitSet() : doubtedMarks;
-            doubtedMarks.set(index);
-        }
     }
 
     int count() {
@@ -114,6 +106,12 @@ public final class EncodedReply {
     }
 
     void setFailure(String reason, int retryAfterMs) {
+        passingRetryMs = retryAfterMs < GrowthLimit.RETRY_AFTER_MS ? Math.max(passingRetryMs, retryAfterMs) : passingRetryMs;
+        setConsequence(reason, retryAfterMs);
+    }
+
+    /** For a write that fails only since an earlier one of its object has. */
+    void setConsequence(String reason, int retryAfterMs) {
         if (retryAfterMs >= rest.getRetryAfterMs()) {
             rest.setReason(reason).setRetryAfterMs(retryAfterMs);
         }
@@ -126,7 +124,10 @@ public final class EncodedReply {
 
     ByteString finish() {
         rest.setTime(time.getAsLong());
-        if (rest.getRetryAfterMs() != 0 && (copies == Copies.ALL || doubtedMarks != null)) {
+        if (passingRetryMs != 0) {
+            rest.setRetryAfterMs(passingRetryMs);
+        }
+        if (rest.getRetryAfterMs() != 0 && copies == Copies.ALL) {
             allowForOtherCopies();
         }
         if (brief && lists == null && commonOutcome == Outcome.APPLIED_VALUE) {
@@ -171,8 +172,7 @@ public final class EncodedReply {
         byte[] bytes = lists();
         for (int index = 0; index < count; index++) {
             int outcome = bytes[outcomesAt + index];
-            if ((outcome == Outcome.REFUSED_VALUE || outcome == Outcome.UNKNOWN_VALUE)
-                    && (doubtedMarks == null || doubtedMarks.get(index))) {
+            if (outcome == Outcome.REFUSED_VALUE || outcome == Outcome.UNKNOWN_VALUE) {
                 bytes[outcomesAt + index] = Outcome.UNKNOWN_VALUE;
                 rest.clearUntil();
             }

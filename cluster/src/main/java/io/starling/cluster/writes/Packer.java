@@ -66,9 +66,6 @@ final class Packer {
                     checkFixTime(write.getFixTime(), live, cut);
                 }
                 rows.set(sheet, index, write);
-                if (write.hasMark()) {
-                    reply.onMark(index);
-                }
             } catch (BadInput bad) {
                 reject(index, bad, reply);
             }

@@ -99,7 +99,7 @@ final class Piece {
         } else if (result.isStale()) {
             outcomes.setFailure(RowResult.WHY_STALE, 1);
         } else if (result.isOvertaking()) {
-            outcomes.setFailure(RowResult.WHY_OVERTAKING, 1);
+            outcomes.setConsequence(RowResult.WHY_OVERTAKING, 1);
         } else if (result.isBusy()) {
             outcomes.setFailure(RowResult.WHY_BUSY, BUSY_RETRY_AFTER_MS);
         } else if (result.outcome == Outcome.REFUSED) {

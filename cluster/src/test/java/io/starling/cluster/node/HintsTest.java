@@ -179,7 +179,9 @@ class HintsTest {
         Write.Builder claim = Write.newBuilder().setOp(Write.Op.MARK).setId(CAR);
         claim.getMarkBuilder().addAdd("claimed").setKey("ride");
 
-        assertThat(inTurn(Turn.first(), report(CAR, 2).build(), claim.build())).containsExactly(REFUSED, REFUSED);
+        Turn first = Turn.first().next();
+        assertThat(inTurn(first, report(CAR, 2).build())).containsExactly(REFUSED);
+        assertThat(inTurn(first.next(), claim.build())).containsExactly(REFUSED);
         assertThat(inTurn(Turn.first(), report(CAR, 2).build(), claim.build())).containsExactly(APPLIED, APPLIED);
     }
 

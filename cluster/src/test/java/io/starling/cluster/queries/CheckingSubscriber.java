@@ -56,6 +56,7 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
     int withoutRoom;
     Progress progress = Progress.getDefaultInstance();
     long backlogBytes;
+    long takenBytes;
     String ending = "";
     int frames;
     long bytes;
@@ -206,6 +207,11 @@ final class CheckingSubscriber implements QueryPort.Subscriber {
         if (frame.hasProgress()) {
             onProgress(frame.getProgress());
         }
+    }
+
+    @Override
+    public long takenBytes() {
+        return takenBytes;
     }
 
     @Override

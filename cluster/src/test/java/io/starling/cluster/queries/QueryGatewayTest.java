@@ -543,6 +543,17 @@ final class QueryGatewayTest {
     }
 
     @Test
+    void aSubscriberThatTakesBytesStaysThoughItsBacklogDoesNotFall() {
+        Rig rig = new Rig(5, OBJECTS);
+        CheckingSubscriber subscriber = watchMany(rig, false);
+        subscriber.backlogBytes = 1 << 30;
+        rig.world.runFor(millis(16_000));
+        subscriber.takenBytes++;
+        rig.world.runFor(millis(16_000));
+        assertThat(subscriber.ending).isNullOrEmpty();
+    }
+
+    @Test
     void aLargeResultComesInPieces() {
         Rig rig = new Rig(6, 40_000);
         CheckingSubscriber subscriber = new CheckingSubscriber(rig);

@@ -1,5 +1,7 @@
 package io.starling.cluster.spaces;
 
+import io.starling.cluster.port.Stamp;
+import java.util.function.Function;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -169,8 +171,44 @@ class RemadeSpaceTest extends ThreeNodes {
     }
 
     @Test
+    void aSenderThatDoesNotKnowTheTimeYetMustLearnItBeforeItWritesToTheNextSpace() {
+        var request = WriteRequest.newBuilder().setSent(0);
+        request.addWritesBuilder().setId("first").setSeq(1).setLon(14).setLat(52);
+        Supplier<WriteReply> attempt =
+                () -> nodes.<WriteReply>ask(reply -> in("c", FLEET).writes().write(request.build(), reply::done))
+                        .orElseThrow();
+        assertThat(attempt.get().getOutcomes(0)).isEqualTo(Outcome.APPLIED);
+        remake();
+
+        WriteReply late = attempt.get();
+
+        assertThat(late.getOutcomes(0)).isEqualTo(Outcome.REFUSED);
+        request.setSent(late.getTime());
+        assertThat(attempt.get().getOutcomes(0)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aLateCopyOfAStampedChangeOfFencesDoesNotReachTheNextSpace() {
+        var delete = FenceOp.newBuilder();
+        delete.getDeleteBuilder().setName("toll").setVersion(9);
+        Function<Stamp, Outcome> attempt = stamp -> nodes.<List<FenceResult>>ask(
+                        reply -> in("c", FLEET).changeFences(List.of(delete.build()), stamp, reply::done))
+                .orElseThrow()
+                .get(0)
+                .getOutcome();
+        var old = new Stamp(in("b", FLEET).writes().stampTime(), 0);
+        assertThat(attempt.apply(old)).isEqualTo(Outcome.APPLIED);
+
+        remake();
+
+        assertThat(attempt.apply(old)).isEqualTo(Outcome.REFUSED);
+        assertThat(attempt.apply(Stamp.UNTIMED)).isEqualTo(Outcome.REFUSED);
+        assertThat(attempt.apply(new Stamp(in("b", FLEET).writes().stampTime(), 0))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "a change of fences does not say which space of its name it means",
+            value = "an assumption: the late copy of a request without a stamp has the bytes of a new one",
             withExceptions = AssertionError.class)
     void aLateCopyOfAFenceDoesNotReachTheNextSpace() {
         var put = FenceOp.newBuilder();

@@ -26,6 +26,18 @@ class WritesToASpaceTest extends ThreeNodes {
     private long seq;
 
     @Test
+    void aReplyAsksForTheWaitForRoomOnlyIfNothingElseHasFailed() {
+        put(named(SPACE).setMaxIds(1).setWritesPerSecond(100));
+        write("a", reports(0, 1));
+        world.runFor(millis(3_000));
+        WriteRequest.Builder mixed = reports(1, 2);
+        IntStream.range(0, 200).forEach(fix -> mixed.mergeFrom(reports(0, 1).build()));
+
+        assertThat(write("a", reports(1, 2).mergeFrom(reports(1, 2).build())).getRetryAfterMs()).isEqualTo(1_000);
+        assertThat(write("a", mixed).getRetryAfterMs()).isBetween(1, 999);
+    }
+
+    @Test
     void resultsStayStaleWithoutTheWritesThatTheRateHasRefused() {
         put(named(SPACE).setWritesPerSecond(100));
         checkState(write("a", reports(0, 300)).getReason().contains("writesPerSecond"));

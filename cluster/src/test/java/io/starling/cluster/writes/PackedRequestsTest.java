@@ -132,16 +132,13 @@ class PackedRequestsTest {
     }
 
     @Test
-    void packingHidesNeitherAnAdminOpNorAMark() {
+    void packingHidesNoAdminOp() {
         addOther(Write.newBuilder()
                 .setOp(Write.Op.FORGET)
                 .setForget(Forget.newBuilder().setGoneSeconds(60)));
         addOther(mark());
         Writes request = packed(whole());
-        List<Integer> marks = new ArrayList<>();
-        request.forEachMark(marks::add);
 
-        assertThat(marks).containsExactly(1);
         assertThat(request.restrict()).isTrue();
         assertThat(pack(request).writes).containsExactly(1);
     }

@@ -436,7 +436,7 @@ class BalancerTest {
     /** Sends the first line of a chunked body, and returns the response. */
     private static BufferedReader startWriting(Socket socket) throws IOException {
         socket.getOutputStream()
-                .write(("POST /v1/write HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + CHUNK).getBytes(ISO_8859_1));
+                .write(("POST /v1/write HTTP/1.1\r\nStarling-May-Repeat: false\r\nTransfer-Encoding: chunked\r\n\r\n" + CHUNK).getBytes(ISO_8859_1));
         return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     }
 
@@ -568,6 +568,14 @@ class BalancerTest {
     }
 
     @Test
+    void aWriteThatAProxyHasRepeatedWithoutAWordIsNotCalledRefused() throws Exception {
+        gateway.post("/v1/write", UPDATE);
+        near.outage = Optional.of("cut off");
+
+        assertThat(node.post("/v1/write", UPDATE).body()).doesNotContain("\"refused\"");
+    }
+
+    @Test
     void aMarkThatAProxyHasRepeatedWithoutAWordIsNotCalledRefused() throws Exception {
         String claim = "{\"op\":\"mark\",\"id\":\"car\",\"key\":\"ride\",\"add\":[\"busy\"]}\n";
         gateway.post("/v1/write", claim);
@@ -576,7 +584,7 @@ class BalancerTest {
         assertThat(node.post("/v1/write", claim + UPDATE).body().lines())
                 .satisfiesExactly(
                         mark -> assertThat(mark).contains("\"unknown\"").doesNotContain("until"),
-                        report -> assertThat(report).contains("\"refused\""));
+                        report -> assertThat(report).contains("\"unknown\"").doesNotContain("until"));
         assertThat(node.post("/v1/write", claim, "Starling-May-Repeat", "false").body())
                 .contains("\"refused\"");
     }
@@ -584,7 +592,7 @@ class BalancerTest {
     @Test
     void aWriteThatAProxyMayHaveRepeatedIsNeverCalledRefused() throws Exception {
         near.outage = Optional.of("cut off");
-        assertThat(node.post("/v1/write", UPDATE).body()).contains("\"refused\"");
+        assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "false").body()).contains("\"refused\"");
         assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "true").body())
                 .contains("\"unknown\"", "\"retryAfterMs\":250", "cut off");
         assertThat(node.post("/v1/write", UPDATE, "X-Forwarded-For", "192.0.2.1")

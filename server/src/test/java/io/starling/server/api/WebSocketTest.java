@@ -1,5 +1,7 @@
 package io.starling.server.api;
 
+import java.net.Socket;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -123,6 +125,31 @@ class WebSocketTest {
                     .isEqualTo("starling");
             open(served, ask -> ask.header("Authorization", "Bearer " + reader));
             assertThat(List.of(heard.take(), heard.take())).allMatch(line -> line.startsWith("{\"stream\":"));
+        }
+    }
+
+    @Test
+    void aStreamEndsOnlyOnceItsPeerAnswersNoPings() throws Exception {
+        byte[] ping = {(byte) 0x89, 0};
+        byte[] pong = {(byte) 0x8a, (byte) 0x80, 0, 0, 0, 0};
+        try (var served = new Served(cluster.ports());
+                Socket alive = served.connect();
+                Socket gone = served.connect()) {
+            for (Socket socket : List.of(alive, gone)) {
+                Served.openWebSocket(socket, "");
+            }
+            for (int round = 1; round <= 8; round++) {
+                cluster.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(5));
+                assertThat(alive.getInputStream().readNBytes(2)).isEqualTo(ping);
+                if (round <= 6) {
+                    assertThat(gone.getInputStream().readNBytes(2)).isEqualTo(ping);
+                    assertThat(cluster.streamClosed.getCount()).isOne();
+                }
+                alive.getOutputStream().write(pong);
+                alive.getOutputStream().write(new byte[] {ping[0], pong[1], 0, 0, 0, 0});
+                assertThat(alive.getInputStream().readNBytes(2)).startsWith(pong[0]);
+            }
+            cluster.streamClosed.await();
         }
     }
 

@@ -103,10 +103,15 @@ public final class Calls {
 
     /** The same for a call that changes something, and has one reply. */
     public <Q, A> CompletableFuture<Replied<A>> change(MethodDescriptor<Q, A> method, Q request) {
+        return change(method, request, new Metadata());
+    }
+
+    public <Q, A> CompletableFuture<Replied<A>> change(MethodDescriptor<Q, A> method, Q request, Metadata more) {
         var attempts = new AtomicInteger();
         Sender<A> sender = sender(method, request, gateway -> {
             attempts.incrementAndGet();
             Metadata headers = loop.headers();
+            headers.merge(more);
             headers.put(WriteHeaders.DIALED, Addresses.dialed(gateway.address));
             return headers;
         });

@@ -52,6 +52,7 @@ public final class Directory {
 
     private final Loop loop;
     private final boolean pinned;
+    private final String givenServers;
     private final Identity identity;
     private final Backoff backoff;
     private final Map<String, Server> servers = new LinkedHashMap<>();
@@ -83,6 +84,7 @@ public final class Directory {
         this.backoff = new Backoff(loop);
         this.probation = new Probation(loop);
         this.pinned = settings.pinned;
+        this.givenServers = String.join(", ", settings.servers);
         this.identity = new Identity(loop, settings.clusterId);
         this.meant = identity.meant();
         settings.servers.forEach(name -> servers.put(name, new Server(name, true)));
@@ -131,7 +133,7 @@ public final class Directory {
             return new StarlingException(Status.Code.FAILED_PRECONDITION, disagreement);
         }
         return Objects.requireNonNullElseGet(
-                        failure, () -> new Failure(String.join(", ", servers.keySet()), Status.DEADLINE_EXCEEDED))
+                        failure(), () -> new Failure(String.join(", ", servers.keySet()), Status.DEADLINE_EXCEEDED))
                 .asException();
     }
 
@@ -147,7 +149,8 @@ public final class Directory {
 
     /** What has gone wrong since a gateway last gave its status, or null. Any thread may ask. */
     public @Nullable Failure failure() {
-        return failure;
+        String doubt = identity.doubt();
+        return doubt == null ? failure : new Failure(givenServers, Status.UNAVAILABLE.withDescription(doubt));
     }
 
     /** Whether every gateway would deny the token too. While a new one is rolled out, only some know it. Any thread may ask. */

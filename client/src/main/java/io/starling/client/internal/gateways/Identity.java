@@ -1,5 +1,8 @@
 package io.starling.client.internal.gateways;
 
+import java.util.stream.Collectors;
+import io.starling.client.internal.transport.Addresses;
+import java.util.Set;
 import io.starling.client.internal.transport.Loop;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one cluster that a client uses in its life, since another may run at a lost node's address. It is the one whose id
- * was given, or else the one that the given addresses name at the start, where they must agree. The start lasts until a
- * second address has spoken, because the only one that was up may be the stranger's.
+ * was given, or else the one that half of the given servers name at the start, where no address may disagree. The only
+ * one that is up may be the stranger's.
  */
 final class Identity {
     /** No node is of this cluster, so a call that names it has no effect. */
@@ -25,6 +28,7 @@ final class Identity {
     private long firstAnswerNanos;
     private boolean answered;
     private @Nullable String conflict;
+    private volatile @Nullable String doubt;
 
     Identity(Loop loop, @Nullable String given) {
         this.loop = loop;
@@ -53,10 +57,28 @@ final class Identity {
             return;
         }
         conflict = null;
-        if (pinned != null || allTried || loop.awakeNanosSince(firstAnswerNanos) >= GRACE_NANOS) {
+        allTried |= loop.awakeNanosSince(firstAnswerNanos) >= GRACE_NANOS;
+        long speakers = servers.stream().filter(server -> hasSpoken(server, named.keySet())).count();
+        if (pinned != null || (allTried && 2 * speakers >= servers.size())) {
             pinned = cluster;
             certain = named.size() > 1 || (servers.size() == 1 && given.size() == 1);
         }
+        doubt = pinned != null ? null : "Only " + named + " answered, which may be another cluster. Give the id of yours, or only servers that run";
+    }
+
+    /** It takes half of its IPv4 or of its IPv6 addresses, since it may listen on one kind. */
+    private static boolean hasSpoken(Server server, Set<String> speakers) {
+        return server.addresses.stream()
+                .collect(Collectors.partitioningBy(address -> Addresses.dialed(address).startsWith("[")))
+                .values()
+                .stream()
+                .anyMatch(kind -> !kind.isEmpty() && 2 * kind.stream().filter(speakers::contains).count() >= kind.size());
+    }
+
+    /** Why the cluster that has answered is not used, or null. Any thread may ask. */
+    @Nullable
+    String doubt() {
+        return doubt;
     }
 
     /** The cluster that calls must name. */

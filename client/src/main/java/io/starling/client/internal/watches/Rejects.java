@@ -14,8 +14,8 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 
 /**
- * The queries that some gateway had no room for. Each tries the others, also those behind a balancer. If none takes it, one that was running waits for
- * room, as stale, and a new one fails.
+ * The queries that some gateway had no room for. Each tries the others, also those behind a balancer. If none takes it,
+ * one that was running waits for room, as stale, and a new one fails. A replaced one waits only after a failover.
  */
 final class Rejects {
     private static final long PAUSE_NANOS = 250 * Loop.MILLI;
@@ -25,6 +25,9 @@ final class Rejects {
 
     /** The time between two further connections through a balancer. */
     private static final long SEARCH_NANOS = 500 * Loop.MILLI;
+
+    /** The cluster may count a lost stream's queries for this long. */
+    private static final long LINGER_NANOS = 60_000 * Loop.MILLI;
 
     private record Round(Set<String> tried, String error, long startNanos) {}
 
@@ -38,6 +41,7 @@ final class Rejects {
     private final Map<KeptQuery, Round> rounds = new HashMap<>();
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private long nextSearchNanos;
+    private long countedTwiceUntilNanos = Long.MIN_VALUE;
 
     /** The placer registers a query at a place other than these, and says whether there was one. */
     Rejects(Watcher watcher, BiPredicate<KeptQuery, Set<String>> placer) {
@@ -57,6 +61,15 @@ final class Rejects {
         }
     }
 
+    void onStreamLost() {
+        countedTwiceUntilNanos = watcher.loop.now() + LINGER_NANOS;
+    }
+
+    /** What has ended one stream must not wait to end the next. */
+    void onStreamTooLarge() {
+        countedTwiceUntilNanos = Long.MIN_VALUE;
+    }
+
     /** The query was served or closed. */
     void forget(KeptQuery query) {
         if (!rounds.isEmpty()) {
@@ -72,7 +85,7 @@ final class Rejects {
         while (!waiting.isEmpty() && waiting.element().untilNanos <= now) {
             KeptQuery query = waiting.remove().query;
             Round round = rounds.get(query);
-            boolean running = query.shownVersion == query.askedVersion;
+            boolean running = query.shownVersion == query.askedVersion || (query.shownVersion > 0 && now < countedTwiceUntilNanos);
             if (round != null && !running && isOver(round, wanted, now)) {
                 watcher.fail(query, new StarlingException(Status.Code.RESOURCE_EXHAUSTED, round.error));
             }

@@ -237,6 +237,9 @@ public final class Watcher {
                     .filter(query -> query.askedArea && query.shownVersion != query.askedVersion)
                     .toList();
             suspects.forEach(query -> onNoRoom(stream, query, new Failure(stream.gateway, status).message()));
+            placement.rejects.onStreamTooLarge();
+        } else if (!status.isOk() && stream.wasHeard()) {
+            placement.rejects.onStreamLost();
         }
         List<KeptQuery> lastFirst = new ArrayList<>(stream.queries);
         Collections.reverse(lastFirst);

@@ -11,7 +11,7 @@ public final class ClusterClock {
     private long aheadMillis;
 
     /** The node read its clock at some moment between the request and now. It says 0 if it has none. */
-    public void onReply(long toldMillis, long askedNanos, long nowNanos) {
+    public synchronized void onReply(long toldMillis, long askedNanos, long nowNanos) {
         if (toldMillis != 0) {
             long least = toldMillis - nowNanos / Loop.MILLI;
             long most = toldMillis - askedNanos / Loop.MILLI;
@@ -21,7 +21,7 @@ public final class ClusterClock {
     }
 
     /** While the time is not known this is 0, which asks for it. */
-    public long millisAt(long nowNanos) {
+    public synchronized long millisAt(long nowNanos) {
         return known ? nowNanos / Loop.MILLI + aheadMillis : 0;
     }
 }

@@ -41,6 +41,7 @@ final class Outlet {
     private long limitBytes = BASE_BACKLOG_BYTES;
     private long readNanos;
     private long lastBacklogBytes;
+    private long lastTakenBytes;
 
     Outlet(
             int space,
@@ -129,7 +130,9 @@ final class Outlet {
     void checkBacklog(int queries, IntPredicate wantsMoves, long nowNanos) {
         limitBytes = BASE_BACKLOG_BYTES + BACKLOG_BYTES_PER_QUERY * queries;
         long backlogBytes = subscriber.backlogBytes();
-        boolean reads = backlogBytes < lastBacklogBytes;
+        long takenBytes = subscriber.takenBytes();
+        boolean reads = backlogBytes < lastBacklogBytes || takenBytes > lastTakenBytes;
+        lastTakenBytes = takenBytes;
         lastBacklogBytes = backlogBytes;
         if (late == null || reads || isDrained()) {
             readNanos = nowNanos;

@@ -1,5 +1,6 @@
 package io.starling.server.api.exchange;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -66,6 +67,7 @@ public final class Response {
     private boolean awaitsContinue;
     private long withheldBytes;
     private long unsentBytes;
+    private final AtomicLong leftBytes = new AtomicLong();
     private boolean withinBudget = true;
 
     /** Somebody waits until fewer bytes than this are unsent, or 0. */
@@ -151,6 +153,11 @@ public final class Response {
         return waitingSince;
     }
 
+    /** Of the pieces that the kernel has taken. Any thread may ask. */
+    public long leftBytes() {
+        return leftBytes.get();
+    }
+
     boolean hasWaited(long nanos) {
         long since = waitingSince;
         return since != Budget.NOT_WAITING && memory.nanos() - since >= nanos;
@@ -216,6 +223,7 @@ public final class Response {
     /** Also called for a piece that failed, so nobody waits on a closed channel. */
     private void onLeft(int bytes) {
         memory.give(bytes);
+        leftBytes.addAndGet(bytes);
         synchronized (this) {
             unsentBytes -= bytes;
             waitingSince = unsentBytes == 0 ? Budget.NOT_WAITING : memory.nanos();

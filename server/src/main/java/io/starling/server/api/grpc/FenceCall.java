@@ -1,5 +1,9 @@
 package io.starling.server.api.grpc;
 
+import com.google.common.primitives.Longs;
+import io.starling.api.WriteHeaders;
+import io.starling.cluster.port.Stamp;
+import java.util.Objects;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -32,6 +36,7 @@ final class FenceCall<T> extends SingleCall<T> {
     private static final int LENGTH_DELIMITED = 2;
 
     private final FencePort fences;
+    private final String sent;
     private final BiConsumer<FenceCall<T>, T> answerer;
     private final AtomicReference<@Nullable Runnable> paused = new AtomicReference<>();
     private volatile Runnable release = () -> {};
@@ -39,6 +44,7 @@ final class FenceCall<T> extends SingleCall<T> {
     FenceCall(Start start, FencePort fences, BiConsumer<FenceCall<T>, T> answerer) {
         super(start);
         this.fences = fences;
+        sent = Objects.requireNonNullElse(start.headers().get(WriteHeaders.SENT), "0");
         this.answerer = answerer;
     }
 
@@ -51,14 +57,18 @@ final class FenceCall<T> extends SingleCall<T> {
         if (request.getOpsCount() > FenceRules.OPS) {
             throw BadInput.of("the request is over the limit of %d operations; split it", FenceRules.OPS);
         }
+        Long sentMs = Longs.tryParse(sent);
+        if (sentMs == null) {
+            throw BadInput.of("%s must be whole milliseconds, not %s", WriteHeaders.SENT.name(), BadInput.quote(sent));
+        }
         Optional<String> stopped = answerBeforeHangUp(this::drained).stopped();
         if (stopped.isPresent()) {
             fail(Status.UNAVAILABLE, stopped.get());
             return;
         }
-        workers.execute(() -> fences.change(
-                request.getOpsList(),
-                results -> last(FenceResults.newBuilder()
+        workers.execute(() -> scope.ports.changeFences(
+                request.getOpsList(), new Stamp(sentMs, 0),
+                results -> last(FenceResults.newBuilder().setTime(sentMs == 0 ? 0 : scope.ports.writes().stampTime())
                         .addAllResults(results.stream().map(copies()::allowFor).toList())
                         .build())));
     }

@@ -28,7 +28,7 @@ public final class Repeats {
     }
 
     /**
-     * Takes a request's headers by name. A proxy that shows itself may repeat, unless {@link WriteHeaders#MAY_REPEAT} says no.
+     * Takes a request's headers by name. A proxy need not show itself, so only the caller's word rules one out.
      *
      * @param local where this node accepted the request's connection
      */
@@ -40,7 +40,7 @@ public final class Repeats {
         if (SIGNS_OF_A_PROXY.stream().anyMatch(name -> headers.apply(name) != null)) {
             return Copies.ALL;
         }
-        return isSame(headers.apply(WriteHeaders.DIALED.name()), local) ? Copies.NONE : Copies.MARKS;
+        return isSame(headers.apply(WriteHeaders.DIALED.name()), local) ? Copies.NONE : Copies.ALL;
     }
 
     private static boolean isSame(@Nullable String dialed, @Nullable InetSocketAddress local) {

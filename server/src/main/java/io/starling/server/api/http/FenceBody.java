@@ -4,7 +4,7 @@ import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.FenceResult;
 import io.starling.api.v1.Outcome;
 import io.starling.cluster.port.Copies;
-import io.starling.cluster.port.FencePort;
+import io.starling.cluster.port.Stamp;
 import io.starling.model.FenceRules;
 import io.starling.model.Limits;
 import io.starling.server.api.exchange.Body;
@@ -32,7 +32,7 @@ final class FenceBody implements Body, Lines.Taker {
     private static final int LINE_OVERHEAD_BYTES = 128;
 
     private final Exchange exchange;
-    private final FencePort fences;
+    private final Stamp stamp;
     private final LineSplitter splitter;
     private final Budget disk;
     private final ByteBuilder replies = new ByteBuilder();
@@ -43,9 +43,9 @@ final class FenceBody implements Body, Lines.Taker {
     private boolean ended;
     private @Nullable String stopped;
 
-    FenceBody(Exchange exchange, FencePort fences, Budget disk) {
+    FenceBody(Exchange exchange, Budget disk) {
         this.exchange = exchange;
-        this.fences = fences;
+        stamp = StampHeaders.read(exchange.request.headers());
         this.disk = disk;
         splitter = new LineSplitter(Limits.WRITE_LINE_BYTES, exchange.memory, FenceReader::readAll, this);
         exchange.response.type(Response.JSON_LINES);
@@ -109,7 +109,7 @@ final class FenceBody implements Body, Lines.Taker {
             List<FenceOp> ops = batch.stream()
                     .flatMap(line -> line instanceof Line.Fencing good ? Stream.of(good.op()) : Stream.empty())
                     .toList();
-            fences.change(ops, results -> exchange.run(() -> onResults(results.iterator())));
+            exchange.ports().changeFences(ops, stamp, results -> exchange.run(() -> onResults(results.iterator())));
         } else if (!sent && ended) {
             if (spool != null) {
                 spool.pump();

@@ -201,7 +201,7 @@ final class Routes {
                                 POST,
                                 Role.WRITE,
                                 asked -> asked.readWrites(
-                                        new FenceBody(asked, asked.ports().fences(), spool)))
+                                        new FenceBody(asked, spool)))
                         : new Route(GET, Role.READ, asked -> FenceCalls.list(asked, ""));
             case "/v1/events" -> new Route(GET, Role.READ, FenceCalls::events, FenceCalls.CHANNEL, FenceCalls.AFTER);
             case "/v1/forwarders" ->

@@ -168,6 +168,12 @@ public final class WatchStream implements QueryPort.Subscriber {
         return rounds.backlogBytes();
     }
 
+    /** A few frames can make megabytes of lines. */
+    @Override
+    public long takenBytes() {
+        return exchange.response.leftBytes();
+    }
+
     @Override
     public boolean hold(long bytes) {
         return exchange.memory.add(bytes);

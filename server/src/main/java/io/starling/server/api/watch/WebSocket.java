@@ -53,6 +53,7 @@ public final class WebSocket extends ChannelDuplexHandler {
 
     private final HttpRequest request;
     private final Exchange exchange;
+    private final Pulse pulse;
 
     /** Set by the handshake. What is written from here passes HTTP's encoder by, which stays until its response has left. */
     private @Nullable ChannelHandlerContext frames;
@@ -62,6 +63,7 @@ public final class WebSocket extends ChannelDuplexHandler {
     public WebSocket(Exchange exchange) {
         this.exchange = exchange;
         request = exchange.request;
+        pulse = new Pulse(exchange);
     }
 
     public static boolean isAskedFor(HttpRequest request) {
@@ -136,6 +138,7 @@ public final class WebSocket extends ChannelDuplexHandler {
             new Handshaker().handshake(context.channel(), whole, null, promise);
             // Only now, since the handshake's own response comes through here.
             frames = context.pipeline().context(WebSocketFrameEncoder.class);
+            pulse.start(() -> context.writeAndFlush(new PingWebSocketFrame()));
         } else if (frames == null || !(message instanceof HttpContent piece)) {
             context.write(message, promise);
         } else if (closing) {
@@ -164,6 +167,7 @@ public final class WebSocket extends ChannelDuplexHandler {
 
                 @Override
                 protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+                    pulse.onSignOfLife();
                     super.decode(context, in, out);
                     begunNanos = out.isEmpty() ? begunNanos : Budget.NOT_WAITING;
                 }

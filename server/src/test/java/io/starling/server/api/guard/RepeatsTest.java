@@ -13,10 +13,10 @@ class RepeatsTest {
     @CsvSource({
         "192.0.2.1:7000, 192.0.2.1, accept, NONE",
         "[2001:db8:0::1]:7000, 2001:db8::1, accept, NONE",
-        "192.0.2.9:7000, 192.0.2.1, accept, MARKS",
-        "192.0.2.1:17000, 192.0.2.1, accept, MARKS",
-        "localhost:7000, 127.0.0.1, accept, MARKS",
-        ":7000, 127.0.0.1, accept, MARKS",
+        "192.0.2.9:7000, 192.0.2.1, accept, ALL",
+        "192.0.2.1:17000, 192.0.2.1, accept, ALL",
+        "localhost:7000, 127.0.0.1, accept, ALL",
+        ":7000, 127.0.0.1, accept, ALL",
         "192.0.2.1:7000, 192.0.2.1, x-forwarded-proto, ALL",
         "192.0.2.1:7000, 192.0.2.1, starling-may-repeat, ALL"
     })
