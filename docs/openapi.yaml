@@ -46,12 +46,11 @@ paths:
           in: header
           description: >-
             True from a proxy that repeats requests. The outcome is then unknown wherever it would be refused. False says
-            that no other copy exists. Without the header, it counts as true for marks and fences, and for requests with Via,
-            Forwarded, X-Forwarded-For, X-Forwarded-Proto or X-Real-IP.
+            that no other copy exists. The default is true.
           schema: {type: boolean}
         - name: Starling-Sent
           in: header
-          description: When this attempt was sent, on the clock of Starling-Time. Its time on the way then counts towards staleness.
+          description: When this attempt was sent, on the clock of Starling-Time. Its time on the way then counts towards staleness. Send -1 until a reply has told the time.
           schema: {type: integer, format: int64}
         - name: Starling-Deadline
           in: header
@@ -193,6 +192,11 @@ paths:
     post:
       operationId: changeFences
       summary: Puts and deletes fences. Needs the role write.
+      parameters:
+        - name: Starling-Sent
+          in: header
+          description: As for a write. A request that was sent before its space was made is refused.
+          schema: {type: integer, format: int64}
       requestBody:
         required: true
         content:

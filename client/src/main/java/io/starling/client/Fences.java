@@ -2,7 +2,6 @@ package io.starling.client;
 
 import io.grpc.Metadata;
 import io.starling.api.WriteHeaders;
-import io.starling.client.internal.writes.ClusterClock;
 import io.starling.api.v1.Fence;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceMembers;
@@ -20,6 +19,7 @@ import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Inputs;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
+import io.starling.client.internal.writes.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

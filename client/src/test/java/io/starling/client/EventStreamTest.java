@@ -1,5 +1,8 @@
 package io.starling.client;
 
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.grpc.CallOptions;
 import io.grpc.Channel;
 import io.grpc.ClientCall;
@@ -7,9 +10,6 @@ import io.grpc.ClientInterceptor;
 import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
-import static com.google.common.base.Preconditions.checkState;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.grpc.Status;
 import java.time.Duration;
 import java.util.List;
@@ -60,9 +60,11 @@ class EventStreamTest extends TwoGateways {
         both.forEach(gateway -> gateway.onEvents = (request, frames) -> asked.add(gateway.address));
         time.interceptors.add(new ClientInterceptor() {
             @Override
-            public <Q, A> ClientCall<Q, A> interceptCall(MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
+            public <Q, A> ClientCall<Q, A> interceptCall(
+                    MethodDescriptor<Q, A> method, CallOptions options, Channel next) {
                 var info = ClientStreamTracer.StreamInfo.newBuilder().build();
-                options.getStreamTracerFactories().forEach(each -> wire.add(each.newClientStreamTracer(info, new Metadata())));
+                options.getStreamTracerFactories()
+                        .forEach(each -> wire.add(each.newClientStreamTracer(info, new Metadata())));
                 return next.newCall(method, options);
             }
         });

@@ -1,13 +1,13 @@
 package io.starling.client;
 
 import io.grpc.ClientInterceptor;
-import java.util.ArrayList;
 import io.grpc.ManagedChannel;
 import io.grpc.Status;
 import io.grpc.inprocess.InProcessChannelBuilder;
 import io.starling.client.internal.transport.Loop;
 import io.starling.client.internal.transport.Settings;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

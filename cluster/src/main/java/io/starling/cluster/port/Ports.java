@@ -6,6 +6,7 @@ import io.starling.api.v1.Outcome;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+
 /** All that a gateway offers to its public interfaces. Writes, queries and fences reach one space. */
 public record Ports(WritePort writes, QueryPort queries, AdminPort admin, FencePort fences, SpacePort spaces) {
     /** As {@link FencePort#change}, unless the attempt may be meant for a former space of this name. */

@@ -1,6 +1,5 @@
 package io.starling.cluster.scopes;
 
-import io.starling.cluster.port.Stamp;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.GetReply;
 import io.starling.api.v1.VouchReply;
@@ -10,6 +9,7 @@ import io.starling.cluster.port.AdminPort;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;

@@ -1,6 +1,5 @@
 package io.starling.cluster.writes;
 
-import io.starling.cluster.ledger.rows.GrowthLimit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
@@ -9,6 +8,7 @@ import io.starling.api.rows.WriteRows;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.api.v1.WriteReply;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Writes;
 import java.lang.invoke.MethodHandles;
@@ -106,7 +106,8 @@ public final class EncodedReply {
     }
 
     void setFailure(String reason, int retryAfterMs) {
-        passingRetryMs = retryAfterMs < GrowthLimit.RETRY_AFTER_MS ? Math.max(passingRetryMs, retryAfterMs) : passingRetryMs;
+        passingRetryMs =
+                retryAfterMs < GrowthLimit.RETRY_AFTER_MS ? Math.max(passingRetryMs, retryAfterMs) : passingRetryMs;
         setConsequence(reason, retryAfterMs);
     }
 

@@ -1,7 +1,5 @@
 package io.starling.cluster.spaces;
 
-import io.starling.cluster.port.Stamp;
-import java.util.function.Function;
 import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,10 +20,12 @@ import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,7 +203,8 @@ class RemadeSpaceTest extends ThreeNodes {
 
         assertThat(attempt.apply(old)).isEqualTo(Outcome.REFUSED);
         assertThat(attempt.apply(Stamp.UNTIMED)).isEqualTo(Outcome.REFUSED);
-        assertThat(attempt.apply(new Stamp(in("b", FLEET).writes().stampTime(), 0))).isEqualTo(Outcome.APPLIED);
+        assertThat(attempt.apply(new Stamp(in("b", FLEET).writes().stampTime(), 0)))
+                .isEqualTo(Outcome.APPLIED);
     }
 
     @Test

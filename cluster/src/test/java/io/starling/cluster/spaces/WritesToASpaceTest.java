@@ -33,7 +33,8 @@ class WritesToASpaceTest extends ThreeNodes {
         WriteRequest.Builder mixed = reports(1, 2);
         IntStream.range(0, 200).forEach(fix -> mixed.mergeFrom(reports(0, 1).build()));
 
-        assertThat(write("a", reports(1, 2).mergeFrom(reports(1, 2).build())).getRetryAfterMs()).isEqualTo(1_000);
+        assertThat(write("a", reports(1, 2).mergeFrom(reports(1, 2).build())).getRetryAfterMs())
+                .isEqualTo(1_000);
         assertThat(write("a", mixed).getRetryAfterMs()).isBetween(1, 999);
     }
 

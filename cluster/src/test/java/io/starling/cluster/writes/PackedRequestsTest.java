@@ -25,7 +25,6 @@ import io.starling.cluster.shards.Masks;
 import io.starling.cluster.tickets.Owed;
 import io.starling.cluster.wire.CutNotice;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -436,7 +436,9 @@ class BalancerTest {
     /** Sends the first line of a chunked body, and returns the response. */
     private static BufferedReader startWriting(Socket socket) throws IOException {
         socket.getOutputStream()
-                .write(("POST /v1/write HTTP/1.1\r\nStarling-May-Repeat: false\r\nTransfer-Encoding: chunked\r\n\r\n" + CHUNK).getBytes(ISO_8859_1));
+                .write(("POST /v1/write HTTP/1.1\r\nStarling-May-Repeat: false\r\nTransfer-Encoding: chunked\r\n\r\n"
+                                + CHUNK)
+                        .getBytes(ISO_8859_1));
         return new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
     }
 
@@ -592,7 +594,9 @@ class BalancerTest {
     @Test
     void aWriteThatAProxyMayHaveRepeatedIsNeverCalledRefused() throws Exception {
         near.outage = Optional.of("cut off");
-        assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "false").body()).contains("\"refused\"");
+        assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "false")
+                        .body())
+                .contains("\"refused\"");
         assertThat(node.post("/v1/write", UPDATE, "Starling-May-Repeat", "true").body())
                 .contains("\"unknown\"", "\"retryAfterMs\":250", "cut off");
         assertThat(node.post("/v1/write", UPDATE, "X-Forwarded-For", "192.0.2.1")

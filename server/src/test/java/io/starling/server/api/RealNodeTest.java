@@ -100,7 +100,15 @@ class RealNodeTest {
                         .orElseThrow()
                 - 60_000;
 
-        var late = served.post(path, report, "Starling-Sent", "" + sent, "Starling-Deadline", "" + (sent + 1000), "Starling-May-Repeat", "false");
+        var late = served.post(
+                path,
+                report,
+                "Starling-Sent",
+                "" + sent,
+                "Starling-Deadline",
+                "" + (sent + 1000),
+                "Starling-May-Repeat",
+                "false");
         long now = late.headers().firstValueAsLong("Starling-Time").orElseThrow();
         var retry = served.post(path, report, "Starling-Sent", "" + now, "Starling-Deadline", "" + (now + 600_000));
 

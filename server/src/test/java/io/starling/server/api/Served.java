@@ -115,7 +115,8 @@ final class Served implements AutoCloseable {
 
     /** HTTP/1.0, so that the reply is not chunked. */
     static String rawPost(String path, String body) {
-        return "POST " + path + " HTTP/1.0\r\nStarling-May-Repeat: false\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        return "POST " + path + " HTTP/1.0\r\nStarling-May-Repeat: false\r\nContent-Length: " + body.length()
+                + "\r\n\r\n" + body;
     }
 
     /** Returns the stream's id. */

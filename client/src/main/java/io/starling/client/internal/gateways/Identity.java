@@ -1,12 +1,12 @@
 package io.starling.client.internal.gateways;
 
-import java.util.stream.Collectors;
 import io.starling.client.internal.transport.Addresses;
-import java.util.Set;
 import io.starling.client.internal.transport.Loop;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,21 +58,28 @@ final class Identity {
         }
         conflict = null;
         allTried |= loop.awakeNanosSince(firstAnswerNanos) >= GRACE_NANOS;
-        long speakers = servers.stream().filter(server -> hasSpoken(server, named.keySet())).count();
+        long speakers = servers.stream()
+                .filter(server -> hasSpoken(server, named.keySet()))
+                .count();
         if (pinned != null || (allTried && 2 * speakers >= servers.size())) {
             pinned = cluster;
             certain = named.size() > 1 || (servers.size() == 1 && given.size() == 1);
         }
-        doubt = pinned != null ? null : "Only " + named + " answered, which may be another cluster. Give the id of yours, or only servers that run";
+        doubt = pinned != null
+                ? null
+                : "Only " + named
+                        + " answered, which may be another cluster. Give the id of yours, or only servers that run";
     }
 
     /** It takes half of its IPv4 or of its IPv6 addresses, since it may listen on one kind. */
     private static boolean hasSpoken(Server server, Set<String> speakers) {
         return server.addresses.stream()
-                .collect(Collectors.partitioningBy(address -> Addresses.dialed(address).startsWith("[")))
+                .collect(Collectors.partitioningBy(
+                        address -> Addresses.dialed(address).startsWith("[")))
                 .values()
                 .stream()
-                .anyMatch(kind -> !kind.isEmpty() && 2 * kind.stream().filter(speakers::contains).count() >= kind.size());
+                .anyMatch(kind -> !kind.isEmpty()
+                        && 2 * kind.stream().filter(speakers::contains).count() >= kind.size());
     }
 
     /** Why the cluster that has answered is not used, or null. Any thread may ask. */

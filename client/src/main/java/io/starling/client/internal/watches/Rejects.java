@@ -85,7 +85,8 @@ final class Rejects {
         while (!waiting.isEmpty() && waiting.element().untilNanos <= now) {
             KeptQuery query = waiting.remove().query;
             Round round = rounds.get(query);
-            boolean running = query.shownVersion == query.askedVersion || (query.shownVersion > 0 && now < countedTwiceUntilNanos);
+            boolean running = query.shownVersion == query.askedVersion
+                    || (query.shownVersion > 0 && now < countedTwiceUntilNanos);
             if (round != null && !running && isOver(round, wanted, now)) {
                 watcher.fail(query, new StarlingException(Status.Code.RESOURCE_EXHAUSTED, round.error));
             }

@@ -1,12 +1,10 @@
 package io.starling.server.api.grpc;
 
 import com.google.common.primitives.Longs;
-import io.starling.api.WriteHeaders;
-import io.starling.cluster.port.Stamp;
-import java.util.Objects;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
+import io.starling.api.WriteHeaders;
 import io.starling.api.v1.EventsFrame;
 import io.starling.api.v1.EventsRequest;
 import io.starling.api.v1.FenceEvent;
@@ -17,12 +15,14 @@ import io.starling.api.v1.ListFencesRequest;
 import io.starling.api.v1.MembersRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Stamp;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
 import io.starling.server.api.json.ByteBuilder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -67,8 +67,10 @@ final class FenceCall<T> extends SingleCall<T> {
             return;
         }
         workers.execute(() -> scope.ports.changeFences(
-                request.getOpsList(), new Stamp(sentMs, 0),
-                results -> last(FenceResults.newBuilder().setTime(sentMs == 0 ? 0 : scope.ports.writes().stampTime())
+                request.getOpsList(),
+                new Stamp(sentMs, 0),
+                results -> last(FenceResults.newBuilder()
+                        .setTime(sentMs == 0 ? 0 : scope.ports.writes().stampTime())
                         .addAllResults(results.stream().map(copies()::allowFor).toList())
                         .build())));
     }

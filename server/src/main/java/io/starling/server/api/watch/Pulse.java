@@ -24,7 +24,8 @@ final class Pulse {
     /** Takes what sends a ping, which every peer must answer. */
     void start(Runnable ping) {
         onSignOfLife();
-        Future<?> timer = exchange.channel.eventLoop().scheduleWithFixedDelay(() -> check(ping), 1, 1, TimeUnit.SECONDS);
+        Future<?> timer =
+                exchange.channel.eventLoop().scheduleWithFixedDelay(() -> check(ping), 1, 1, TimeUnit.SECONDS);
         var unused = exchange.channel.closeFuture().addListener(closed -> timer.cancel(false));
     }
 
