@@ -51,14 +51,13 @@ class Cluster:
         return process
 
     def start_verify(self, *options: object) -> Callable[[], None]:
-        """Returns what waits for its verdict. That may name only the failure that SimulationTest expects."""
+        """Returns what waits for its verdict."""
         process = self.start("./starling", "verify", *options, stdout=subprocess.PIPE)
 
         def check() -> None:
             report = process.communicate()[0].decode()
             print(report, flush=True)
-            is_known = re.search(r"\nFAILED: \{TRIED_UNMARKED=\d+}\n\Z", report)
-            assert process.returncode == (1 if is_known else 0), "verify failed"
+            assert process.returncode == 0, "verify failed"
 
         return check
 

@@ -40,19 +40,10 @@ final class Program {
         return Files.readString(outputOf(number));
     }
 
-    /**
-     * Returns what {@code verify} printed. It may find only the known issue that {@code SimulationTest} expects to fail,
-     * which shows here by chance.
-     */
+    /** Returns what {@code verify} printed, which must have passed. */
     String verify(String options) throws Exception {
-        int number = started.size();
-        int exitCode = start("verify " + options).waitFor();
-        String printed = Files.readString(outputOf(number));
-        List<String> failures =
-                printed.lines().filter(line -> line.startsWith("FAILED")).toList();
-        assertThat(failures).as(printed).allMatch(line -> line.matches("FAILED: \\{TRIED_UNMARKED=\\d+}"));
-        assertThat(printed).containsPattern("\n(PASSED|FAILED): .*\n\\z");
-        assertThat(exitCode).as(printed).isEqualTo(failures.isEmpty() ? 0 : 1);
+        String printed = run("verify " + options, 0);
+        assertThat(printed).containsPattern("\nPASSED: .*\n\\z");
         return printed;
     }
 

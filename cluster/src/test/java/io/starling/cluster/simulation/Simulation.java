@@ -239,7 +239,10 @@ final class Simulation {
         var earshot = new Earshot(cluster);
         history.knowledgeAt = earshot::knowledgeAt;
         writers.earshot = earshot;
-        tenants.forEach(tenant -> tenant.writers.earshot = earshot);
+        for (Tenant tenant : tenants) {
+            tenant.history.knowledgeAt = earshot::knowledgeAt;
+            tenant.writers.earshot = earshot;
+        }
     }
 
     private void startClients() {
