@@ -11,3 +11,5 @@
 **Cost.** Three more jars, of about 2 MB together.
 
 **Test.** `WebhookTest.earlyHintsArePassedOver`, which was expected to fail.
+
+**The independent try** found that a 200 with a long head or an unusual framing now counted as failed. The limits on the head are higher, and a body that cannot be read only ends the connection.

@@ -11,13 +11,21 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.impl.DefaultClientConnectionReuseStrategy;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.HttpResponse;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.DefaultContentLengthStrategy;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.net.URIAuthority;
@@ -41,6 +49,9 @@ public final class Webhook implements Sink {
         if (target.getHost() == null || !List.of("http", "https").contains(String.valueOf(url.getScheme()))) {
             throw new BadInput("--webhook must be a URL that begins with http:// or https:// and a host");
         }
+        if (url.getHost() == null && "https".equals(url.getScheme())) {
+            throw new BadInput("with https://, the host of --webhook must have no underscore, or TLS cannot check it");
+        }
         this.url = URI.create(url.toASCIIString());
         headers.put("Content-Type", "application/x-ndjson");
         String user = target.getUserInfo();
@@ -55,8 +66,22 @@ public final class Webhook implements Sink {
             }
             headers.put(parts[0].strip(), parts[1].strip());
         }
+        var connections = ManagedHttpClientConnectionFactory.builder()
+                .http1Config(Http1Config.custom()
+                        .setMaxLineLength(1 << 17)
+                        .setMaxHeaderCount(1000)
+                        .build())
+                .incomingContentLengthStrategy(answer -> lengthOf(answer).orElse(0))
+                .build();
         client = HttpClients.custom()
                 .useSystemProperties()
+                .setConnectionManager(PoolingHttpClientConnectionManagerBuilder.create()
+                        .useSystemProperties()
+                        .setConnectionFactory(connections)
+                        .build())
+                .setConnectionReuseStrategy(
+                        (post, answer, context) -> lengthOf(answer).isPresent()
+                                && DefaultClientConnectionReuseStrategy.INSTANCE.keepAlive(post, answer, context))
                 .disableRedirectHandling()
                 .disableAutomaticRetries()
                 .disableCookieManagement()
@@ -82,6 +107,15 @@ public final class Webhook implements Sink {
     @Override
     public void close() {
         client.close(CloseMode.IMMEDIATE);
+    }
+
+    /** An answer's status counts even if its body cannot be read. */
+    private static OptionalLong lengthOf(HttpMessage answer) {
+        try {
+            return OptionalLong.of(DefaultContentLengthStrategy.INSTANCE.determineLength(answer));
+        } catch (HttpException unusual) {
+            return OptionalLong.empty();
+        }
     }
 
     private int post(ByteBuilder body) throws IOException {

@@ -29,6 +29,18 @@ class WebhookTest {
         assertThat(post("", "204 No Content\r\n" + header)).contains("POST /k%C3%B6ln HTTP/1.1");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Transfer-Encoding: identity", "Content-Length: 0\r\nContent-Length: 0"})
+    void a200CountsHoweverItsBodyIsFramed(String header) throws Exception {
+        assertThat(post("", "200 OK\r\n" + header)).isNotEmpty();
+    }
+
+    @Test
+    void andHoweverLongItsHeadIs() throws Exception {
+        String headers = ("Set-Cookie: " + "x".repeat(9000) + "\r\n") + "Vary: x\r\n".repeat(120);
+        assertThat(post("", "200 OK\r\n" + headers + "Content-Length: 0")).isNotEmpty();
+    }
+
     @Test
     void thePasswordInItsUrlIsSent() throws Exception {
         assertThat(post("Aladdin:open%20sesame@", "204 No Content"))
