@@ -30,16 +30,18 @@ A forgotten id takes about 12 bytes instead of 4. The bounds on that memory in `
 The independent try found that eight records from a clock 20 s fast made the merge reorder other producers' records, since it judged a partition by its first record alone.
 The processes of a new group did not keep step at all, since a load of history would then have taken half as long as the history.
 
-**Fix.** Each partition is now read ahead to its end, or as far as its room allows. Among those records `IdOrder` gives each id's out by `epoch` and `seq`, so a backlog of up to 32 MB needs no clock.
-In a larger one, a partition goes first if it holds an older record of the next id, and otherwise by timestamp. A timestamp above the median of those behind it counts as that median.
-A new group's processes keep step for six minutes around each partition's first record, where the topic may have grown, and run freely in between (`Pace`).
+**Fix.** Each partition is now read ahead to its end, or as far as its room allows. Among those records `IdOrder` gives each id's out by `epoch` and `seq`, so a backlog within that room needs no clock.
+In a larger one, the timestamps choose the partition that goes on. A timestamp above the median of those behind it counts as that median, and so does that of a record whose id has an older one waiting elsewhere.
+A new group's processes keep step for six minutes around their start and around each partition's record 0, where the topic may have grown, and run freely in between (`Pace`).
 
 | On real processes, one run each | Visits before | Visits after | Time before | Time after |
 |---|---|---|---|---|
 | One process, 400,000 records, a fifth of them 20 s fast | 194,870 | All 200,000 | 8.0 s | 11.0 s |
 | Two processes of a new group, 100 minutes of history | 7,475 | All 10,000 | 9.6 s | 28.2 s |
 
-**Cost.** Merged records are parsed twice. With several processes, a new group's first six minutes of history take up to about four minutes.
+**Cost.** Merged records are parsed twice. With several processes, a new group reads those spans at about twice the pace at which they came.
+
+**The second independent try** found two faults of this fix, and both are mended. A partition that held an older `seq` of the next id went on first, so one late report drew a whole partition ahead. And each start that retention had left counted as a growth, so two processes needed 40 minutes for two hours of history.
 
 **Tests.** `TimeOrderTest.aFastClockReordersNoOtherProducersRecords` and `processesOfANewGroupKeepStepToo` were expected to fail, and pass. Its seeded backlogs check every id's order.
 
@@ -48,7 +50,7 @@ A new group's processes keep step for six minutes around each partition's first 
 - **Several processes keep step only to within 500 ms of the timestamps.** With 10 ms between a car's reports, 7,475 of 10,000 visits were recorded.
   A build without that slack was tried: it took 60 s for 7 s of history, so it would never catch up with a live topic.
   To know that no other process holds an older record of an id, each would have to read all partitions. One process reads a quarter of Kestrel's rate, so that, or leaving the merge to one, would make six minutes of merging into 25 of stale results.
-- **Beyond the records that fit in memory, only timestamps order the partitions.** If most are wrong, and an id's previous record is further away than that, its order is lost. An exact merge must keep something for each record of the backlog.
+- **Beyond the records that fit in memory, only timestamps order the partitions.** If most are wrong, or an id's own is too early, and its previous record is further away than that, its order is lost. An exact merge must keep something for each record of the backlog.
 - A new group does not see a growth whose added partitions all stayed empty for six minutes.
 
 The first two each have a case in `TimeOrderTest` that is expected to fail.

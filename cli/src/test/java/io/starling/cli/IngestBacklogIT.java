@@ -1,5 +1,7 @@
 package io.starling.cli;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.SourceStatus;
@@ -80,13 +82,16 @@ class IngestBacklogIT extends WithKafka {
         until(first, () -> !isStale() && committed() == 300);
     }
 
-    @Test
-    void resultsAreStaleWhileItsGroupIsBehindAndItDoesNotStopHalfWay() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resultsAreStaleWhileItsGroupIsBehindAndItDoesNotStopHalfWay(boolean newGroup) throws Exception {
         upWithTopic(2);
         Files.writeString(folder.resolve("client.properties"), "group.protocol=consumer");
         var settings = new HashMap<>(broker.settings());
         settings.putAll(Map.of("group.id", "starling", "group.protocol", "consumer", "enable.auto.commit", false));
-        catchUpOnce();
+        if (!newGroup) {
+ catchUpOnce();
+}
         sendCars(0, 100);
         sendCars(1, 100);
         Process running;
@@ -96,7 +101,7 @@ class IngestBacklogIT extends WithKafka {
                 idler.poll(Duration.ofMillis(50));
             }
             running = starling.start(ingest + " --until-caught-up");
-            until(running, () -> idler.poll(Duration.ZERO) != null && committed() == 100);
+            until(running, () -> idler.poll(Duration.ZERO) != null && idler.assignment().size() == 1 && committed() == (newGroup ? 0 : 100));
 
             until(running, this::isStale);
             until(

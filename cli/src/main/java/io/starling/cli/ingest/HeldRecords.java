@@ -83,11 +83,6 @@ final class HeldRecords {
         unmerged.clear();
     }
 
-    /** The partition that has the oldest record of the first one's id. */
-    int partitionBehind() {
-        return ids.firstPartition(entries.element());
-    }
-
     Held first() {
         return records.element();
     }
@@ -102,6 +97,12 @@ final class HeldRecords {
             beforeMedian = (records.size() + 1) / 2;
         }
         return Longs.constrainToRange(Math.min(first().record.timestamp(), medianTime), 0, LATEST_TIME);
+    }
+
+    /** When its turn comes. A record that follows another partition's may be from a slow clock, so it waits while it can. */
+    long turnTime() {
+        long first = firstTime();
+        return ids.followsAnotherPartition(entries.element()) ? Math.max(first, medianTime) : first;
     }
 
     void passFirst(Polled out) {

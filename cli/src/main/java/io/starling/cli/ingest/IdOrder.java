@@ -48,9 +48,10 @@ final class IdOrder {
         return entry;
     }
 
-    /** The partition of the first record that {@link #giveOut} would give. */
-    int firstPartition(Entry entry) {
-        return (entry.givenOut || entry.id.isEmpty() ? entry : queueOf(entry).element()).record.partition();
+    boolean followsAnotherPartition(Entry entry) {
+        return !entry.givenOut
+                && !entry.id.isEmpty()
+                && queueOf(entry).element().record.partition() != entry.record.partition();
     }
 
     /** Gives the record, after the older ones of its id. None is given twice. */

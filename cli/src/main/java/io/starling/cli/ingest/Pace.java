@@ -5,11 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.cli.ingest.Lag.Progress;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Keeps the processes that merge one topic in step. Each commit tells the time of its partition's next record. */
 final class Pace {
@@ -22,19 +25,31 @@ final class Pace {
     /** For each own partition, the time of the record at some offsets that may yet be committed. */
     private final Map<Integer, NavigableMap<Long, Long>> nextTimes = new HashMap<>();
 
-    /** The first time that each partition showed. For all that is known, it was added then. */
+    /** The time of each partition's record 0. For all that is known, it was added then. */
     private final Map<Integer, Long> firstTimes = new HashMap<>();
+
+    /** Where this process found the group. One may have been added just before that too. */
+    private long earliestTime = Long.MAX_VALUE;
+
+    private final Set<Integer> seen = new HashSet<>();
 
     void onOwn(HeldRecords held) {
         if (!held.isEmpty()) {
             int partition = held.partition.partition();
-            firstTimes.putIfAbsent(partition, held.firstTime());
+            onTime(partition, held.from(), held.firstTime());
             nextTimes.computeIfAbsent(partition, none -> new TreeMap<>()).put(held.from(), held.firstTime());
         }
     }
 
     void onOther(int partition, Progress progress) {
-        nextTime(progress).ifPresent(time -> firstTimes.putIfAbsent(partition, time));
+        nextTime(progress).ifPresent(time -> onTime(partition, progress.done().offset(), time));
+    }
+
+    private void onTime(int partition, long offset, long time) {
+        earliestTime = seen.add(partition) ? Math.min(earliestTime, time) : earliestTime;
+        if (offset == 0) {
+            firstTimes.putIfAbsent(partition, time);
+        }
     }
 
     void drop(int partition) {
@@ -69,7 +84,7 @@ final class Pace {
     }
 
     private long nextMoves(long reached) {
-        return firstTimes.values().stream()
+        return Stream.concat(Stream.of(earliestTime), firstTimes.values().stream())
                 .filter(first -> first + MOVING_MS >= reached)
                 .mapToLong(first -> first - MOVING_MS)
                 .min()

@@ -10,8 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -27,8 +27,14 @@ final class TimeOrder {
 
     private record Topic(IdOrder ids, Pace pace) {}
 
-    private static final Comparator<HeldRecords> EARLIEST =
-            Comparator.comparingLong(HeldRecords::firstTime).thenComparingInt(each -> each.partition.partition());
+    private record Turn(long time, HeldRecords records) {
+        Turn(HeldRecords records) {
+            this(records.turnTime(), records);
+        }
+    }
+
+    private static final Comparator<Turn> EARLIEST =
+            Comparator.comparingLong(Turn::time).thenComparingInt(each -> each.records.partition.partition());
 
     private final Lag lag;
     private final Map<TopicPartition, HeldRecords> held = new HashMap<>();
@@ -106,8 +112,8 @@ final class TimeOrder {
 
     private void merge(
             Map<TopicPartition, Progress> all, Set<TopicPartition> own, Pace pace, Growth growth, Polled out) {
-        var ready = new TreeSet<>(EARLIEST);
-        Map<Integer, HeldRecords> waiting = new HashMap<>();
+        var ready = new PriorityQueue<>(EARLIEST);
+        List<HeldRecords> waiting = new ArrayList<>();
         List<Progress> others = new ArrayList<>();
         long enoughBytes = MOST_BYTES / Math.max(1, own.size()) / 2;
         ToLongFunction<HeldRecords> wholeNanos =
@@ -118,8 +124,7 @@ final class TimeOrder {
             if (records != null && !records.isEmpty()) {
                 records.merge();
                 pace.onOwn(records);
-                ready.add(records);
-                waiting.put(each.getKey().partition(), records);
+                waiting.add(records);
                 if (records.bytes() < enoughBytes) {
                     clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(records));
                 }
@@ -130,29 +135,32 @@ final class TimeOrder {
                 others.add(each.getValue());
             }
         }
+        waiting.forEach(each -> ready.add(new Turn(each)));
         Map<Long, Long> latestByFetch = new HashMap<>();
+        long skippedNanos = Long.MAX_VALUE; // Likewise for those whose turn has been skipped.
+        long skippedTime = Long.MAX_VALUE;
         while (!ready.isEmpty()) {
-            HeldRecords earliest = ready.first();
+            HeldRecords earliest = ready.remove().records;
             long fetchedNanos = earliest.first().fetchedNanos();
+            long time = earliest.firstTime();
             if (fetchedNanos > clearNanos
-                    || earliest.firstTime()
+                    || (fetchedNanos > skippedNanos && time > skippedTime)
+                    || time
                             > latestByFetch.computeIfAbsent(
                                     fetchedNanos, nanos -> pace.latestTime(others, nanos, growth))) {
-                ready.remove(earliest);
-                clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(earliest));
+                skippedNanos = Math.min(skippedNanos, wholeNanos.applyAsLong(earliest));
+                skippedTime = Math.min(skippedTime, time);
                 continue;
             }
-            HeldRecords behind = Objects.requireNonNull(waiting.get(earliest.partitionBehind()));
-            boolean hadEnough = behind.bytes() >= enoughBytes;
-            ready.remove(behind);
-            behind.passFirst(out);
-            if (!behind.isEmpty()) {
-                ready.add(behind);
+            boolean hadEnough = earliest.bytes() >= enoughBytes;
+            earliest.passFirst(out);
+            if (!earliest.isEmpty()) {
+                ready.add(new Turn(earliest));
             }
-            if (hadEnough && behind.bytes() < enoughBytes) {
-                clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(behind));
+            if (hadEnough && earliest.bytes() < enoughBytes) {
+                clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(earliest));
             }
         }
-        waiting.values().forEach(pace::onOwn);
+        waiting.forEach(pace::onOwn);
     }
 }

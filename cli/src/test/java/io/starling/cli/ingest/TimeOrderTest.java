@@ -150,7 +150,11 @@ class TimeOrderTest {
         fetch(OLD, 0, MINUTE, 30 * MINUTE, 59 * MINUTE, 90 * MINUTE);
         endsAt(OLD, 5);
         LongFunction<List<Long>> onceOtherIsAt = time -> {
-            lag.onCommitted(Map.of(ADDED, nextAt(Math.max(time, 60 * MINUTE)), other, nextAt(time)));
+            lag.onCommitted(Map.of(
+                    ADDED,
+                    time > 60 * MINUTE ? nextAt(time) : new OffsetAndMetadata(0, " next-time:" + 60 * MINUTE),
+                    other,
+                    nextAt(time)));
             return take();
         };
 
@@ -171,6 +175,28 @@ class TimeOrderTest {
         lag.onCommitted(Map.of(OLD, nextAt(4900)));
 
         assertThat(take()).isEmpty();
+    }
+
+    @Test
+    void aLateReportDrawsNoOtherRecordsAheadWithIt() {
+        valueBytes = (int) TimeOrder.MOST_BYTES / 4;
+        fetch(OLD, List.of(new Fix("bike", 2, 10), new Fix("car", 1, 20)));
+        fetch(ADDED, List.of(new Fix("car", 3, 40), new Fix("bike", 1, 50)));
+
+        assertThat(take()).containsExactly(50L, 10L, 20L);
+    }
+
+    @Test
+    void aPartitionThatRetentionHasCutWasNotAddedThere() {
+        growth = new Growth(2, List.of());
+        var other = new TopicPartition("fixes", 2);
+        lag.track(Set.of(OLD, ADDED, other), 0);
+        done.remove(ADDED);
+        fetch(OLD, 0, 60 * MINUTE);
+        endsAt(OLD, 2);
+        lag.onCommitted(Map.of(ADDED, nextAt(60 * MINUTE), other, nextAt(7 * MINUTE)));
+
+        assertThat(take()).hasSize(2);
     }
 
     @Test
