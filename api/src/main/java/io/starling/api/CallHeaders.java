@@ -12,5 +12,9 @@ public final class CallHeaders {
     public static final Metadata.Key<String> SPACE =
             Metadata.Key.of("starling-space", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** The snapshot that made that space, from a caller who means no later one of its name. */
+    public static final Metadata.Key<String> SPACE_MADE =
+            Metadata.Key.of("starling-space-made", Metadata.ASCII_STRING_MARSHALLER);
+
     private CallHeaders() {}
 }

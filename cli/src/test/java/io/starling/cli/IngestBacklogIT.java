@@ -1,7 +1,5 @@
 package io.starling.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.SourceStatus;
@@ -19,6 +17,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code ingest} while records wait for it, or for another process of its group. */
 class IngestBacklogIT extends WithKafka {
@@ -90,8 +90,8 @@ class IngestBacklogIT extends WithKafka {
         var settings = new HashMap<>(broker.settings());
         settings.putAll(Map.of("group.id", "starling", "group.protocol", "consumer", "enable.auto.commit", false));
         if (!newGroup) {
- catchUpOnce();
-}
+            catchUpOnce();
+        }
         sendCars(0, 100);
         sendCars(1, 100);
         Process running;
@@ -101,7 +101,11 @@ class IngestBacklogIT extends WithKafka {
                 idler.poll(Duration.ofMillis(50));
             }
             running = starling.start(ingest + " --until-caught-up");
-            until(running, () -> idler.poll(Duration.ZERO) != null && idler.assignment().size() == 1 && committed() == (newGroup ? 0 : 100));
+            until(
+                    running,
+                    () -> idler.poll(Duration.ZERO) != null
+                            && idler.assignment().size() == 1
+                            && committed() == (newGroup ? 0 : 100));
 
             until(running, this::isStale);
             until(

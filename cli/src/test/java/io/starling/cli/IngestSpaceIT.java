@@ -50,4 +50,28 @@ class IngestSpaceIT extends WithKafka {
         starling.run(ingest + " --until-caught-up --group other");
         assertThat(count()).isEqualTo(100);
     }
+
+    @Test
+    void itStopsWhenItsSpaceIsMadeAgain() throws Exception {
+        String server = " --server 127.0.0.1:" + starling.port;
+        upWithTopic(1);
+        sendCars(0, 100);
+        starling.run("spaces put rides" + server);
+        Process running = starling.start(ingest + " --space rides");
+        until(running, () -> committed() == 100);
+
+        signal("STOP", running);
+        client.spaces().delete("rides").join();
+        starling.run("spaces put rides" + server);
+        sendCars(0, 100);
+        signal("CONT", running);
+        while (running.isAlive() && committed() == 100) {
+            Thread.sleep(50);
+        }
+
+        assertThat(committed()).isEqualTo(100);
+        assertThat(running.exitValue()).isOne();
+        assertThat(starling.output()).contains("made again");
+        assertThat(starling.run(ingest + " --space rides", 1)).contains("lacks those records");
+    }
 }

@@ -107,6 +107,12 @@ public final class ClientOptions {
         return this;
     }
 
+    /** Keeps to the space with this {@code made}, unless 0. Calls then fail rather than reach a later space of its name. */
+    public ClientOptions spaceMade(long snapshot) {
+        settings.spaceMade = snapshot;
+        return this;
+    }
+
     /** How long a query, a lookup or an administrative call may take, failovers included. 5 s by default. */
     public ClientOptions timeout(Duration timeout) {
         require(timeout.toNanos() > 0, "The timeout must be above zero, not " + timeout);

@@ -49,9 +49,13 @@ public final class IngestCommand implements Callable<Integer> {
             }
         }));
         try {
+            Destination destination;
+            try (var asking = StarlingClient.connect(server.forJob(false))) {
+                destination = Destination.of(new ClusterCalls(() -> stopped).await(asking::status), server.space);
+            }
             // The client is not closed: after a failure that would wait for writes that the next run repeats anyway.
-            var client = StarlingClient.connect(server.forJob(!notLive).retryFor(Ingest.RETRY_FOR));
-            var destination = Destination.of(new ClusterCalls(() -> stopped).await(client::status), server.space);
+            var client = StarlingClient.connect(
+                    destination.bind(server.forJob(!notLive)).retryFor(Ingest.RETRY_FOR));
             System.out.println(Ingest.run(
                     checkBrokers(), client, destination, this::sayBehind, !notLive, untilCaughtUp, () -> stopped));
         } finally {

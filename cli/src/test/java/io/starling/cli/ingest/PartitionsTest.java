@@ -202,7 +202,7 @@ class PartitionsTest {
                 "group",
                 reset,
                 new Lag(),
-                new StoredOffsets(new Brokers(), bookmarks, new Destination("cluster/default@0")));
+                new StoredOffsets(new Brokers(), bookmarks, new Destination("cluster", "default", 0)));
         partitions.place(layout.partitions(), layout);
     }
 

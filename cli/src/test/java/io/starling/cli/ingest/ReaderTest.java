@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 class ReaderTest {
     private static final TopicPartition KEPT = new TopicPartition("fixes", 0);
     private static final TopicPartition GIVEN_UP = new TopicPartition("fixes", 1);
-    private static final Destination HERE = new Destination("cluster/default@0");
+    private static final Destination HERE = new Destination("cluster", "default", 0);
 
     private final Lag lag = new Lag();
     private final Map<TopicPartition, OffsetAndMetadata> committed = new HashMap<>();

@@ -14,6 +14,11 @@ public interface SpacePort {
     /** The ports that reach this space and no other. Empty if the node knows of none by that name. */
     Optional<Ports> find(String name);
 
+    /** The snapshot that made the space of this name, or 0. */
+    default long made(String name) {
+        return 0;
+    }
+
     /** Whether it knows of every change to the spaces that has been acknowledged. */
     boolean isCurrent();
 

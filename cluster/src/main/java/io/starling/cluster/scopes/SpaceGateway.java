@@ -61,6 +61,11 @@ public final class SpaceGateway implements SpacePort {
     }
 
     @Override
+    public long made(String name) {
+        return accounts.named(name).map(Account::made).orElse(0L);
+    }
+
+    @Override
     public boolean isCurrent() {
         return accounts.isCurrent(writes.nanos());
     }

@@ -39,6 +39,7 @@ public abstract class Loop {
 
     private final @Nullable String token;
     private final String space;
+    private final long spaceMade;
     private final boolean live;
     private long tickedNanos;
     private long awakeSinceNanos;
@@ -47,6 +48,7 @@ public abstract class Loop {
     protected Loop(Settings settings) {
         this.token = settings.token;
         this.space = settings.space;
+        spaceMade = settings.spaceMade;
         this.live = settings.live;
     }
 
@@ -127,6 +129,9 @@ public abstract class Loop {
         }
         if (!space.isEmpty()) {
             headers.put(CallHeaders.SPACE, space);
+        }
+        if (spaceMade != 0) {
+            headers.put(CallHeaders.SPACE_MADE, Long.toString(spaceMade));
         }
         if (!live) {
             headers.put(WriteHeaders.LIVE, "false");

@@ -23,6 +23,7 @@ public final class Settings {
 
     public @Nullable String token;
     public String space = "";
+    public long spaceMade;
 
     public @Nullable String clusterId;
 

@@ -73,6 +73,20 @@ public final class Scope {
                 node.queries().unready().map(Unready::reason).orElse(SpacePort.NOT_CURRENT));
     }
 
+    /** Takes the snapshot that made the space which the call means, if it says so. */
+    public void checkMade(@Nullable String meant) throws Refused {
+        boolean current = ports.spaces().isCurrent();
+        if (meant != null && !meant.equals(Long.toString(ports.spaces().made(space)))) {
+            throw current
+                    ? new Refused(
+                            HttpResponseStatus.NOT_FOUND,
+                            Status.Code.NOT_FOUND,
+                            "the space " + space + " has been deleted and made again")
+                    : new Refused(
+                            HttpResponseStatus.SERVICE_UNAVAILABLE, Status.Code.UNAVAILABLE, SpacePort.NOT_CURRENT);
+        }
+    }
+
     /** Whether the cluster may have several spaces. It may, until the node knows otherwise. Every port asks this. */
     public static boolean mayBeShared(AdminPort node, Optional<Ports> gateway) {
         Optional<SpacePort> list = gateway.map(Ports::spaces);
