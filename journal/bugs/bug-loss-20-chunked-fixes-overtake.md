@@ -19,3 +19,10 @@ WebSockets carry no writes. The messages of a gRPC stream are separate requests,
 **Cost.** A live sender that never retries must open a new request after a refusal, and its space is stale until then. After a failure, the body is not read until its open batches are answered.
 
 **Tests.** `BodyOrderTest`, whose case for this bug was expected to fail before. `HintsTest.aMarkDoesNotOvertakeARefusedReportOfItsRequest` and `aReportAwaitsOneThatFailedBeforeItsTurnsUntilAnyNodeHasTakenThat` fail without the fix.
+
+## What broke this fix
+
+**Found by** an independent test of it, run by a model, on real processes.
+
+A sender that retried in its body was locked out for good, for 32 of 50 cars. A retry that came behind a newer report followed that one, which awaited the retry.
+Now an object with a failed report is ordered by versions alone. `HintsTest.aRetryDoesNotAwaitTheNewerReportThatAwaitsIt` shows it.

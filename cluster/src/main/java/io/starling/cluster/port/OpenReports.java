@@ -76,6 +76,11 @@ public final class OpenReports {
         return unanswered.getOrDefault(print, refused.get(print));
     }
 
+    public void forget(long print) {
+        unanswered.remove(print);
+        refused.remove(print);
+    }
+
     /** Forgets those that the ledger has taken, and returns how many refused ones it keeps. */
     public int settle() {
         while (!unanswered.isEmpty()

@@ -10,13 +10,20 @@ import org.jspecify.annotations.Nullable;
  * they would supersede its retry, whose reports would then pass no fence. Any thread may use it.
  */
 public final class Turn {
+    /**
+     * What a write must not overtake, since a report of its object has failed.
+     *
+     * @param alone whether that stands for all the body's earlier reports, of which newer ones may await this write
+     */
+    public record Awaited(@Nullable ReportVersion report, boolean alone) {}
+
     private final AtomicLong firstFailed;
     private final long number;
     private final @Nullable OpenReports reports;
-    private final Map<Integer, ReportVersion> awaited;
+    private final Map<Integer, Awaited> awaited;
 
     private Turn(
-            AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, ReportVersion> awaited) {
+            AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, Awaited> awaited) {
         this.awaited = awaited;
         this.reports = reports;
         this.firstFailed = firstFailed;
@@ -32,13 +39,12 @@ public final class Turn {
         return next(Map.of());
     }
 
-    /** Takes, by a write's index, a report of its object that failed before the first turn. */
-    public Turn next(Map<Integer, ReportVersion> failedBefore) {
+    /** The keys are the indexes of writes. */
+    public Turn next(Map<Integer, Awaited> failedBefore) {
         return new Turn(firstFailed, number + 1, reports(), failedBefore);
     }
 
-    /** What this write must not overtake, beside the {@link #reports}. */
-    public @Nullable ReportVersion awaitedBy(int write) {
+    public @Nullable Awaited awaitedBy(int write) {
         return awaited.isEmpty() ? null : awaited.get(write);
     }
 

@@ -41,7 +41,11 @@ final class Succession {
                 if (!isMark && !hasVersion(sheet, row)) {
                     continue;
                 }
-                ReportVersion failed = turn.awaitedBy(write);
+                Turn.Awaited awaited = turn.awaitedBy(write);
+                if (awaited != null && awaited.alone()) {
+                    open.forget(piece.print(row));
+                }
+                ReportVersion failed = awaited == null ? null : awaited.report();
                 if (failed != null) {
                     open.add(
                             piece.print(row),

@@ -187,13 +187,20 @@ class HintsTest {
 
     @Test
     void aReportAwaitsOneThatFailedBeforeItsTurnsUntilAnyNodeHasTakenThat() {
-        var second = Map.of(0, new ReportVersion(0, 2));
+        var second = Map.of(0, new Turn.Awaited(new ReportVersion(0, 2), true));
         Write third = report(CAR, 3).build();
 
         assertThat(inTurn(Turn.first().next(second), third, report(NEIGHBOUR, 9).build()))
                 .containsExactly(REFUSED, APPLIED);
         assertThat(nodes.write("b", report(CAR, 2).build())).isEqualTo(APPLIED);
         assertThat(inTurn(Turn.first().next(second), third)).containsExactly(APPLIED);
+    }
+
+    @Test
+    void aRetryDoesNotAwaitTheNewerReportThatAwaitsIt() {
+        var awaited = Map.of(0, new Turn.Awaited(new ReportVersion(0, 2), true), 1, new Turn.Awaited(null, true));
+
+        assertThat(inTurn(Turn.first().next(awaited), report(CAR, 3).build(), report(CAR, 2).build())).containsExactly(REFUSED, APPLIED);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,6 +81,21 @@ class BodyOrderTest {
     }
 
     @Test
+    void aNewReportAwaitsEveryOlderOneThatHasNotApplied() throws Exception {
+        var cluster = new ScriptedPorts();
+        try (var served = new Served(cluster.ports());
+                var body = new Endless(served.connect())) {
+            cluster.writeRefusal = Optional.of("busy");
+            body.send(1);
+            cluster.writeRefusal = Optional.empty();
+
+            assertThat(List.of(body.send(2, 1, 3), body.nextLine(), body.nextLine()))
+                    .map(line -> line.contains("applied"))
+                    .containsExactly(false, true, false);
+        }
+    }
+
+    @Test
     void anEndlessBodyEndsIfItsSenderNeverRetries() throws Exception {
         var cluster = new ScriptedPorts();
         try (var served = new Served(cluster.ports());
@@ -109,8 +125,9 @@ class BodyOrderTest {
             write("POST /v1/write HTTP/1.1\r\nStarling-May-Repeat: false\r\nTransfer-Encoding: chunked\r\n\r\n");
         }
 
-        String send(int seq) throws IOException {
-            write("%x\r\n%s\r\n".formatted(fix(seq).length(), fix(seq)));
+        String send(int... seqs) throws IOException {
+            String chunk = IntStream.of(seqs).mapToObj(BodyOrderTest::fix).collect(Collectors.joining());
+            write("%x\r\n%s\r\n".formatted(chunk.length(), chunk));
             return nextLine();
         }
 

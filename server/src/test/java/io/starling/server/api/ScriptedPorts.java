@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import io.starling.cluster.port.Turn;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
@@ -170,7 +171,8 @@ final class ScriptedPorts implements WritePort, QueryPort, AdminPort {
         var applied = WriteReply.newBuilder().setNumber(request.number());
         var write = new WriteFields();
         request.forEach((index, bytes, from, to) -> {
-            ReportVersion awaited = request.turn().awaitedBy(index);
+            Turn.Awaited order = request.turn().awaitedBy(index);
+            ReportVersion awaited = order == null ? null : order.report();
             long seq = write.read(bytes, from, to).getSeq();
             if (awaited != null && awaited.seq() > newestSeq.get()) {
                 applied.addOutcomes(Outcome.REFUSED).addSnapshots(0);

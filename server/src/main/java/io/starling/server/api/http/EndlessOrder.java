@@ -37,7 +37,7 @@ final class EndlessOrder {
     private final LongSupplier clock;
     private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
 
-    /** When each report of an object last failed. */
+    /** For each object with a failed report: all its reports that have not applied, and when each was last tried. */
     private final Map<Long, TreeMap<ReportVersion, Long>> failed = new HashMap<>();
 
     private List<Sent> filling = new ArrayList<>();
@@ -66,25 +66,23 @@ final class EndlessOrder {
     /** For the writes that were added since the last call, which get this reply. */
     Turn takeTurn(CompletableFuture<WriteReply> reply) {
         takeReplies();
-        Map<Integer, ReportVersion> awaited = new HashMap<>();
-        for (int index = 0; index < filling.size() && !failed.isEmpty(); index++) {
-            ReportVersion before = failedBefore(filling.get(index));
-            if (before != null) {
-                awaited.put(index, before);
+        Map<Integer, Turn.Awaited> awaited = new HashMap<>();
+        for (int index = 0; index < filling.size() && !failed.isEmpty() && !lostTrack; index++) {
+            Sent write = filling.get(index);
+            TreeMap<ReportVersion, Long> reports = failed.get(write.object);
+            if (reports != null) {
+                ReportVersion before = write.version == null ? reports.lastKey() : reports.lowerKey(write.version);
+                // Reports that left before a failure was known are not among these until they have failed too.
+                awaited.put(index, new Turn.Awaited(before, !seriesFailed));
+                if (write.version != null) {
+                    owe(reports, write.version);
+                }
             }
         }
         unanswered.add(new Batch(filling, reply));
         filling = new ArrayList<>();
         turn = turn.next(awaited);
         return turn;
-    }
-
-    private @Nullable ReportVersion failedBefore(Sent write) {
-        TreeMap<ReportVersion, Long> reports = failed.get(write.object);
-        if (reports == null) {
-            return null;
-        }
-        return write.version == null ? reports.lastKey() : reports.lowerKey(write.version);
     }
 
     /** While it does, further writes would only fail too. */
@@ -129,12 +127,15 @@ final class EndlessOrder {
     }
 
     private void onFailed(long object, ReportVersion version) {
-        long now = clock.getAsLong();
         TreeMap<ReportVersion, Long> reports = failed.computeIfAbsent(object, absent -> new TreeMap<>());
-        if (reports.put(version, now) == null && (!memory.add(FAILED_REPORT_BYTES) || ++failedCount > MOST_FAILED)) {
+        owe(reports, version);
+        neglected |= clock.getAsLong() - reports.firstEntry().getValue() > TimeUnit.SECONDS.toNanos(RETRY_SECONDS);
+    }
+
+    private void owe(Map<ReportVersion, Long> reports, ReportVersion version) {
+        if (reports.put(version, clock.getAsLong()) == null && (!memory.add(FAILED_REPORT_BYTES) || ++failedCount > MOST_FAILED)) {
             loseTrack();
         }
-        neglected |= now - reports.firstEntry().getValue() > TimeUnit.SECONDS.toNanos(RETRY_SECONDS);
     }
 
     private void onSettled(long object, ReportVersion version, boolean withOlder) {
