@@ -14,7 +14,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that stands by loses its gateway. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -57,9 +56,6 @@ class LostGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "late-4: a write whose own connection to a healthy gateway stalls counts only on arrival",
-            withExceptions = AssertionError.class)
     void aWriteCountsThoughOnlyItsOwnConnectionStalls() throws Exception {
         try (var node = new Served(near.ports());
                 var gateway = new Served(far.ports());

@@ -1,5 +1,6 @@
 package io.starling.server.api;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Live writes that reach a node's port, but not its gateway, leave tickets. */
 @Timeout(Served.PATIENCE_SECONDS)
@@ -117,9 +117,6 @@ class UnhandedWritesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "late-1: a write that waits unread behind two requests does not count yet",
-            withExceptions = AssertionError.class)
     void whileTheyWaitUnread() throws Exception {
         ports.leader = held::add;
         try (var node = new Served(ports.ports());
@@ -127,6 +124,20 @@ class UnhandedWritesTest {
             send(caller, STATUS + STATUS);
             held.take();
             send(caller, Served.rawPost("/v1/write", update(1)));
+
+            assertThat(ports.tickets.poll(500, TimeUnit.MILLISECONDS)).isEqualTo("default opened");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an assumption: a node cannot tell a write from queries in bytes that it has no room to read",
+            withExceptions = AssertionError.class)
+    void whileTheyWaitBehindMoreThanTheNodeReadsAhead() throws Exception {
+        ports.leader = held::add;
+        try (var node = new Served(ports.ports());
+                Socket caller = node.connect()) {
+            send(caller, STATUS.repeat(4_000) + Served.rawPost("/v1/write", update(1)));
 
             assertThat(ports.tickets.poll(500, TimeUnit.MILLISECONDS)).isEqualTo("default opened");
         }

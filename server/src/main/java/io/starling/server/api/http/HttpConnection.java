@@ -1,5 +1,6 @@
 package io.starling.server.api.http;
 
+import java.util.Objects;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,13 +34,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
     /** How long a client may go on sending after its last answer. A close with unread input would lose the answer. */
     private static final int LINGER_SECONDS = 10;
 
+    /** It reads so far beyond a request that is slow, since a live write counts only once its head has been read. */
+    private static final int MOST_AHEAD_BYTES = 128 << 10;
+
+    private static final int SLOW_MS = 100;
+
     private final Connection channel;
     private final Routes routes;
     private final Budget budget;
     private final Workers workers;
     private final BiFunction<Channel, HttpRequest, Optional<ChannelHandler>> takers;
 
-    /** What was read of later requests. Reading stops while it holds any. */
+    /** What was read of later requests. */
     private final ArrayDeque<HttpObject> ahead = new ArrayDeque<>();
 
     /** Of those among them that bring live writes, until their exchanges have what was read. */
@@ -47,6 +53,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
 
     private final @Nullable Goodbye goodbye;
     private @Nullable Exchange exchange;
+    private @Nullable Exchange slow;
+    private boolean lookDue;
     private long aheadBytes;
     private long headBytes;
     private boolean inputEnded;
@@ -151,6 +159,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             }
         }
         channel.setReading(ahead.isEmpty() && (exchange == null || exchange.hasRoomForContent()));
+        lookAhead();
         if (goodbye != null && goodbye.isHolding()) {
             channel.post(goodbye::onChanged);
         }
@@ -161,6 +170,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             context.close();
         } else if (!exchange.isReceived()) {
             refuseBody(exchange, "the body is cut off");
+        }
+    }
+
+    private void lookAhead() {
+        boolean waits = !ahead.isEmpty() && !channel.isStranger() && !inputEnded && aheadBytes < MOST_AHEAD_BYTES;
+        Exchange present = exchange;
+        slow = waits && Objects.equals(slow, present) ? slow : null;
+        channel.setReadingAhead(slow != null);
+        if (waits && slow == null && !lookDue) {
+            lookDue = true;
+            Runnable look = () -> {
+                lookDue = false;
+                slow = present;
+                lookAhead();
+            };
+            channel.eventLoop().schedule(look, SLOW_MS, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -52,6 +52,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private volatile boolean stranger = true;
     private volatile boolean spared;
     private boolean givingWay;
+    private boolean readsAhead;
     private boolean hasTurn;
     private boolean crowdedOut;
     private boolean blocked;
@@ -113,7 +114,15 @@ public final class Connection extends NioSocketChannel implements Backlog {
             earliestNanos = queue.emptyNanos();
         }
         track(this);
-        config().setAutoRead(wanted);
+        config().setAutoRead(wanted || readsAhead);
+    }
+
+    /** Has more read though reading has stopped. That counts as having waited for as long as the rest. */
+    public void setReadingAhead(boolean wanted) {
+        if (wanted != readsAhead) {
+            readsAhead = wanted;
+            config().setAutoRead(wanted || reading);
+        }
     }
 
     /** Until it closes, the gateway leaves time for writes that are on their way from a node that stands by. */
@@ -231,7 +240,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     @Override
     protected void doBeginRead() throws Exception {
-        if (!reading || givingWay) {
+        if (!(reading || readsAhead) || givingWay) {
             return; // A decoder that has handed nothing on asks for more, whatever the channel's settings.
         }
         super.doBeginRead();

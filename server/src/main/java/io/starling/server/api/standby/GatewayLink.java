@@ -126,7 +126,8 @@ public final class GatewayLink {
     private long usableNanos;
     private long askedNanos;
     private long paddedNanos;
-    private int paddingBytes;
+    private int echoBytes;
+    private List<Flow> askedAbout = List.of();
     private Advice toldAdvice = Advice.STAY;
     private boolean answered;
     private volatile boolean slow;
@@ -158,10 +159,10 @@ public final class GatewayLink {
         gateway.pipeline().addLast(new ByteToMessageDecoder() {
             @Override
             protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-                if (in.readableBytes() >= 2 * Long.BYTES + paddingBytes) {
+                if (in.readableBytes() >= 2 * Long.BYTES + echoBytes) {
                     long theirNanos = in.readLong();
                     long theirCluster = in.readLong();
-                    in.skipBytes(paddingBytes);
+                    LinkMessages.readEcho(in.readSlice(echoBytes), askedAbout);
                     onAnswer(gateway, theirNanos, theirCluster);
                 }
             }
@@ -194,8 +195,9 @@ public final class GatewayLink {
         askedNanos = nanos();
         boolean padded = !answered || (!carried.isEmpty() && askedNanos - paddedNanos >= PAD_NANOS);
         paddedNanos = padded ? askedNanos : paddedNanos;
-        paddingBytes = padded ? Mtu.bytes() : 0;
-        gateway.writeAndFlush(LinkMessages.question(paddingBytes));
+        askedAbout = kept.unconfirmed();
+        echoBytes = LinkMessages.questionBytes(askedAbout, padded ? Mtu.bytes() : 0);
+        gateway.writeAndFlush(LinkMessages.question(askedAbout, echoBytes));
     }
 
     boolean isUp() {

@@ -1,5 +1,11 @@
 package io.starling.server.api.standby;
 
+import io.starling.model.Limits;
+import io.starling.server.api.intake.Connection;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import io.starling.api.Cursor;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
@@ -14,11 +20,12 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
- * The live writes that have gone to one gateway of late. One that answers for long enough after a write has applied it, or
- * has told the cluster that it is missing. If it falls silent sooner, this node accounts for the write. Any thread may call.
+ * The live writes that have gone to one gateway of late. One that has read a write and answers for long enough has
+ * applied it, or has told the cluster that it is missing. Otherwise this node accounts for it. Any thread may call.
  */
 final class KeptWrites {
     private static final int OVERHEAD_BYTES = 100;
+    private static final long READ_WITHIN_NANOS = TimeUnit.MILLISECONDS.toNanos(Limits.STANDBY_WAIT_MS);
 
     enum Form {
         LINES,
@@ -28,7 +35,11 @@ final class KeptWrites {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Piece(String space, long arrivedNanos, long passedNanos, Form form, byte[] bytes) {}
+    private record Piece(String space, long arrivedNanos, long passedNanos, Form form, byte[] bytes, @Nullable Flow flow, long endInFlow) {
+        boolean isOnItsWay() {
+            return flow != null && flow.readBytes() < endInFlow;
+        }
+    }
 
     final LiveWriters writers;
     final Budget.Account memory;
@@ -44,20 +55,32 @@ final class KeptWrites {
     }
 
     /** Takes whole lines, or one gRPC message. */
-    synchronized void keep(String space, long arrivedNanos, Form form, byte[] bytes) {
+    synchronized void keep(String space, Connection caller, Form form, byte[] bytes) {
         if (memory.take((long) bytes.length + OVERHEAD_BYTES)) {
-            pieces.add(new Piece(space, arrivedNanos, clock.getAsLong(), form, bytes));
+            add(space, caller, form, bytes);
         } else {
-            keepUnread(space, arrivedNanos);
+            keepUnread(space, caller);
         }
     }
 
-    synchronized void keepUnread(String space, long arrivedNanos) {
-        pieces.add(new Piece(space, arrivedNanos, clock.getAsLong(), Form.UNREAD, new byte[0]));
+    synchronized void keepUnread(String space, Connection caller) {
+        add(space, caller, Form.UNREAD, new byte[0]);
+    }
+
+    private void add(String space, Connection caller, Form form, byte[] bytes) {
+        Flow flow = Flow.of(caller);
+        long end = flow == null ? 0 : flow.passedBytes();
+        pieces.add(new Piece(space, caller.earliestNanos(), clock.getAsLong(), form, bytes, flow, end));
+    }
+
+    /** Those with writes that the gateway is not known to have read. */
+    synchronized List<Flow> unconfirmed() {
+        return pieces.stream().filter(Piece::isOnItsWay).map(piece -> Objects.requireNonNull(piece.flow)).distinct().toList();
     }
 
     /** The gateway has answered a question of this time. */
     synchronized void onAlive(long askedNanos) {
+        doubt(piece -> piece.isOnItsWay() && askedNanos - piece.passedNanos > READ_WITHIN_NANOS);
         while (!pieces.isEmpty() && askedNanos - pieces.element().passedNanos > Stamp.LATE_NANOS) {
             free(pieces.remove());
         }
@@ -65,11 +88,16 @@ final class KeptWrites {
 
     /** The gateway may be lost. If it is not, the ledger soon has the writes, which ends their tickets. */
     synchronized void onDoubt() {
+        doubt(piece -> true);
+    }
+
+    private void doubt(Predicate<Piece> which) {
         pieces.stream()
+                .filter(which)
                 .collect(Collectors.groupingBy(piece -> List.of(piece.space, piece.form)))
                 .values()
                 .forEach(alike -> parser.execute(() -> account(alike)));
-        pieces.clear();
+        pieces.removeIf(which);
     }
 
     private void account(List<Piece> alike) {

@@ -108,8 +108,13 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
             carried.values().forEach(all.recheck);
         } else if (link.isWritable()) {
             context.writeAndFlush(Unpooled.wrappedBuffer(
-                    Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()), message.retain()));
+                    Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()), LinkMessages.fillIn(message, this::readBytes)));
         }
+    }
+
+    private long readBytes(int number) {
+        Connection passed = carried.get(number);
+        return passed == null ? Flow.ABSENT : StampedBytes.readBytes(passed);
     }
 
     @Override

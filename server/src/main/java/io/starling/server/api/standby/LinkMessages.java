@@ -1,5 +1,6 @@
 package io.starling.server.api.standby;
 
+import java.util.function.IntToLongFunction;
 import com.google.common.base.Splitter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,18 +16,40 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What a node that stands by sends on a link, each message after its length. A question is empty or all padding, which
- * comes back after the answer. Stalls are the numbers of the callers who keep replies waiting. Any other has the link's id and lines of words: the origins, then {@code open} or {@code
- * tokens} with the limit of connections, then each digest with its space and roles.
+ * What a node that stands by sends on a link, each message after its length. A question is empty or ends in a zero, and
+ * comes back after the answer. It may list connections with the bytes passed on each, which the gateway replaces by
+ * those that it has read. Stalls are the numbers of the callers who keep replies waiting. Any other has the link's id
+ * and lines of words: the origins, then {@code open} or {@code tokens} with the limit of connections, then each digest
+ * with its space and roles.
  */
 final class LinkMessages {
     private static final String OPEN = "open";
     private static final byte STALLS_END = 1;
+    private static final int FLOW_BYTES = Integer.BYTES + Long.BYTES;
 
     private LinkMessages() {}
 
-    static ByteBuf question(int paddingBytes) {
-        return Unpooled.buffer().writeInt(paddingBytes).writeZero(paddingBytes);
+    static int questionBytes(List<Flow> flows, int leastBytes) {
+        return Math.max(leastBytes, flows.isEmpty() ? 0 : flows.size() * FLOW_BYTES + 1);
+    }
+
+    static ByteBuf question(List<Flow> flows, int bytes) {
+        ByteBuf message = Unpooled.buffer().writeInt(bytes);
+        flows.forEach(flow -> message.writeInt(flow.number).writeLong(flow.passedBytes()));
+        return message.writeZero(bytes - flows.size() * FLOW_BYTES);
+    }
+
+    /** No connection has the number 0, so the list ends where the padding begins. */
+    static ByteBuf fillIn(ByteBuf question, IntToLongFunction readBytes) {
+        ByteBuf echo = question.copy();
+        for (int at = 0; at + FLOW_BYTES < echo.writerIndex() && echo.getInt(at) != 0; at += FLOW_BYTES) {
+            echo.setLong(at + Integer.BYTES, readBytes.applyAsLong(echo.getInt(at)));
+        }
+        return echo;
+    }
+
+    static void readEcho(ByteBuf echo, List<Flow> asked) {
+        asked.forEach(flow -> flow.onRead(echo.skipBytes(Integer.BYTES).readLong()));
     }
 
     /** Grants end in a word, and padding in a zero. */

@@ -89,9 +89,9 @@ final class PassedBody {
 
     private void cut() {
         if (unreadable) {
-            kept.keepUnread(space, caller.earliestNanos());
+            kept.keepUnread(space, caller);
         } else if (begun.size() > 0) {
-            kept.keep(space, caller.earliestNanos(), form, begun.toArray());
+            kept.keep(space, caller, form, begun.toArray());
         }
         forget();
     }

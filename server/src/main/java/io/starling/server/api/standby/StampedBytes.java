@@ -1,5 +1,6 @@
 package io.starling.server.api.standby;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandler;
@@ -23,6 +24,7 @@ public final class StampedBytes {
 
     private static final int HEAD_BYTES = Long.BYTES + 1 + Integer.BYTES;
     private static final AttributeKey<Advice> ADVICE = AttributeKey.valueOf("advice");
+    private static final AttributeKey<AtomicLong> READ_BYTES = AttributeKey.valueOf("readBytes");
 
     /** What the passing node's callers should do. */
     enum Advice {
@@ -62,9 +64,17 @@ public final class StampedBytes {
         return connection.attr(ADVICE).get() == Advice.STAY_BUT_NO_NEW_ONES;
     }
 
+    /** How many of the caller's bytes have been handed on. Any thread may ask. */
+    static long readBytes(Connection connection) {
+        AtomicLong read = connection.attr(READ_BYTES).get();
+        return read == null ? 0 : read.get();
+    }
+
     /** Hands the caller's bytes on as they come, each time after telling their stamp. */
     public static ChannelHandler decoder(Connection connection) {
         LongConsumer onStamp = connection.expectStamps();
+        var read = new AtomicLong();
+        connection.attr(READ_BYTES).set(read);
         return new ByteToMessageDecoder() {
             private long stampNanos;
             private long restBytes;
@@ -74,6 +84,7 @@ public final class StampedBytes {
                 if (restBytes > 0) {
                     int count = (int) Math.min(restBytes, in.readableBytes());
                     restBytes -= count;
+                    read.addAndGet(count);
                     onStamp.accept(stampNanos);
                     out.add(in.readRetainedSlice(count));
                 } else if (in.readableBytes() >= HEAD_BYTES) {

@@ -51,8 +51,10 @@ public final class Standby {
     public static final class Way {
         private final GatewayLink link;
         private final Channel gateway;
+        private final Flow flow;
 
-        private Way(GatewayLink link, Channel gateway) {
+        private Way(GatewayLink link, Channel gateway, Flow flow) {
+            this.flow = flow;
             this.link = link;
             this.gateway = gateway;
         }
@@ -65,6 +67,7 @@ public final class Standby {
             link.linger();
             gateway.pipeline()
                     .addLast(StampedBytes.encoder(() -> link.onItsClock(caller.earliestNanos()), link::advice));
+            flow.follow(caller);
             caller.pipeline().addLast(new WriteTap(caller, link.kept));
             Passage.join(caller, caller::setReading, gateway);
             caller.onAdmitted(); // Only the gateway can tell, and it ends the strangers who hold too much there.
@@ -167,8 +170,9 @@ public final class Standby {
                 found.complete(null);
                 return;
             }
-            gateway.writeAndFlush(StampedBytes.opening(up.id, up.carry(caller, gateway)));
-            if (!found.complete(new Way(up, gateway))) {
+            var flow = new Flow(up.carry(caller, gateway));
+            gateway.writeAndFlush(StampedBytes.opening(up.id, flow.number));
+            if (!found.complete(new Way(up, gateway, flow))) {
                 gateway.close();
             }
         }));
