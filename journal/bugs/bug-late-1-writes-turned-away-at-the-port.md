@@ -19,5 +19,8 @@
 
 **Tests.** `UnhandedWritesTest`, which fails without the fix.
 
-**Left.** A pipelined write counts only once its head is read. While the node reads nothing more, because an earlier request on that connection waits, results stay fresh without it.
+**Unread requests.** The node read nothing while a request waited, so a write behind two others did not count. It now reads up to 128 KiB ahead of a request that takes over 100 ms.
+To go on reading in the usual way failed `PassedBacklogTest`, since the intake dates what waits by when reading stopped. So reading ahead leaves that time alone.
+
+**What cannot be fixed.** Any bound can be passed, and beyond it the node cannot tell a write from further queries. `whileTheyWaitBehindMoreThanTheNodeReadsAhead` is expected to fail.
 To wait for unread bytes would let any slow reader of a node without tokens make all results stale.

@@ -22,8 +22,7 @@ public final class Turn {
     private final @Nullable OpenReports reports;
     private final Map<Integer, Awaited> awaited;
 
-    private Turn(
-            AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, Awaited> awaited) {
+    private Turn(AtomicLong firstFailed, long number, @Nullable OpenReports reports, Map<Integer, Awaited> awaited) {
         this.awaited = awaited;
         this.reports = reports;
         this.firstFailed = firstFailed;

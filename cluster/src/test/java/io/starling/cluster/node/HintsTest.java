@@ -200,7 +200,11 @@ class HintsTest {
     void aRetryDoesNotAwaitTheNewerReportThatAwaitsIt() {
         var awaited = Map.of(0, new Turn.Awaited(new ReportVersion(0, 2), true), 1, new Turn.Awaited(null, true));
 
-        assertThat(inTurn(Turn.first().next(awaited), report(CAR, 3).build(), report(CAR, 2).build())).containsExactly(REFUSED, APPLIED);
+        assertThat(inTurn(
+                        Turn.first().next(awaited),
+                        report(CAR, 3).build(),
+                        report(CAR, 2).build()))
+                .containsExactly(REFUSED, APPLIED);
     }
 
     @Test

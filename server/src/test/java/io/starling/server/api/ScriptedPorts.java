@@ -1,6 +1,5 @@
 package io.starling.server.api;
 
-import io.starling.cluster.port.Turn;
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.Answer;
 import io.starling.api.v1.ClusterStatus;
@@ -25,6 +24,7 @@ import io.starling.cluster.port.QueryPort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.ReportVersion;
 import io.starling.cluster.port.Tickets;
+import io.starling.cluster.port.Turn;
 import io.starling.cluster.port.Unready;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.port.Writes;

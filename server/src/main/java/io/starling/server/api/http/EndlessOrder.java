@@ -133,7 +133,8 @@ final class EndlessOrder {
     }
 
     private void owe(Map<ReportVersion, Long> reports, ReportVersion version) {
-        if (reports.put(version, clock.getAsLong()) == null && (!memory.add(FAILED_REPORT_BYTES) || ++failedCount > MOST_FAILED)) {
+        if (reports.put(version, clock.getAsLong()) == null
+                && (!memory.add(FAILED_REPORT_BYTES) || ++failedCount > MOST_FAILED)) {
             loseTrack();
         }
     }

@@ -1,6 +1,5 @@
 package io.starling.server.api.http;
 
-import java.util.Objects;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,6 +22,7 @@ import io.starling.server.api.intake.Connection;
 import io.starling.server.api.watch.WebSocket;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;

@@ -1,23 +1,23 @@
 package io.starling.server.api.standby;
 
-import io.starling.model.Limits;
-import io.starling.server.api.intake.Connection;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.concurrent.TimeUnit;
-import java.util.Objects;
 import io.starling.api.Cursor;
 import io.starling.cluster.port.Stamp;
 import io.starling.cluster.port.Writes;
+import io.starling.model.Limits;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.LiveWriters;
+import io.starling.server.api.intake.Connection;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.WriteLines;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The live writes that have gone to one gateway of late. One that has read a write and answers for long enough has
@@ -35,7 +35,14 @@ final class KeptWrites {
     }
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Piece(String space, long arrivedNanos, long passedNanos, Form form, byte[] bytes, @Nullable Flow flow, long endInFlow) {
+    private record Piece(
+            String space,
+            long arrivedNanos,
+            long passedNanos,
+            Form form,
+            byte[] bytes,
+            @Nullable Flow flow,
+            long endInFlow) {
         boolean isOnItsWay() {
             return flow != null && flow.readBytes() < endInFlow;
         }
@@ -75,7 +82,11 @@ final class KeptWrites {
 
     /** Those with writes that the gateway is not known to have read. */
     synchronized List<Flow> unconfirmed() {
-        return pieces.stream().filter(Piece::isOnItsWay).map(piece -> Objects.requireNonNull(piece.flow)).distinct().toList();
+        return pieces.stream()
+                .filter(Piece::isOnItsWay)
+                .map(piece -> Objects.requireNonNull(piece.flow))
+                .distinct()
+                .toList();
     }
 
     /** The gateway has answered a question of this time. */

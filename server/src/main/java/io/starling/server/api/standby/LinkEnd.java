@@ -108,7 +108,8 @@ public final class LinkEnd extends SimpleChannelInboundHandler<ByteBuf> {
             carried.values().forEach(all.recheck);
         } else if (link.isWritable()) {
             context.writeAndFlush(Unpooled.wrappedBuffer(
-                    Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()), LinkMessages.fillIn(message, this::readBytes)));
+                    Unpooled.copyLong(all.clock.getAsLong(), all.cluster.getAsLong()),
+                    LinkMessages.fillIn(message, this::readBytes)));
         }
     }
 
