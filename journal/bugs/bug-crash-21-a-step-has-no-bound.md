@@ -33,6 +33,7 @@ From level 6 on:
 **Costs.** A burst of events is refused in part, and results are stale until it has been sent again. Under pressure, the events of marks
 come later, and members of their fences are unavailable meanwhile. The effect on throughput was not measured.
 
-**Left.** Deleting a space still deletes all its fences from the catalog in one step, though their visits end under the meter.
+**Deleting a space** deleted all its fences from the catalog in one step. From level 6 on, each of the next steps deletes 1,024. The deletion notes its last such step, so every table knows which steps change the catalog without a row.
+`DeletedFencesTest` and `FencesOfASpaceTest` cover it.
 
 **Tests.** `BoundedStepsTest`, `UnboundedStepsTest` and `LargeRecordsTest`.

@@ -51,6 +51,9 @@ public final class FenceRules {
     /** For so long, a deletion keeps lower versions of its fence out. This is part of the disk format. */
     public static final long DELETION_MICROS = TimeUnit.DAYS.toMicros(30);
 
+    /** The same if deletions have outgrown their share of the memory. */
+    public static final long LEAST_DELETION_MICROS = TimeUnit.HOURS.toMicros(1);
+
     private FenceRules() {}
 
     public static void check(FenceOp op) {

@@ -87,7 +87,7 @@ final class Checkpoints {
                 oldest = copy;
             }
         }
-        if (oldest != null && log.awaitsCheckpointAfter(oldest.saved)) {
+        if (oldest != null && (log.awaitsCheckpointAfter(oldest.saved) || fences.awaitsCheckpoints())) {
             dueBytes = Math.min(dueBytes, log.loggedBytes());
             new Saving(oldest, true).writeSlice();
         } else if (oldest != null && log.loggedBytes() >= dueBytes) {

@@ -15,6 +15,11 @@ import java.util.function.BiConsumer;
 
 /** A node's catalog and events, and how they keep in step with its copies. It serves a replay and a running ledger alike. */
 final class FenceStore {
+    /** Outdated editions may weigh so much, and this part of the tables. */
+    private static final long LEAST_OUTDATED_BYTES = 2 << 20;
+
+    private static final int OUTDATED_PARTS = 8;
+
     final EventStore events;
     Catalog catalog;
 
@@ -36,7 +41,8 @@ final class FenceStore {
 
     /** Applies the step's common rows, unless another copy has come to it first. Takes the next step of a covered copy. */
     void beforeStep(KnownStep next, BiConsumer<StoredBatch, List<FenceResult>> onApplied) {
-        if (next.step.getNumber() <= catalog.step() || !next.hasCommonRows()) {
+        if (next.step.getNumber() <= catalog.step()
+                || !(next.hasCommonRows() || catalog.spaces.sweepsAt(next.step.getNumber()))) {
             return;
         }
         prune();
@@ -102,8 +108,20 @@ final class FenceStore {
         }
         if (met != Long.MAX_VALUE) {
             catalog.editions.searchFrom(met);
-            catalog.editions.raiseFloor(neededFloor());
+            catalog.raiseFloor(neededFloor());
         }
+    }
+
+    /** Whether checkpoints would free much of the catalog. The log is no measure of that, since an edition far outweighs its row. */
+    boolean awaitsCheckpoints() {
+        long met = Long.MAX_VALUE;
+        long saved = Long.MAX_VALUE;
+        for (ShardCopy copy : copies) {
+            met = copy.stranded ? met : Math.min(met, copy.table.fences.met());
+            saved = copy.stranded ? saved : Math.min(saved, copy.savedMet);
+        }
+        long excess = catalog.outdatedWeight() - LEAST_OUTDATED_BYTES;
+        return saved < met && excess > 0 && excess > copies.tableBytes() / OUTDATED_PARTS;
     }
 
     /** The catalog must reach back to so many editions. */

@@ -138,16 +138,26 @@ final class SortedRows {
 
     /** Gives each row that may add an id its {@link Columns#MOST_IDS}, in the caller's order. Its rows begin there in the batch. */
     void holdPlaces(Sheet batch, int first) {
-        for (int place = 0; limited != null && limited.hasMaxIds() && place < writes(); place++) {
-            // One that follows another report of its object never adds the id.
-            if (shards[place] != INVALID
-                    && !batch.has(Columns.HANDLE, first + place)
-                    && !sheet.has(BatchLegend.AFTER_SEQ, place)
-                    && sheet.get(Columns.KIND, place) != Write.Op.FORGET_VALUE) {
-                long ceiling = limited.ids.hold(shards[place], limited.maxIds());
-                heldPlaces[shards[place]] += ceiling > 0 ? 1 : 0;
-                batch.set(Columns.MOST_IDS, first + place, ceiling);
+        if (limited == null || !limited.hasMaxIds()) {
+            return;
+        }
+        long[] ceilings = new long[Shards.COUNT];
+        for (int place = 0; place < writes(); place++) {
+            int shard = shards[place];
+            if (shard == INVALID
+                    || batch.has(Columns.HANDLE, first + place)
+                    || sheet.get(Columns.KIND, place) == Write.Op.FORGET_VALUE) {
+                continue;
             }
+            // One that follows another report of its object adds the id only if that one is invalid, and then takes its
+            // place.
+            long ceiling = ceilings[shard];
+            if (!sheet.has(BatchLegend.AFTER_SEQ, place) || ceiling == 0) {
+                ceiling = limited.ids.hold(shard, limited.maxIds());
+                heldPlaces[shard] += ceiling > 0 ? 1 : 0;
+                ceilings[shard] = Math.max(ceilings[shard], ceiling);
+            }
+            batch.set(Columns.MOST_IDS, first + place, ceiling);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.catalog;
 
+import com.google.common.collect.Streams;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceRestore;
@@ -20,16 +21,14 @@ import io.starling.cluster.wire.StoredEdition;
 import io.starling.model.FenceRules;
 import io.starling.model.SpacePrefix;
 import io.starling.model.SpaceRules;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,11 +47,7 @@ public final class Catalog {
     public final Spaces spaces = new Spaces();
 
     private final NavigableMap<String, Edition> fences = new TreeMap<>(Catalog::byUtf8);
-    /** Oldest first. */
-    private final Map<String, Edition> deletions = new LinkedHashMap<>();
-    /** Deletions that no longer count, but that a table may have yet to meet. */
-    private final ArrayDeque<Edition> lapsed = new ArrayDeque<>();
-
+    private final Deletions deletions;
     private final Map<String, ForwarderCursor> forwarders = new TreeMap<>();
     private final Overlaps overlaps = new Overlaps();
     private long step;
@@ -62,11 +57,12 @@ public final class Catalog {
     private long forwardersForgotten;
 
     private int level;
-    /** Of the fences and deletions that count. */
+    /** Of the fences. */
     private long weight;
 
     public Catalog() {
         editions = new Editions(0);
+        deletions = new Deletions(editions);
     }
 
     /**
@@ -76,6 +72,7 @@ public final class Catalog {
      */
     public Catalog(CatalogHead head, Iterable<StoredEdition> stored) {
         editions = new Editions(head.getFloor());
+        deletions = new Deletions(editions);
         var bySerial = new TreeMap<Long, StoredEdition>();
         stored.forEach(edition -> bySerial.putIfAbsent(edition.getSerial(), edition));
         bySerial.headMap(head.getEditions(), true).values().forEach(edition -> add(new Edition(edition)));
@@ -94,9 +91,24 @@ public final class Catalog {
 
     /** The fence of this name once so many editions had been made, unless there was none. */
     public @Nullable Edition named(String name, long count) {
-        Edition last = fences.getOrDefault(name, deletions.get(name));
-        Edition edition = last == null ? null : editions.of(last.fence, count);
-        return edition == null || edition.shape == null ? null : edition;
+        return Stream.concat(
+                        Stream.ofNullable(fences.getOrDefault(name, deletions.get(name))),
+                        deletions.lapsed(name).stream())
+                .flatMap(last -> Stream.ofNullable(editions.of(last.fence, count)))
+                .filter(edition -> edition.shape != null)
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Of the editions that no longer count, and are kept only until every table has met them and been saved. */
+    public long outdatedWeight() {
+        return editions.weight() - weight - deletions.weight();
+    }
+
+    /** Forgets what had ceased to count after so many editions, unless searches need it. */
+    public void raiseFloor(long count) {
+        editions.raiseFloor(count);
+        deletions.free();
     }
 
     /** One space's, by name. Takes a name without its prefix. */
@@ -110,7 +122,8 @@ public final class Catalog {
     }
 
     public CatalogHead head() {
-        return CatalogHead.newBuilder()
+        return deletions
+                .addTo(CatalogHead.newBuilder())
                 .setFormat(DiskFormat.CURRENT)
                 .setStep(step)
                 .setSnapshot(snapshot)
@@ -141,15 +154,16 @@ public final class Catalog {
         forwardersForgotten = head.getForwardersForgotten();
         forwarders.clear();
         head.getForwardersList().forEach(cursor -> forwarders.put(cursor.getName(), cursor));
-        lapse();
+        deletions.reach(head);
     }
 
-    /** Comes before the rows of each step that has any. */
+    /** Comes before the rows of each step that has any, or in which {@link Spaces#sweepsAt}. */
     public void begin(Step next) {
         step = next.getNumber();
         snapshot = next.getSnapshot();
         level = next.getLevel();
-        lapse();
+        deletions.lapse(snapshot);
+        deleteSomeOfDeletedSpaces();
     }
 
     /** Takes the {@link GrowthLimit} of the row's batch. */
@@ -178,22 +192,35 @@ public final class Catalog {
         OptionalInt deleted = spaces.delete(request, step, snapshot);
         deleted.ifPresent(space -> {
             forwarders.keySet().removeIf(forwarder -> SpacePrefix.spaceOf(forwarder) == space);
-            for (Edition fence : List.copyOf(fencesAfter(space, ""))) {
-                var delete = FenceDelete.newBuilder().setName(fence.name).setVersion(fence.version);
-                add(nextEdition(fence, CommonRow.newBuilder().setDelete(delete).build()));
+            if (level >= Level.SIX) {
+                spaces.planSweep(step);
+            } else {
+                deleteSomeOfDeletedSpaces();
             }
         });
         return outcome(deleted.isPresent() ? Outcome.APPLIED : Outcome.DUPLICATE, spaces.version());
     }
 
-    private Edition nextEdition(@Nullable Edition known, CommonRow row) {
+    private StoredEdition.Builder nextStored(@Nullable Edition known) {
         long next = editions.count() + 1;
-        var edition = StoredEdition.newBuilder()
+        return StoredEdition.newBuilder()
                 .setSerial(next)
                 .setFence(known == null ? next : known.fence)
                 .setStep(step)
-                .setSnapshot(snapshot)
-                .setRow(bare(row));
+                .setSnapshot(snapshot);
+    }
+
+    private Edition nextEdition(@Nullable Edition known, CommonRow row) {
+        var edition = nextStored(known).setRow(bare(row));
+        if (known != null && level >= Level.SIX) {
+            edition.setChannelChange(known.channelChange);
+            if (known.shape != null && !known.channel.equals(row.getPut().getChannel())) {
+                edition.getChannelChangeBuilder()
+                        .setFormer(known.channel)
+                        .setFormerSince(known.channelChange.getSerial())
+                        .setSerial(edition.getSerial());
+            }
+        }
         return new Edition(
                 (row.hasRestore() ? edition.setSource(row.getRestore().getBackup()) : edition).build());
     }
@@ -206,11 +233,12 @@ public final class Catalog {
     private FenceResult.@Nullable Builder turnAway(@Nullable Edition known, CommonRow row) {
         FenceRestore restore = row.getRestore();
         if (known == null) {
+            long since = Math.max(
+                    restore.getBackup().getSnapshot(), restore.getTarget().getMade());
+            boolean outdated = restore.getOutdated() || (row.hasRestore() && since < deletions.forgotten());
             return restore.getLacking()
                     ? outcome(Outcome.DUPLICATE, snapshot)
-                    : row.hasPut() && restore.getOutdated() && !restore.getRevive()
-                            ? outcome(Outcome.CONFLICT, snapshot)
-                            : null;
+                    : row.hasPut() && outdated && !restore.getRevive() ? outcome(Outcome.CONFLICT, snapshot) : null;
         } else if (Edition.versionOf(row) == known.version
                 && known.stored().getRow().equals(bare(row))) {
             return outcome(Outcome.DUPLICATE, known.snapshot);
@@ -228,8 +256,11 @@ public final class Catalog {
         if (spaces.isDeletedBy(SpacePrefix.spaceOf(name), step)) {
             return invalid(DELETED_SPACE);
         }
+        if (level >= Level.SIX) {
+            makeRoom(limit);
+        }
         Edition known = fences.getOrDefault(name, deletions.get(name));
-        FenceResult.Builder turnedAway = turnAway(known, row);
+        FenceResult.Builder turnedAway = turnAway(known != null ? known : deletions.buried(name), row);
         if (turnedAway != null) {
             return turnedAway;
         }
@@ -241,9 +272,12 @@ public final class Catalog {
             return invalid(Overlaps.REFUSAL);
         }
         long added = edition.weight() - (known == null ? 0 : known.weight());
-        if (added > 0
-                && (!GrowthLimit.allowsNewIds(limit)
-                        || (weight + added) / TABLES_OF_WEIGHT > GrowthLimit.ceilingBytes(limit))) {
+        // The edition that a put replaces keeps its memory until the next checkpoints.
+        boolean grows = added > 0 || (level >= Level.SIX && row.hasPut());
+        if ((grows && !GrowthLimit.allowsNewIds(limit))
+                || (added > 0
+                        && (weight + deletions.weight() + added) / TABLES_OF_WEIGHT
+                                > GrowthLimit.ceilingBytes(limit))) {
             return outcome(Outcome.REFUSED, 0)
                     .setError(
                             "The cluster has no memory for this fence. Delete some fences, or give its nodes more memory.");
@@ -282,30 +316,35 @@ public final class Catalog {
     }
 
     private void add(Edition edition) {
-        Edition known = fences.containsKey(edition.name) ? fences.remove(edition.name) : deletions.remove(edition.name);
-        (edition.shape == null ? deletions : fences).put(edition.name, edition);
-        weight += edition.weight() - (known == null ? 0 : known.weight());
-        spaces.countFences(
-                edition.space, (edition.shape == null ? 0 : 1) - (known == null || known.shape == null ? 0 : 1));
+        Edition live = fences.remove(edition.name);
+        Edition known = live != null ? live : deletions.giveWayTo(edition);
+        if (edition.shape == null) {
+            deletions.add(edition);
+        } else {
+            fences.put(edition.name, edition);
+        }
+        weight += (edition.shape == null ? 0 : edition.weight()) - (live == null ? 0 : live.weight());
+        spaces.countFences(edition.space, (edition.shape == null ? 0 : 1) - (live == null ? 0 : 1));
         overlaps.replace(known, edition);
         editions.add(edition);
-        if (known != null && known.fence != edition.fence) {
-            lapsed.add(known);
+    }
+
+    private void makeRoom(int limit) {
+        List<Edition> oldest = deletions.makeRoom(GrowthLimit.ceilingBytes(limit), snapshot);
+        if (!oldest.isEmpty()) {
+            add(new Edition(nextStored(null).setGraves(Graves.of(oldest)).build()));
         }
     }
 
-    private void lapse() {
-        for (Iterator<Edition> oldest = deletions.values().iterator(); oldest.hasNext(); ) {
-            Edition deletion = oldest.next();
-            if (snapshot - deletion.snapshot < FenceRules.DELETION_MICROS) {
-                break;
-            }
-            oldest.remove();
-            weight -= deletion.weight();
-            lapsed.add(deletion);
-        }
-        while (!lapsed.isEmpty() && lapsed.getFirst().serial <= editions.floor()) {
-            editions.forget(lapsed.removeFirst());
+    private void deleteSomeOfDeletedSpaces() {
+        List<Edition> some = spaces.fences().keySet().stream()
+                .filter(space -> spaces.isDeletedBy(space, step))
+                .flatMap(space -> Streams.stream(fencesAfter(space, "").iterator()))
+                .limit(level >= Level.SIX ? Spaces.FENCES_PER_STEP : Long.MAX_VALUE)
+                .toList();
+        for (Edition fence : some) {
+            var delete = FenceDelete.newBuilder().setName(fence.name).setVersion(fence.version);
+            add(nextEdition(fence, CommonRow.newBuilder().setDelete(delete).build()));
         }
     }
 

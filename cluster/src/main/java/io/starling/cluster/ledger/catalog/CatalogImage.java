@@ -24,7 +24,7 @@ public final class CatalogImage {
     /** The put of a fence, or a deletion that still counts at this snapshot. */
     public Optional<FenceOp> lastOp(int slot, long snapshot) {
         return Optional.ofNullable(editions.get(slot))
-                .filter(edition -> edition.holdsAt(count))
+                .filter(edition -> edition.holdsAt(count) && !edition.isGraves())
                 .filter(edition -> edition.shape != null || snapshot - edition.snapshot < FenceRules.DELETION_MICROS)
                 .map(edition -> edition.stored().getRow())
                 .map(row -> row.hasPut()

@@ -3,8 +3,10 @@ package io.starling.cluster.ledger.catalog;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.BackupId;
 import io.starling.api.v1.Fence;
+import io.starling.cluster.wire.ChannelChange;
 import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.StoredEdition;
+import io.starling.cluster.wire.StoredGraves;
 import io.starling.model.ObjectState;
 import io.starling.model.SpacePrefix;
 import io.starling.model.geo.Effort;
@@ -30,6 +32,7 @@ public final class Edition {
 
     public final @Nullable LabelFilter filter;
     public final String channel;
+    public final ChannelChange channelChange;
     public final long leaveAfterMicros;
     /** Or {@link ObjectState#NEVER}. */
     public final long dwellMicros;
@@ -40,6 +43,9 @@ public final class Edition {
     final long version;
     /** The backup that it is from. */
     final @Nullable BackupId source;
+
+    /** Empty unless it stands for these, and is of no fence. They thus reach disks and peers like any edition. */
+    final StoredGraves graves;
 
     private final byte[] row;
     final long[] outline;
@@ -58,6 +64,8 @@ public final class Edition {
         snapshot = stored.getSnapshot();
         row = stored.getRow().toByteArray();
         source = stored.hasSource() ? stored.getSource() : null;
+        graves = stored.getGraves();
+        channelChange = stored.getChannelChange();
         name = nameOf(stored.getRow());
         space = SpacePrefix.spaceOf(name);
         version = versionOf(stored.getRow());
@@ -84,6 +92,22 @@ public final class Edition {
         return serial <= count && count < until;
     }
 
+    boolean isGraves() {
+        return name.isEmpty();
+    }
+
+    /** Stands in for an edition from before its {@link #channelChange}, with only the name and the channel. */
+    public Edition onFormerChannel() {
+        var former = StoredEdition.newBuilder();
+        former.getRowBuilder()
+                .getPutBuilder()
+                .setName(name)
+                .setChannel(channelChange.getFormer())
+                .getCircleBuilder()
+                .setMeters(1);
+        return new Edition(former.build());
+    }
+
     public @Nullable Edition previous() {
         return previous;
     }
@@ -95,7 +119,10 @@ public final class Edition {
     }
 
     public long weight() {
-        return WEIGHT + (shape == null ? 0 : SHAPE_WEIGHT) + (long) WEIGHT_PER_BYTE * row.length;
+        return WEIGHT
+                + (shape == null ? 0 : SHAPE_WEIGHT)
+                + (long) WEIGHT_PER_BYTE * row.length
+                + graves.getPairs().size();
     }
 
     /** Any thread may call it. */
@@ -107,6 +134,12 @@ public final class Edition {
                     .setStep(step)
                     .setSnapshot(snapshot)
                     .setRow(CommonRow.parseFrom(row));
+            if (isGraves()) {
+                stored.setGraves(graves);
+            }
+            if (channelChange.getSerial() != 0) {
+                stored.setChannelChange(channelChange);
+            }
             return (source == null ? stored : stored.setSource(source)).build();
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException("The fence " + name + " has been damaged in memory", e);

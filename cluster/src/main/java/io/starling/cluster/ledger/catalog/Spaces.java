@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,12 +21,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The catalog's spaces. Several threads may read it at once, while none changes it. */
 public final class Spaces {
+    /** How many fences of deleted spaces a step deletes. This is part of the disk format. */
+    static final int FENCES_PER_STEP = 1024;
+
     final SpaceHistory history = new SpaceHistory(this);
 
     private final Map<String, NumberedSpace> byName = new TreeMap<>();
 
     /** The step of each deletion. They stay, since a table that is behind has yet to come to it. */
     private final Int2LongLinkedOpenHashMap deletions = new Int2LongLinkedOpenHashMap();
+
+    /** By the step of a deletion, the last that it takes to delete its fences. */
+    private final NavigableMap<Long, Long> sweeps = new TreeMap<>();
 
     private final IntOpenHashSet withMaxIds = new IntOpenHashSet();
     private final Map<Integer, Integer> fences = new TreeMap<>();
@@ -52,6 +59,23 @@ public final class Spaces {
 
     public boolean isDeletedBy(int space, long step) {
         return deletions.getOrDefault(space, Long.MAX_VALUE) <= step;
+    }
+
+    /** Whether the step deletes fences of deleted spaces. It then changes the catalog, even without common rows. */
+    public boolean sweepsAt(long step) {
+        Map.Entry<Long, Long> last = sweeps.lowerEntry(step);
+        return last != null && step <= last.getValue();
+    }
+
+    /** Gives the fences of all deleted spaces enough steps after this one. */
+    void planSweep(long step) {
+        long left = fences.entrySet().stream()
+                .filter(each -> deletions.containsKey((int) each.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+        if (left > 0) {
+            sweeps.put(step, step + (left + FENCES_PER_STEP - 1) / FENCES_PER_STEP);
+        }
     }
 
     /** The names of these spaces, by number. */
@@ -139,8 +163,8 @@ public final class Spaces {
 
     StoredSpaces stored() {
         var stored = StoredSpaces.newBuilder().setVersion(version).addAllSpaces(byName.values());
-        deletions.forEach((number, step) ->
-                stored.addDeleted(DeletedSpace.newBuilder().setNumber(number).setStep(step)));
+        deletions.forEach((number, step) -> stored.addDeleted(
+                DeletedSpace.newBuilder().setNumber(number).setStep(step).setLastStep(sweeps.getOrDefault(step, 0L))));
         history.store(stored);
         return stored.build();
     }
@@ -154,6 +178,9 @@ public final class Spaces {
         stored.getSpacesList().forEach(this::add);
         for (DeletedSpace deleted : stored.getDeletedList()) {
             deletions.put(deleted.getNumber(), deleted.getStep());
+            if (deleted.getLastStep() != 0) {
+                sweeps.put(deleted.getStep(), deleted.getLastStep());
+            }
             lastNumber = Math.max(lastNumber, deleted.getNumber());
         }
     }

@@ -2,6 +2,7 @@ package io.starling.cluster.ledger.fences;
 
 import io.starling.cluster.ledger.catalog.Edition;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Has objects meet the editions and the deferred changes that they are behind with, in order, as the {@link Meter} allows. */
 final class Arrears {
@@ -9,10 +10,13 @@ final class Arrears {
     /** An object with any has no timers, since what is due depends on them. */
     final Deferrals deferrals = new Deferrals();
 
+    final Estimates estimates;
+
     private final Judge judge;
 
     Arrears(Judge judge) {
         this.judge = judge;
+        estimates = new Estimates(judge);
     }
 
     boolean isEmpty() {
@@ -40,7 +44,7 @@ final class Arrears {
     boolean mayChange(Edition fence) {
         return deferrals.slots().anyMatch(slot -> {
             read(slot);
-            return deferrals.of(slot).stream().anyMatch(Deferrals.Change::leapt) || judge.mayEnterOrLeave(fence);
+            return deferrals.of(slot).stream().anyMatch(Deferrals.Change::leapt) || estimates.mayEnterOrLeave(fence);
         });
     }
 
@@ -56,15 +60,19 @@ final class Arrears {
 
     private boolean isNearMore(int slot, long to, int fences) {
         read(slot);
-        return judge.countNear(to, fences) > fences;
+        return estimates.countNear(to, fences) > fences;
     }
 
     /** Notes that the object has to be judged as of now, unless no fence is near it. Returns whether it has. */
-    boolean defer(int slot, Traits before, boolean leapt) {
+    boolean defer(int slot, Traits before) {
+        return defer(slot, before, OptionalLong.empty());
+    }
+
+    private boolean defer(int slot, Traits before, OptionalLong leaptFrom) {
         if (!deferrals.has(slot) && !isNearMore(slot, Judge.STAYS, 0)) {
             return false;
         }
-        deferrals.add(slot, judge.moment(), before, leapt);
+        deferrals.add(slot, judge.moment(), before, leaptFrom);
         judge.disarm(slot);
         return true;
     }
@@ -93,15 +101,15 @@ final class Arrears {
         Deferrals.Change change = changes.get(0);
         Judge.Moment now = judge.moment();
         judge.goTo(change.moment());
-        judge.assume(change.before());
+        judge.object.assume(change.before());
         if (change.leapt()) {
-            judge.meetAll();
+            judge.meetAll(change.leaptFrom().getAsLong());
         }
         long met = judge.meet(judge.seen);
         if (met >= judge.seen) {
             judge.fire();
             judge.reread(slot);
-            judge.assume(changes.size() > 1 ? changes.get(1).before() : null);
+            judge.object.assume(changes.size() > 1 ? changes.get(1).before() : null);
             judge.judge(false, judge.snapshot / 1000);
             judge.fire();
             deferrals.removeOldest(slot);
@@ -117,13 +125,15 @@ final class Arrears {
     }
 
     /** The table has skipped to other editions. Those that the object's deferred changes knew may be gone. */
-    void onLeap(int slot, Traits traits) {
+    void onLeap(int slot, Traits traits, long metBefore) {
         List<Deferrals.Change> changes = List.copyOf(deferrals.of(slot));
+        long from = changes.isEmpty() ? metBefore : changes.get(0).leaptFrom().orElse(metBefore);
         for (Deferrals.Change change : changes) {
             deferrals.removeOldest(slot);
-            deferrals.add(slot, judge.moment(), change.before(), true);
+            deferrals.add(slot, judge.moment(), change.before(), OptionalLong.of(from));
+            from = judge.seen;
         }
-        defer(slot, traits, true);
+        defer(slot, traits, OptionalLong.of(from));
     }
 
     void noteMet(int slot, long count) {

@@ -54,7 +54,7 @@ final class Chores {
                     judge.meter.add(judge.visits.countOf(slot));
                     fireIfDue();
                 } else {
-                    arrears.defer(slot, fleet.traits(slot), false);
+                    arrears.defer(slot, fleet.traits(slot));
                 }
                 left -= 1 + CHORES_PER_TIMED_EVENT * (judge.events.count() - before);
             }
@@ -83,7 +83,7 @@ final class Chores {
             return false;
         }
         arrears.read(slot);
-        return judge.wouldGain();
+        return arrears.estimates.wouldGain();
     }
 
     void catchUp() {

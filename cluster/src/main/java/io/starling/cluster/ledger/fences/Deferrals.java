@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** The changes of a table's objects that have applied, but have yet to be judged. None of them has moved its object. */
@@ -19,9 +20,13 @@ final class Deferrals {
 
     /**
      * @param before what the object was until then
-     * @param leapt whether the table has skipped editions, so that the object must meet all fences anew
+     * @param leaptFrom how many editions it had met if the table has skipped some, so that it must meet all fences anew
      */
-    record Change(Judge.Moment moment, Traits before, boolean leapt) {}
+    record Change(Judge.Moment moment, Traits before, OptionalLong leaptFrom) {
+        boolean leapt() {
+            return leaptFrom.isPresent();
+        }
+    }
 
     /** A whole fleet may have the same long labels. */
     private static final class Shared {
@@ -59,7 +64,7 @@ final class Deferrals {
         return bySlot.keySet().intStream();
     }
 
-    void add(int slot, Judge.Moment moment, Traits before, boolean leapt) {
+    void add(int slot, Judge.Moment moment, Traits before, OptionalLong leaptFrom) {
         Shared shared = labels.get(before.labels());
         if (shared == null) {
             shared = new Shared(before.labels());
@@ -67,7 +72,7 @@ final class Deferrals {
         }
         weight += weightOf(before, shared.users++ == 0);
         bySlot.computeIfAbsent(slot, absent -> new ArrayList<>(1))
-                .add(new Change(moment, new Traits(shared.labels, before.fields()), leapt));
+                .add(new Change(moment, new Traits(shared.labels, before.fields()), leaptFrom));
     }
 
     void removeOldest(int slot) {
@@ -111,7 +116,8 @@ final class Deferrals {
                         .setDownMicros(change.moment.downMicros())
                         .setLabels(known == null ? numbers.size() - 1 : known)
                         .setFields(change.before.fields())
-                        .setLeapt(change.leapt));
+                        .setLeaptFrom(change.leaptFrom.orElse(0))
+                        .setLeapt(change.leapt()));
                 room -= weightOf(change.before, known == null);
             }
         }
@@ -132,7 +138,7 @@ final class Deferrals {
                         new Judge.Moment(
                                 change.getSeen(), change.getSnapshot(), change.getServed(), change.getDownMicros()),
                         new Traits(all.get(change.getLabels()), change.getFields()),
-                        change.getLeapt());
+                        change.getLeapt() ? OptionalLong.of(change.getLeaptFrom()) : OptionalLong.empty());
             }
         }
     }

@@ -9,15 +9,13 @@ import io.starling.cluster.ledger.catalog.Catalog;
 import io.starling.cluster.ledger.catalog.Edition;
 import io.starling.cluster.ledger.catalog.Editions;
 import io.starling.cluster.ledger.catalog.Hits;
-import io.starling.cluster.ledger.catalog.LabelFilter;
 import io.starling.cluster.ledger.catalog.Lookahead;
+import io.starling.cluster.wire.ChannelChange;
 import io.starling.model.FenceRules;
 import io.starling.model.ObjectState;
 import io.starling.model.geo.Course;
-import io.starling.model.geo.Effort;
 import io.starling.model.geo.Place;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,16 +60,9 @@ final class Judge {
     private final Hits found = new Hits();
     private final Hits candidates = new Hits();
     private final Hits gained = new Hits();
-    private final Crossings crossings = new Crossings();
-    private final Effort effort = new Effort();
+    final Crossings crossings = new Crossings();
 
-    // The object that was last read.
-    private int slot;
-    private long met;
-    private final ObjectState state = new ObjectState();
-    private boolean placed;
-    /** Stands in for its traits. */
-    private @Nullable Predicate<LabelFilter> assumed;
+    final Subject object;
     // What it was before its change.
     private final ObjectState before = new ObjectState();
     private boolean wasPlaced;
@@ -86,6 +77,7 @@ final class Judge {
 
     Judge(Fleet fleet) {
         this.fleet = fleet;
+        object = new Subject(fleet);
     }
 
     Moment moment() {
@@ -100,108 +92,26 @@ final class Judge {
         downMicros = moment.downMicros;
     }
 
-    /** Takes the object that was last read to have these, or else its own. */
-    void assume(@Nullable Traits traits) {
-        assumed = traits == null ? null : traits.matcher();
-    }
-
     /** A negative slot stands for an id that the table lacks. Takes how many editions the object has met. */
     void read(int next, long editionsMet) {
-        slot = next;
-        met = editionsMet;
-        assumed = null;
-        placed = slot >= 0 && fleet.read(slot, state);
-        hadReported = placed || (slot >= 0 && fleet.hasReported(slot));
+        object.read(next, editionsMet);
+        hadReported = object.placed || (object.slot >= 0 && fleet.hasReported(object.slot));
     }
 
     boolean isVisitor() {
-        return slot >= 0 && visits.first(slot) != Visits.NONE;
-    }
-
-    /** Whether it would be in more fences than it has visits, at its own place. */
-    boolean wouldGain() {
-        if (!(meter.on ? placed : isPresent())) {
-            return false;
-        }
-        findHolding(state.lonE7, state.latE7, false);
-        candidates.keepIf(editions, edition -> state.expires > snapshot - edition.leaveAfterMicros);
-        return gainsByCandidates();
-    }
-
-    boolean wouldGainAt(int lonE7, int latE7, boolean unfiltered) {
-        findHolding(lonE7, latE7, unfiltered);
-        return gainsByCandidates();
-    }
-
-    private boolean gainsByCandidates() {
-        meter.add(visits.countOf(slot));
-        return candidates.size() + (meter.on ? countLingering() : 0) > visits.countOf(slot);
-    }
-
-    /** Its visits that are of no candidate, but would not end at once. */
-    private int countLingering() {
-        int count = 0;
-        for (int visit = visits.first(slot), i = 0; visit != Visits.NONE; visit = visits.next(visit)) {
-            long fence = visits.fence(visit);
-            while (i < candidates.size() && candidates.get(i, editions).fence < fence) {
-                i++;
-            }
-            if (i == candidates.size() || candidates.get(i, editions).fence > fence) {
-                Edition edition = editions.of(fence, seen);
-                count += edition != null && edition.leaveAfterMicros > 0 ? 1 : 0;
-            }
-        }
-        return count;
-    }
-
-    /** About how many fences it takes to judge it, if it moves to this {@link Place}. It stops once it has passed the most. */
-    int countNear(long to, int most) {
-        int count = slot < 0 ? 0 : visits.countOf(slot);
-        if (placed) {
-            count += editions.countUnmet(placeOf(state), met, seen, most - count);
-            count += editions.countHeld(placeOf(state), seen, most - count);
-        }
-        if (to != STAYS) {
-            count += editions.countHeld(to, seen, most - count);
-        }
-        if (placed && to != STAYS) {
-            count += new Course(placeOf(state), to).isInOnePiece()
-                    ? editions.countAlong(placeOf(state), to, seen, most - count)
-                    : most + 1;
-        }
-        return count;
-    }
-
-    /** How many fences of its space lie between it and this {@link Place}, whatever their filters. */
-    int countCrossed(long to) {
-        if (!placed) {
-            return 0;
-        }
-        Hits crossed = crossings.along(new Course(placeOf(state), to), editions, seen, exact);
-        crossed.keepIf(editions, this::sharesSpace);
-        return crossed.size();
-    }
-
-    /** Whether its visit of the fence, or the lack of one, may be out of date. It has met the fence. */
-    boolean mayEnterOrLeave(Edition fence) {
-        if (!placed || !sharesSpace(fence)) {
-            return false;
-        } else if (contains(fence, state.lonE7, state.latE7)) {
-            return fence.filter != null || !isPresent();
-        }
-        return visits.hasDepartures() && visits.find(slot, fence.fence) != Visits.NONE;
+        return object.slot >= 0 && visits.first(object.slot) != Visits.NONE;
     }
 
     /** Has the object meet further editions up to this count, and returns how far it got. It has not changed since they came. */
     long meet(long to) {
-        long from = met;
-        met = Math.max(from, to);
-        if (from >= to || !placed) {
-            return met;
+        long from = object.met;
+        object.met = Math.max(from, to);
+        if (from >= to || !object.placed) {
+            return object.met;
         }
         candidates.clear();
         found.clear();
-        editions.findUnmet(state.lonE7, state.latE7, found);
+        editions.findUnmet(object.state.lonE7, object.state.latE7, found);
         for (int i = 0; i < found.size(); i++) {
             Edition edition = found.get(i, editions);
             if (edition.serial > from && edition.serial <= to) {
@@ -209,7 +119,7 @@ final class Judge {
             }
         }
         // One that is leaving has a visit away from its place.
-        for (int visit = visits.hasDepartures() ? visits.first(slot) : Visits.NONE;
+        for (int visit = visits.hasDepartures() ? visits.first(object.slot) : Visits.NONE;
                 visit != Visits.NONE;
                 visit = visits.next(visit)) {
             if (visits.has(visit, Visits.LEAVING)) {
@@ -217,31 +127,35 @@ final class Judge {
             }
         }
         candidates.sort(editions);
-        meter.add(candidates.size() > 0 || visits.hasDepartures() ? candidates.size() + visits.countOf(slot) : 0);
+        meter.add(
+                candidates.size() > 0 || visits.hasDepartures() ? candidates.size() + visits.countOf(object.slot) : 0);
         if (meter.on && candidates.size() > MOST_MET) {
-            met = candidates.keepOldest(editions, MOST_MET);
+            object.met = candidates.keepOldest(editions, MOST_MET);
         }
         for (int i = 0; i < candidates.size(); i++) {
             meetNext(candidates.get(i, editions));
         }
         arm();
-        return met;
+        return object.met;
     }
 
-    /** Has the object meet every fence as it is now. Nothing is left of a deleted one, so its visit ends without an event. */
-    void meetAll() {
-        for (int visit = visits.first(slot), next; visit != Visits.NONE; visit = next) {
+    /** Has the object meet every fence as it is now. Takes how many editions it had met before it skipped the rest. */
+    void meetAll(long metBefore) {
+        for (int visit = visits.first(object.slot), next; visit != Visits.NONE; visit = next) {
             next = visits.next(visit);
             Edition edition = editions.of(visits.fence(visit), seen);
-            if (edition == null || edition.shape == null) {
+            if (edition != null && edition.channelChange.getSerial() > metBefore) {
+                ChannelChange change = edition.channelChange;
+                changeChannel(visit, change.getFormerSince() <= metBefore ? edition.onFormerChannel() : null, edition);
+            } else if (edition == null || edition.shape == null) {
                 visits.remove(visit);
                 unarmed = true;
             } else {
                 meet(edition);
             }
         }
-        if (placed) {
-            findHolding(state.lonE7, state.latE7, false);
+        if (object.placed) {
+            findHolding(object.state.lonE7, object.state.latE7, false);
             for (int i = 0; i < candidates.size(); i++) {
                 meet(candidates.get(i, editions));
             }
@@ -255,23 +169,35 @@ final class Judge {
         }
     }
 
-    /** Each channel gets whole visits. So a change of channel ends one, and begins another that keeps its place and its wait to leave. */
     private void meetNext(Edition edition) {
         Edition last = edition.previous();
-        int visit = exact && edition.shape != null ? visits.find(slot, edition.fence) : Visits.NONE;
+        int visit = exact && edition.shape != null ? visits.find(object.slot, edition.fence) : Visits.NONE;
         if (visit == Visits.NONE || last == null || last.channel.equals(edition.channel)) {
             meet(edition);
-            return;
+        } else {
+            changeChannel(visit, last, edition);
         }
-        var sighting = new Sighting(state, snapshot / 1000);
-        boolean stays = matches(edition)
-                && (visits.has(visit, Visits.LEAVING) || contains(edition, state.lonE7, state.latE7))
-                && (isInside(edition) || leaveDue(visit, edition) > served);
+    }
+
+    /**
+     * Each channel gets whole visits. So this ends one, and begins another that keeps its place and its wait to leave.
+     *
+     * @param last has the visit's channel, if that is known
+     */
+    private void changeChannel(int visit, @Nullable Edition last, Edition edition) {
+        var sighting = new Sighting(object.state, snapshot / 1000);
+        boolean stays = edition.shape != null
+                && object.matches(edition)
+                && (visits.has(visit, Visits.LEAVING)
+                        || object.contains(edition, object.state.lonE7, object.state.latE7))
+                && (object.isInside(edition, snapshot) || leaveDue(visit, edition) > served);
+        if (last != null) {
+            writeLeave(visit, last, Reason.FENCE, sighting);
+        }
         if (!stays) {
-            leave(visit, last, Reason.FENCE, sighting);
+            remove(visit);
             return;
         }
-        writeLeave(visit, last, Reason.FENCE, sighting);
         int flags = Visits.REBEGUN | (visits.flags(visit) & Visits.LEAVING);
         visits.setArrival(visit, visits.snapshot(visit), visits.ordinal(visit), snapshot / 1000, flags);
         write(edition, event(edition, Kind.ENTER, Reason.FENCE, sighting));
@@ -279,24 +205,24 @@ final class Judge {
     }
 
     private void meet(Edition edition) {
-        int visit = visits.find(slot, edition.fence);
-        boolean matches = edition.shape != null && matches(edition);
-        boolean holds = matches && contains(edition, state.lonE7, state.latE7);
+        int visit = visits.find(object.slot, edition.fence);
+        boolean matches = edition.shape != null && object.matches(edition);
+        boolean holds = matches && object.contains(edition, object.state.lonE7, object.state.latE7);
         unarmed |= visit != Visits.NONE;
         if (visit == Visits.NONE) {
-            if (holds && state.expires > edition.snapshot) {
+            if (holds && object.state.expires > edition.snapshot) {
                 enter(edition, Reason.FENCE, snapshot / 1000, Visits.FOUND_INSIDE);
             }
             return;
         }
         visits.setFlags(visit, visits.flags(visit) | flagsOf(edition));
         if (holds) {
-            if (!exact || state.expires > edition.snapshot) {
+            if (!exact || object.state.expires > edition.snapshot) {
                 visits.setDeparture(visit, null);
             }
         } else if (!matches || !visits.has(visit, Visits.LEAVING)) {
             Edition last = edition.shape != null ? edition : Objects.requireNonNull(edition.previous());
-            leave(visit, last, Reason.FENCE, new Sighting(state, snapshot / 1000));
+            leave(visit, last, Reason.FENCE, new Sighting(object.state, snapshot / 1000));
         }
     }
 
@@ -313,34 +239,37 @@ final class Judge {
             return ObjectState.NEVER;
         }
         long due = visits.began(visit) + edition.dwellMicros;
-        return state.expires < Math.min(due, snapshot) ? ObjectState.NEVER : due;
+        return object.state.expires < Math.min(due, snapshot) ? ObjectState.NEVER : due;
     }
 
     private long awaySince(int visit) {
         Visits.Departure departure = visits.departure(visit);
-        return departure != null ? departure.since() : expiry(state);
+        return departure != null ? departure.since() : expiry(object.state);
     }
 
     private long expiry(ObjectState of) {
-        return of.expires == ObjectState.NEVER ? of.expires : of.expires - visits.downMicros(slot);
+        return of.expires == ObjectState.NEVER ? of.expires : of.expires - visits.downMicros(object.slot);
     }
 
     /** Writes the object's dwells and leaves that are due. */
     void fire() {
-        for (int visit = visits.first(slot), next; visit != Visits.NONE; visit = next) {
+        for (int visit = visits.first(object.slot), next; visit != Visits.NONE; visit = next) {
             next = visits.next(visit);
             Edition edition = editionOf(visit);
             long end = leaveDue(visit, edition);
             if (dwellDue(visit, edition) <= snapshot) {
                 visits.setFlags(visit, visits.flags(visit) | Visits.DWELT);
-                write(visit, edition, event(edition, Kind.DWELL, Reason.MOVED, new Sighting(state, snapshot / 1000)));
+                write(
+                        visit,
+                        edition,
+                        event(edition, Kind.DWELL, Reason.MOVED, new Sighting(object.state, snapshot / 1000)));
             }
             if (end <= served) {
                 Visits.Departure departure = visits.departure(visit);
                 if (departure != null) {
                     leave(visit, edition, Reason.MOVED, departure.sighting());
                 } else {
-                    leave(visit, edition, Reason.EXPIRED, new Sighting(state, snapshot / 1000));
+                    leave(visit, edition, Reason.EXPIRED, new Sighting(object.state, snapshot / 1000));
                 }
             }
         }
@@ -348,44 +277,45 @@ final class Judge {
 
     /** Reads the object again after a write or the expiry of a mark. Returns whether it has a new report or removal. */
     boolean reread(int slotNow) {
-        before.epoch = state.epoch;
-        before.seq = state.seq;
-        before.lonE7 = state.lonE7;
-        before.latE7 = state.latE7;
-        before.expires = state.expires;
-        wasPlaced = placed;
-        slot = slotNow;
-        placed = fleet.read(slot, state);
-        boolean reported = placed != wasPlaced || state.seq != before.seq || state.epoch != before.epoch;
+        before.epoch = object.state.epoch;
+        before.seq = object.state.seq;
+        before.lonE7 = object.state.lonE7;
+        before.latE7 = object.state.latE7;
+        before.expires = object.state.expires;
+        wasPlaced = object.placed;
+        object.slot = slotNow;
+        object.placed = fleet.read(object.slot, object.state);
+        boolean reported =
+                object.placed != wasPlaced || object.state.seq != before.seq || object.state.epoch != before.epoch;
         wasThereUntil = isVisitor() ? Math.min(served, expiry(before)) : served;
         if (exact && reported && isVisitor()) {
             long expiry = expiry(before);
             // A fix that has expired on arrival does not backdate the absence.
             visits.setDownMicros(
-                    slot,
+                    object.slot,
                     Math.min(
-                            fleet.downMicrosBefore(state.reported),
-                            LongMath.saturatedSubtract(state.expires, wasThereUntil)));
-            unarmed |= expiry(state) < expiry || before.expires < snapshot;
+                            fleet.downMicrosBefore(object.state.reported),
+                            LongMath.saturatedSubtract(object.state.expires, wasThereUntil)));
+            unarmed |= expiry(object.state) < expiry || before.expires < snapshot;
         }
         return reported;
     }
 
     /** Judges what was read again. The events get this time. */
     void judge(boolean reported, long millis) {
-        meter.add(visits.countOf(slot));
-        int visit = visits.first(slot);
+        meter.add(visits.countOf(object.slot));
+        int visit = visits.first(object.slot);
         if (!exact && visit != Visits.NONE && reported) {
             // A fix that has waited out a downtime keeps the credit for it.
-            boolean credited = visits.downMicros(slot) != downMicros;
-            if (credited && state.reported >= upSince) {
-                visits.setDownMicros(slot, downMicros);
+            boolean credited = visits.downMicros(object.slot) != downMicros;
+            if (credited && object.state.reported >= upSince) {
+                visits.setDownMicros(object.slot, downMicros);
             }
-            unarmed |= credited || state.expires < before.expires || before.expires < snapshot;
+            unarmed |= credited || object.state.expires < before.expires || before.expires < snapshot;
         }
         candidates.clear();
-        if (placed) {
-            findHolding(state.lonE7, state.latE7, false);
+        if (object.placed) {
+            findHolding(object.state.lonE7, object.state.latE7, false);
         }
         gained.clear();
         for (int i = 0; i < candidates.size() || visit != Visits.NONE; ) {
@@ -400,7 +330,7 @@ final class Judge {
             }
             int next = visits.next(visit);
             if (holding == visits.fence(visit)) {
-                if (visits.has(visit, Visits.LEAVING) && (!exact || expiry(state) > served)) {
+                if (visits.has(visit, Visits.LEAVING) && (!exact || expiry(object.state) > served)) {
                     visits.setDeparture(visit, null);
                     unarmed = true;
                 }
@@ -413,8 +343,8 @@ final class Judge {
         if (reported
                 && editions.hasCrossable()
                 && wasPlaced
-                && placed
-                && (exact || (state.reported < before.expires && isPresent()))) {
+                && object.placed
+                && (exact || (object.state.reported < before.expires && object.isPresent(snapshot)))) {
             cross(millis);
         }
         for (int i = 0; i < gained.size(); i++) {
@@ -424,21 +354,22 @@ final class Judge {
     }
 
     private void arrive(Edition edition, long millis) {
-        if (isPresent() && !awaitsVisits) {
+        if (object.isPresent(snapshot) && !awaitsVisits) {
             boolean wasThere = edition.filter != null
                     && wasPlaced
                     && before.expires > snapshot
-                    && contains(edition, before.lonE7, before.latE7);
+                    && object.contains(edition, before.lonE7, before.latE7);
             enter(edition, wasThere ? Reason.FILTER : Reason.MOVED, millis, hadReported ? 0 : Visits.FOUND_INSIDE);
         }
     }
 
     private void depart(int visit, long millis) {
         Edition edition = editionOf(visit);
-        var sighting = new Sighting(state, millis);
-        if (!placed) {
+        var sighting = new Sighting(object.state, millis);
+        if (!object.placed) {
             leave(visit, edition, Reason.REMOVED, sighting);
-        } else if (!matches(edition) && (edition.leaveAfterMicros > 0 || contains(edition, state.lonE7, state.latE7))) {
+        } else if (!object.matches(edition)
+                && (edition.leaveAfterMicros > 0 || object.contains(edition, object.state.lonE7, object.state.latE7))) {
             leave(visit, edition, Reason.FILTER, sighting);
         } else if (edition.leaveAfterMicros == 0) {
             leave(visit, edition, Reason.MOVED, sighting);
@@ -449,12 +380,12 @@ final class Judge {
     }
 
     private void cross(long millis) {
-        Hits crossed = crossings.along(new Course(placeOf(before), placeOf(state)), editions, seen, exact);
+        Hits crossed = crossings.along(new Course(placeOf(before), placeOf(object.state)), editions, seen, exact);
         meter.add(crossings.tests);
         for (int i = 0; i < crossed.size(); i++) {
             Edition edition = crossed.get(i, editions);
-            if (matches(edition)) {
-                write(edition, event(edition, Kind.CROSS, Reason.MOVED, new Sighting(state, millis)));
+            if (object.matches(edition)) {
+                write(edition, event(edition, Kind.CROSS, Reason.MOVED, new Sighting(object.state, millis)));
             }
         }
     }
@@ -467,13 +398,15 @@ final class Judge {
      */
     void restore(Edition edition, StoredVisit stored, boolean restored, long exported) {
         meter.add(Meter.TESTS_PER_EVENT);
-        int visit = visits.find(slot, edition.fence);
-        if (visit == Visits.NONE && restored && placed) {
-            if (visits.first(slot) == Visits.NONE) {
+        int visit = visits.find(object.slot, edition.fence);
+        if (visit == Visits.NONE && restored && object.placed) {
+            if (visits.first(object.slot) == Visits.NONE) {
                 // One that has expired since the backup gets the rest of its time, as after any outage.
-                visits.setDownMicros(slot, downMicros - (isPresent() ? 0 : snapshot - Math.min(snapshot, exported)));
+                visits.setDownMicros(
+                        object.slot,
+                        downMicros - (object.isPresent(snapshot) ? 0 : snapshot - Math.min(snapshot, exported)));
             }
-            visit = visits.add(slot, edition.fence);
+            visit = visits.add(object.slot, edition.fence);
         } else if (visit == Visits.NONE
                 || !visits.has(visit, Visits.FOUND_INSIDE)
                 || visits.snapshot(visit) <= stored.getSnapshot()) {
@@ -491,13 +424,9 @@ final class Judge {
         unarmed = true;
     }
 
-    boolean isInside(Edition edition) {
-        return isPresent() && matches(edition) && contains(edition, state.lonE7, state.latE7);
-    }
-
     /** Begins a visit from a backup with an event, if it holds and the object lacks it. */
     void reenter(Edition edition, StoredVisit stored) {
-        if (visits.find(slot, edition.fence) == Visits.NONE && isInside(edition)) {
+        if (visits.find(object.slot, edition.fence) == Visits.NONE && object.isInside(edition, snapshot)) {
             enter(edition, Reason.MOVED, stored.getEntered(), Visits.FOUND_INSIDE);
         }
     }
@@ -507,13 +436,13 @@ final class Judge {
         unarmed = false;
         long leave = ObjectState.NEVER;
         long dwell = ObjectState.NEVER;
-        for (int visit = visits.first(slot); visit != Visits.NONE; visit = visits.next(visit)) {
+        for (int visit = visits.first(object.slot); visit != Visits.NONE; visit = visits.next(visit)) {
             Edition edition = editionOf(visit);
             leave = Math.min(leave, leaveDue(visit, edition));
             dwell = Math.min(dwell, dwellDue(visit, edition));
         }
-        leaves.set(slot, leave);
-        dwells.set(slot, dwell);
+        leaves.set(object.slot, leave);
+        dwells.set(object.slot, dwell);
     }
 
     /** The same without a look at the catalog, so they may be early. */
@@ -521,14 +450,14 @@ final class Judge {
         unarmed = false;
         long leave = ObjectState.NEVER;
         long dwell = ObjectState.NEVER;
-        for (int visit = visits.first(slot); visit != Visits.NONE; visit = visits.next(visit)) {
+        for (int visit = visits.first(object.slot); visit != Visits.NONE; visit = visits.next(visit)) {
             leave = Math.min(leave, awaySince(visit));
             if (visits.has(visit, Visits.DWELLS) && !visits.has(visit, Visits.DWELT)) {
                 dwell = Math.min(dwell, visits.snapshot(visit));
             }
         }
-        leaves.set(slot, leave);
-        dwells.set(slot, dwell);
+        leaves.set(object.slot, leave);
+        dwells.set(object.slot, dwell);
     }
 
     void disarm(int of) {
@@ -543,12 +472,17 @@ final class Judge {
     }
 
     private void enter(Edition edition, Reason reason, long millis, int flags) {
-        if (visits.first(slot) == Visits.NONE) {
-            visits.setDownMicros(slot, exact ? fleet.downMicrosBefore(state.reported) : downMicros);
+        if (visits.first(object.slot) == Visits.NONE) {
+            visits.setDownMicros(object.slot, exact ? fleet.downMicrosBefore(object.state.reported) : downMicros);
         }
+        int late = snapshot < events.snapshot ? Visits.REBEGUN : 0;
         visits.setArrival(
-                visits.add(slot, edition.fence), events.snapshot, events.count(), millis, flags | flagsOf(edition));
-        write(edition, event(edition, Kind.ENTER, reason, new Sighting(state, millis)));
+                visits.add(object.slot, edition.fence),
+                events.snapshot,
+                events.count(),
+                millis,
+                flags | late | flagsOf(edition));
+        write(edition, event(edition, Kind.ENTER, reason, new Sighting(object.state, millis)));
         unarmed = true;
     }
 
@@ -558,8 +492,12 @@ final class Judge {
 
     private void leave(int visit, Edition edition, Reason reason, Sighting sighting) {
         writeLeave(visit, edition, reason, sighting);
+        remove(visit);
+    }
+
+    private void remove(int visit) {
         visits.remove(visit);
-        unarmed |= visits.first(slot) == Visits.NONE;
+        unarmed |= visits.first(object.slot) == Visits.NONE;
     }
 
     /** Whatever ends the wait of one that has moved out, its leave describes the first report outside. */
@@ -574,7 +512,7 @@ final class Judge {
     }
 
     private FenceEvent.Builder event(Edition edition, Kind kind, Reason reason, Sighting sighting) {
-        return events.event(edition, fleet.id(slot), kind, reason, sighting);
+        return events.event(edition, fleet.id(object.slot), kind, reason, sighting);
     }
 
     /** Times come from the clocks of devices and of the cluster, but no visit may end before it began. */
@@ -588,11 +526,12 @@ final class Judge {
         events.add(edition, event);
     }
 
-    private static long placeOf(ObjectState object) {
+    static long placeOf(ObjectState object) {
         return Place.of(object.lonE7, object.latE7);
     }
 
-    private void findHolding(int lonE7, int latE7, boolean unfiltered) {
+    /** The result is valid until the next call. */
+    Hits findHolding(int lonE7, int latE7, boolean unfiltered) {
         candidates.clear();
         found.clear();
         lookahead.find(editions, lonE7, latE7, found);
@@ -601,34 +540,18 @@ final class Judge {
             Edition edition = found.get(i, editions);
             if (edition.holdsAt(seen)) {
                 tests++;
-                if (contains(edition, lonE7, latE7) && (unfiltered ? sharesSpace(edition) : matches(edition))) {
+                if (object.contains(edition, lonE7, latE7)
+                        && (unfiltered ? object.sharesSpace(edition) : object.matches(edition))) {
                     candidates.add(edition);
                 }
             }
         }
         meter.add(tests);
         candidates.sort(editions);
+        return candidates;
     }
 
     private Edition editionOf(int visit) {
-        return Objects.requireNonNull(editions.of(visits.fence(visit), met));
-    }
-
-    private boolean isPresent() {
-        return placed && state.expires > snapshot;
-    }
-
-    private boolean contains(Edition edition, int lonE7, int latE7) {
-        return edition.contains(lonE7, latE7, effort);
-    }
-
-    private boolean matches(Edition edition) {
-        return sharesSpace(edition)
-                && (edition.filter == null
-                        || (assumed == null ? fleet.matches(slot, edition.filter) : assumed.test(edition.filter)));
-    }
-
-    private boolean sharesSpace(Edition edition) {
-        return edition.space == fleet.space(slot);
+        return Objects.requireNonNull(editions.of(visits.fence(visit), object.met));
     }
 }

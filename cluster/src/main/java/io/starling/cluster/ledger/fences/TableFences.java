@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,14 +122,16 @@ public final class TableFences {
         judge.snapshot = first.getSnapshot();
         judge.events.snapshot = first.getSnapshot();
         if (!covered) {
+            long[] metBefore =
+                    IntStream.range(0, fleet.slots()).mapToLong(scan::metBy).toArray();
             scan.lap = judge.seen;
             scan.endLap(judge.seen);
             for (int slot = 0; slot < fleet.slots(); slot++) {
                 arrears.read(slot);
                 if (first.getLevel() < Level.SIX) {
-                    judge.meetAll();
+                    judge.meetAll(metBefore[slot]);
                 } else if (fleet.hasReported(slot)) {
-                    arrears.onLeap(slot, fleet.traits(slot));
+                    arrears.onLeap(slot, fleet.traits(slot), metBefore[slot]);
                 }
             }
         }
@@ -254,7 +257,7 @@ public final class TableFences {
             return false;
         }
         arrears.read(slot);
-        return judge.countCrossed(Place.of(lonE7, latE7)) > FenceRules.CROSSED;
+        return arrears.estimates.countCrossed(Place.of(lonE7, latE7)) > FenceRules.CROSSED;
     }
 
     /** Brings an object that the step has time for up to date, or nearer to that. Returns whether it may change. */
@@ -269,13 +272,13 @@ public final class TableFences {
     /** Whether the object is in more fences than it has visits. */
     public boolean wouldGain(int slot) {
         arrears.read(slot);
-        return judge.wouldGain();
+        return arrears.estimates.wouldGain();
     }
 
     /** The same at another place. With new tags or fields, it counts as passing every filter. */
     public boolean wouldGainAt(int slot, int lonE7, int latE7, boolean retags) {
         arrears.read(slot);
-        return judge.wouldGainAt(lonE7, latE7, retags);
+        return arrears.estimates.wouldGainAt(lonE7, latE7, retags);
     }
 
     /**
@@ -331,7 +334,7 @@ public final class TableFences {
     public void afterRelabel(int slot, @Nullable Traits before) {
         if (!isBounded()) {
             afterChange(slot, Row.NO_FIX_TIME);
-        } else if (before != null && !before.equals(fleet.traits(slot)) && arrears.defer(slot, before, false)) {
+        } else if (before != null && !before.equals(fleet.traits(slot)) && arrears.defer(slot, before)) {
             chores.trySettle(slot);
         }
     }
@@ -359,7 +362,7 @@ public final class TableFences {
                 if (restored && wasHere) {
                     judge.reenter(visit.getKey(), visit.getValue());
                 }
-                boolean adds = continues ? judge.isInside(visit.getKey()) : restored && !wasHere;
+                boolean adds = continues ? judge.object.isInside(visit.getKey(), judge.snapshot) : restored && !wasHere;
                 judge.restore(visit.getKey(), visit.getValue(), adds, exported);
             }
             judge.awaitsVisits = isBounded() && stored.getLaterVisits() && (continues || !wasHere);

@@ -19,7 +19,7 @@ final class Visits {
     static final int LEAVING = 4;
     /** Its fence has a dwell. So a table that is loaded can set its timers without the catalog. */
     static final int DWELLS = 8;
-    /** It began anew on another channel, and has only its place in the order of arrival from before. */
+    /** It did not begin at its place in the order of arrival, since it was judged late, or began anew on another channel. */
     static final int REBEGUN = 16;
 
     static final int FLAG_BITS = 5;

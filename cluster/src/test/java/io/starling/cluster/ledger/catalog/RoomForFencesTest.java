@@ -26,9 +26,6 @@ class RoomForFencesTest {
     private final Catalog catalog = new Catalog();
 
     @Test
-    @ExpectedToFail(
-            value = "crash-23: deleted fences keep their memory for 30 days",
-            withExceptions = AssertionError.class)
     void aFenceForEachRideNeverFillsTheMemory() {
         int limit = GrowthLimit.of(64 << 10, true);
         for (int ride = 1; ride <= 20_000; ride++) {

@@ -192,6 +192,63 @@ class BoundedStepsTest {
     }
 
     @Test
+    void aVisitThatIsRecordedLaterGetsItsDwell() {
+        write(numbered(400, "id:'%d' seq:1" + INSIDE));
+        write(numbered(400, "id:'%d' op:MARK ttl_seconds:10 mark{add:'paused' key:'a'}"));
+        write(numbered(400, "id:'%d' op:MARK ttl_seconds:12 mark{add:'booked' key:'b'}"));
+        change(circles(
+                200,
+                fence -> fence.setDwellSeconds(1)
+                        .getFilterBuilder()
+                        .addNone("paused")
+                        .addAll("booked")));
+
+        pass(10 * SECOND);
+        pass(2 * SECOND);
+        settle();
+
+        assertThat(kinds()).isEqualTo(Map.of("EDL", 400 * 200L));
+    }
+
+    @Test
+    void aRecoveredTableTellsOfTheChannelsAndDeletionsThatItHasSkipped() {
+        write(numbered(1, "id:'%d' seq:1" + INSIDE));
+        var elsewhere = new FencedTable();
+        for (String channel : List.of("first", "second")) {
+            List<FenceOp> ops =
+                    circles(3, fence -> fence.setVersion(channel.length()).setChannel(channel));
+            change(ops);
+            elsewhere.take(steady.after(1).build(), ops, List.of());
+        }
+        for (List<FenceOp> ops : List.of(
+                circles(
+                        2,
+                        fence -> fence.setVersion(8).setChannel(fence.getName().equals("1") ? "third" : "second")),
+                deletions(1, ""),
+                circles(2, fence -> fence.setVersion(9).setChannel("third")))) {
+            elsewhere.take(elsewhere.after(1).build(), ops, List.of());
+        }
+        elsewhere.reload();
+        steady.events.clear();
+        steady.channels.clear();
+        for (FencedTable copy : List.of(steady, restarted)) {
+            copy.catalog = elsewhere.catalog;
+            copy.rows.table.fences.leapTo(
+                    copy.catalog,
+                    copy.catalog.editions.count(),
+                    copy.after(SECOND).build());
+        }
+        restart();
+
+        settle();
+
+        assertThat(steady.events)
+                .map(event -> event.getKind() + " " + event.getFence())
+                .containsExactly("LEAVE 0", "LEAVE 1", "ENTER 1");
+        assertThat(steady.channels).containsExactly("second", "second", "third");
+    }
+
+    @Test
     void anObjectMeetsEndlessEditionsOfOneFenceInTurns() {
         write(numbered(1, "id:'%d' seq:1" + INSIDE));
         int editions = 3 * FenceRules.OVERLAPPING;
