@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client says and does about live writes that have no outcome yet. */
 class WaitingWritesTest extends TwoGateways {
@@ -155,15 +157,16 @@ class WaitingWritesTest extends TwoGateways {
         assertThat(result).isDone();
     }
 
-    @Test
-    void aGatewayThatReturnsSoonHearsOfAWait() {
+    @ParameterizedTest
+    @ValueSource(ints = {3000, 3200, 3400})
+    void aGatewayThatReturnsSoonHearsOfAWait(int awayMs) {
         refuse(100);
         first.down = true;
         var unused = report(connect(options(first).pinned(true)), 1);
-        time.advance(3000);
+        time.advance(awayMs);
         first.down = false;
         time.advance(120);
-        assertThat(lastWord().getHoldingMs()).isGreaterThan(3000);
+        assertThat(lastWord().getHoldingMs()).isGreaterThan(awayMs);
     }
 
     private void freezeNextCarrier() {

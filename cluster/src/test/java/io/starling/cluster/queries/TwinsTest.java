@@ -209,6 +209,21 @@ class TwinsTest {
     }
 
     @Test
+    void theGatewaysOwnOutageDoesNotExcuseAHostThatDiesSoonAfter() {
+        Rig rig = new Rig(8, OBJECTS).withTwins();
+        CheckingSubscriber subscriber = watchAreas(rig);
+        rig.cutsReachGateway = false;
+        Rig.HOSTS.forEach(host -> rig.world.network().hold(host, Rig.GATEWAY));
+        healAfter(rig, 2500);
+        rig.cutsReachGateway = true;
+        rig.world.runFor(millis(1000));
+        assertThat(subscriber.allFresh()).isTrue();
+        rig.world.node("h0").crash();
+        rig.world.runFor(millis(900));
+        assertThat(subscriber.allFresh()).isTrue();
+    }
+
+    @Test
     void aHostThatKeepsFailingGetsItsPartsBackEverMoreSlowly() {
         Rig rig = new Rig(5, OBJECTS).withTwins();
         watchAreas(rig);

@@ -42,10 +42,12 @@ final class Failover {
     private final Timeline timeline;
     private long clusterLateNanos;
     private long reviewedNanos;
+    private long outageNanos;
 
     Failover(Env env, Timeline timeline) {
         this.timeline = timeline;
         reviewedNanos = env.nanos();
+        outageNanos = reviewedNanos;
         failovers = env.meters().counter("host_failovers_total", "Times that a gateway moved off a region host.");
     }
 
@@ -60,7 +62,8 @@ final class Failover {
         reviewedNanos = nowNanos;
         clusterLateNanos += timeline.lacksWrites(nowNanos) ? spanNanos : -spanNanos;
         clusterLateNanos = Math.max(0, Math.min(HostDelay.MEMORY_NANOS, clusterLateNanos));
-        links.forEach(link -> link.delay.onReview(link.conduct.isTrusted(nowNanos), nowNanos));
+        outageNanos = timeline.lease.refusal(nowNanos).isPresent() ? nowNanos : outageNanos;
+        links.forEach(link -> link.delay.onReview(link.conduct.isTrusted(nowNanos), nowNanos - outageNanos, nowNanos));
         int most = Math.max(2, sortLateness(links) / 2 + 1);
         long usualLateNanos = Math.max(clusterLateNanos, sharedBy(most));
         long besidesOneNanos = sharedBy(most + 1);

@@ -85,12 +85,16 @@ public final class HostDelay {
         return Math.max(silentNanos(nowNanos), unconfirmedNanos.applyAsLong(nowNanos)) > graces * graceNanos();
     }
 
-    /** Notes how late it is, at each review of the hosts. */
-    void onReview(boolean isTrusted, long nowNanos) {
+    /**
+     * Notes how late it is, at each review of the hosts.
+     *
+     * @param inTouchNanos since the gateway's last outage, in which every host looked late
+     */
+    void onReview(boolean isTrusted, long inTouchNanos, long nowNanos) {
         onProbation = !isTrusted;
         long overdueNanos = overdueNanos(nowNanos);
         lagging = overdueNanos > graceNanos() / 2;
-        recentLateNanos = remember(recentLateNanos, overdueNanos, nowNanos);
+        recentLateNanos = Math.min(inTouchNanos, remember(recentLateNanos, overdueNanos, nowNanos));
         recentSilenceNanos = remember(recentSilenceNanos, silentNanos(nowNanos), nowNanos);
         reviewedNanos = nowNanos;
     }
