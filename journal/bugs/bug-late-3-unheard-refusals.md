@@ -15,21 +15,24 @@
 The first version left queries stale in 8 of 15 drills with one broken link, against 2 before. The Java client had noticed such a gateway by its pongs falling behind, and now all pongs wait for the writes that are stuck there.
 Checking those writes early and refusing them sooner did not mend that. Progress now says `out_of_touch`, and 5 of 5 drills had nothing stale.
 
-**Cost.** Seconds for which a pinging subscriber was stale, in one run each. Five nodes shared five cores, one sender wrote 20 reports a second and failed over after 200 ms, and the fault hit its gateway, a follower, for 4 s.
+**Cost.** Seconds for which a pinging subscriber was stale, in one run each, rounded to a tenth. Five nodes shared five cores of a busy machine. The Java and the Python client each wrote lightly to a space of their own, and each fault lasted 6 s.
+The Python client was today's in both runs.
 
-| Fault | Before: fault, return | After: fault, return |
-|---|---|---|
-| Killed | 0, 0 | 0, 0 |
-| Frozen | 0, 0 | 0, 0 |
-| Cut off | 0, 0 | 0, 0.01 |
+| Fault | 0.6.0, in the fault and at the return | 0.7.0, Java's space | 0.7.0, Python's space | 0.7.0, at the return |
+|---|---|---|---|---|
+| A follower is killed | 0 | 0 | 0 | 0 |
+| A follower is frozen | 0 | 0 | 0.7 | 0.1 |
+| A follower is cut off | 0 | 0 | 0 | Under 0.1 |
+| The leader is killed | 0 | 0 | 0 | 0 |
+| The leader is frozen | 0 | 0 | 0 | Under 0.1 |
+| The leader is cut off | 0 | 0 | 0.7 | Under 0.1 |
 
 - In simulated drills under load, a cut-off node's return costs 67 to 104 ms, while it finds its failed writes in the ledger.
-- A gateway that is heard but very slow keeps all results stale. With 550 ms on every link out, no other node can tell within 500 ms whether it has refused a write, so nothing sound avoids that. Slow links inward alone do the same here, which a more exact clock could avoid.
+- A gateway that is heard but very slow keeps all results stale. [Nothing sound avoids that](bug-late-3-slow-nodes.md).
 - A node that falls silent just after telling of a failure keeps that space stale for 10 s.
 - Throughput was not measured.
 
-**What is left.** Nobody waits for an idle node that stands by, so slow links delay its first word. The word of a process that has heard nothing yet is dated by its arrival. Words go through one witness at most.
-The rule of first tries still fails in seeds 9, 12 and 15 of 83 runs, so its case in `SimulationTest` stays expected to fail.
+**What is left.** See [slow nodes](bug-late-3-slow-nodes.md), and [what the rule of first tries showed](bug-late-3-what-first-tries-showed.md). Words go through one witness at most.
 
 **limit-21.** The argument holds. Take two runs, one in which an idle node dies, and one in which it is cut off from all and then refuses a write whose sender tells nobody else. All other nodes get the same messages in both, so they answer alike, and the first must be fresh within 2 s.
 Likewise, an unstamped write that waited in a balancer gives the node the same bytes at the same time as one sent later. The argument covers neither a node that anybody hears nor a client that reaches another node. `ReadinessTest` and `BalancerTest` keep the cases.
@@ -42,6 +45,6 @@ Likewise, an unstamped write that waited in a balancer gives the node the same b
 |---|---|---|
 | While one space had a failed write, a lost gateway made all spaces stale for 8 s. | No log was sealed beside another debtor, as if all were stale anyway. | Fixed: `aFailedWriteDoesNotKeepALostGatewaysLogOpen` |
 | At level 5, a space that had lately passed its rate stayed fresh for 4.5 s without a write refused behind a broken link. | Only beats told of such a space. | Fixed: it becomes a debt while no beat is echoed. |
-| At level 5, a node that reaches only the leader makes all spaces stale for 14 s. | By reading, its debt has no row, and it cannot ask the copies. | Open |
+| At level 5, a node that reaches only the leader makes all spaces stale for 14 s. | By reading, its debt has no row, and it cannot ask the copies. | [Fixed](bug-late-3-level-5-reaches-only-the-leader.md) |
 
 `SealTest` depended on where a tick fell after the return. It now tries four phases.
