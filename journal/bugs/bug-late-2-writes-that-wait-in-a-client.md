@@ -16,4 +16,6 @@ Reports that memory or `maxIds` refuses are left out, with the writes behind the
 
 **Tests.** `WaitingWritesTest`, `test_backlog.py` and `backlog.test.js`. Their cases fail without the fix, but for those that forbid needless staleness.
 
-**Left.** The clients know a refusal for room only by its `retryAfterMs` of 1,000. At 140% of the memory, a report that waits behind one with a refused new set of tags is not counted.
+**Behind refused tags.** At 140% of the memory, a plain report that waited behind a refused new set of tags was left out too, though it would have applied.
+From level 6 the ledger tells whether a refused report's object is present, and the reply then says `laterMayFit`. The clients count what waits behind such a one, so results are stale until they give it up.
+`GrowthTest` and each client's tests above have a case for it.

@@ -16,5 +16,5 @@ The end of a busy link makes results stale for a moment.
 **Tests.** `LostGatewayTest`, and three cases of `UnhandedWritesTest`. They fail without the fix.
 
 **A connection that stalls alone.** At first the node trusted any gateway that answered its link. Now each question lists the bytes passed on each connection with writes, and the gateway answers with those that it has read.
-A write that is unread after 200 ms becomes a ticket. The list travels in the question's padding, which 0.6.0 echoes, so that release seems to have read all and no level is needed.
+A write that is unread after 150 ms becomes a ticket. The list travels in the question's padding, which 0.6.0 echoes, so that release seems to have read all and no level is needed.
 `LostGatewayTest.aWriteCountsThoughOnlyItsOwnConnectionStalls` was expected to fail before.

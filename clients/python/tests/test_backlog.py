@@ -32,7 +32,9 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         if any(write["id"] == "lost" and write["seq"] == 1 for write in writes):
             self.held.set()
             return web.Response(status=502)
-        outcomes = [{"outcome": "refused", "retryAfterMs": 1000} if write["id"] == "new" and not self.freed.is_set()
+        full = {"new": {"outcome": "refused", "retryAfterMs": 1000}}
+        full["retagged"] = {**full["new"], "laterMayFit": True}
+        outcomes = [full[write["id"]] if write["id"] in full and not self.freed.is_set()
                     else {"outcome": "applied", "snapshot": 9} for write in writes]
         return web.Response(text="".join(json.dumps({"id": "car", **outcome}) + "\n" for outcome in outcomes))
 
@@ -77,6 +79,13 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         while self.sent.count(report("new")) < 2:
             await asyncio.sleep(0.01)
         self.assertFalse(await self.is_stale())
+        self.freed.set()
+        await calls
+
+    async def test_a_report_counts_behind_one_whose_tags_find_no_room(self):
+        calls = asyncio.gather(*(self.starling.write([report("retagged", seq)]) for seq in (1, 2)))
+        await self.await_word(lambda ms: ms > 500)
+        self.assertTrue(await self.is_stale())
         self.freed.set()
         await calls
 

@@ -74,6 +74,7 @@ export interface WriteResult {
   reason?: 'absent' | 'filter' | 'holder' | 'forgotten';
   error?: string;
   retryAfterMs?: number;
+  laterMayFit?: true;
 }
 
 export type Query = (

@@ -111,7 +111,7 @@ export class Turns {
   #freeOthers(request: Entry[], later: Entry[][]): void {
     const unsettled = request.filter(hasFailed);
     const first = new Map(unsettled.reverse().map((entry) => [entry.id, entry]));
-    for (const entry of first.values()) this.#setRoom(entry, !findsNoRoom(entry) || entry.write.op === 'mark');
+    for (const entry of first.values()) this.#setRoom(entry, laterMayFit(entry));
     // Other failures would befall the rest of a large call too, so that keeps its pace.
     const others = unsettled.every(findsNoRoom) ? request.concat(later.flat()) : request;
     const free = new Set(others.map(({ id }) => id).filter((id) => !first.has(id)));
@@ -159,6 +159,10 @@ function hasFailed({ result }: Entry): boolean {
 
 function findsNoRoom({ result }: Entry): boolean {
   return (result?.retryAfterMs ?? 0) >= NO_ROOM_MS;
+}
+
+function laterMayFit(entry: Entry): boolean {
+  return !findsNoRoom(entry) || entry.write.op === 'mark' || entry.result?.laterMayFit === true;
 }
 
 function takeOut(entries: Entry[], ids: Set<string>): Entry[] {

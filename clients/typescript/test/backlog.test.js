@@ -23,8 +23,8 @@ async function setUp(context) {
     node.sent.push(...writes);
     while (writes.some(({ id }) => id === 'slow') && !node.isFreed) await sleep(5);
     const outcomeOf = ({ id }) =>
-      id === 'new' && !node.isFreed
-        ? { id, outcome: 'refused', retryAfterMs: 1000 }
+      ['new', 'retagged'].includes(id) && !node.isFreed
+        ? { id, outcome: 'refused', retryAfterMs: 1000, ...(id === 'retagged' && { laterMayFit: true }) }
         : { id, outcome: 'applied', snapshot: 9 };
     reply.end(writes.map((write) => `${JSON.stringify(outcomeOf(write))}\n`).join(''));
   }).listen(0, '127.0.0.1');
@@ -61,6 +61,15 @@ test('an object without room holds no other back', async (context) => {
   );
   node.isFreed = true;
   assert.ok((await Promise.all(calls)).flat().every(({ outcome }) => outcome === 'applied'));
+});
+
+test('a report counts behind one whose tags find no room', async (context) => {
+  const { node, starling, isStale } = await setUp(context);
+  const calls = [1, 2].map((seq) => starling.write([report('retagged', seq)]));
+  await until(() => node.words.some((ms) => ms > 500));
+  assert.equal(await isStale(), true);
+  node.isFreed = true;
+  await Promise.all(calls);
 });
 
 test('writes without room, and those that are not live, make nothing stale', async (context) => {

@@ -74,6 +74,7 @@ class WriteResult(TypedDict, total=False):
     reason: Literal["absent", "filter", "holder", "forgotten"]
     error: str
     retryAfterMs: int
+    laterMayFit: bool
 
 
 class Nearest(TypedDict):

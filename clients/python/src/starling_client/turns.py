@@ -43,6 +43,10 @@ class Entry:
     def finds_no_room(self) -> bool:
         return self.result is not None and self.result.get("retryAfterMs", 0) >= NO_ROOM_MS
 
+    @property
+    def later_may_fit(self) -> bool:
+        return not self.finds_no_room or self.write.get("op") == "mark" or "laterMayFit" in (self.result or {})
+
 
 class Turns:
     """A write waits only for those to its own object. What has waited goes together, so a backlog does not grow."""
@@ -121,7 +125,7 @@ class Turns:
         unsettled = [entry for entry in request if entry.is_unsettled]
         first = {entry.id: entry for entry in reversed(unsettled)}
         for entry in first.values():
-            self._set_room(entry, not entry.finds_no_room or entry.write.get("op") == "mark")
+            self._set_room(entry, entry.later_may_fit)
         # Other failures would befall the rest of a large call too, so that keeps its pace.
         others = [request, *later] if all(entry.finds_no_room for entry in unsettled) else [request]
         free = {entry.id for entries in others for entry in entries} - first.keys()

@@ -66,6 +66,21 @@ class WaitingWritesTest extends TwoGateways {
     }
 
     @Test
+    void aReportCountsBehindOneWhoseTagsFindNoRoom() {
+        first.onWrite = (request, replies) -> replies.onNext(ScriptedGateway.reply(request, Outcome.REFUSED).toBuilder().setSnapshots(0, 0).setRetryAfterMs(1000).setLaterMayFit(true).build());
+        StarlingClient client = connect(options(first).pinned(true));
+        var unused = report(client, 1);
+        time.advance(2000);
+        assertThat(isStale(client)).isFalse();
+
+        unused = report(client, 2);
+        time.advance(600);
+
+        assertThat(isStale(client)).isTrue();
+        time.advance(30_000);
+    }
+
+    @Test
     void aWriteGoesRoundAFrozenNodeBehindABalancerAndTheSpareLinkEnds() {
         StarlingClient client = connect(options(first).pinned(true));
         time.await(report(client, 1));

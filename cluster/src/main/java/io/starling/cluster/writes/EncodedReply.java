@@ -118,6 +118,10 @@ public final class EncodedReply {
         }
     }
 
+    void noteLaterMayFit(boolean may) {
+        rest.setLaterMayFit(may || rest.getLaterMayFit());
+    }
+
     /** This node's copy of the writes applies at no later snapshot. */
     void setUntil(long snapshot) {
         rest.setUntil(Math.max(rest.getUntil(), snapshot));

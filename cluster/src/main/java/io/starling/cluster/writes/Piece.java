@@ -104,6 +104,7 @@ final class Piece {
             outcomes.setFailure(RowResult.WHY_BUSY, BUSY_RETRY_AFTER_MS);
         } else if (result.outcome == Outcome.REFUSED) {
             outcomes.setFailure(GrowthLimit.REFUSAL, GrowthLimit.RETRY_AFTER_MS);
+            outcomes.noteLaterMayFit(result.laterMayFit());
         } else if (result.outcome == Outcome.UNKNOWN) {
             outcomes.setFailure(RowResult.WHY_UNKNOWN, RETRY_AFTER_MS);
         }

@@ -41,6 +41,9 @@ public final class Batch {
     /** Whether memory or {@code maxIds} left no room for the last attempt. That makes nothing stale. */
     boolean findsNoRoom;
 
+    /** Whether the writes that wait for it might find room even so. */
+    boolean laterMayFit;
+
     /** Writes that follow each other in one submission. */
     static final class Run {
         final Submission submission;
@@ -61,7 +64,6 @@ public final class Batch {
     private long oldestNanos = Long.MAX_VALUE;
 
     private long triedNanos = WriteLinks.NEVER;
-    private boolean tookOverMark;
 
     public Batch(int failures) {
         this.failures = failures;
@@ -78,7 +80,7 @@ public final class Batch {
     /** Adds a write whose wait counts against results from no earlier than this. */
     void takeOver(Submission submission, int index, long countsFromNanos) {
         add(submission, index, index + 1, countsFromNanos);
-        tookOverMark |= submission.goesAlone(index);
+        laterMayFit |= submission.goesAlone(index);
     }
 
     private void add(Submission submission, int from, int to, long countsFromNanos) {
@@ -123,7 +125,7 @@ public final class Batch {
 
     /** The same for the writes that wait for it. Behind reports that find no room, they would find none either. */
     long waitingTriedNanos(long ifExcused) {
-        return waiting == null || (findsNoRoom && !tookOverMark) ? ifExcused : waiting.triedNanos;
+        return waiting == null || (findsNoRoom && !laterMayFit) ? ifExcused : waiting.triedNanos;
     }
 
     /** From when the time of a submission's writes in it counts. */

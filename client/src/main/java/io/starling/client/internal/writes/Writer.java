@@ -392,6 +392,7 @@ public final class Writer implements WriteLinks.Listener {
         retry.failedByReply = true;
         // Behind a proxy, a gateway says unknown in place of refused. One that it means has an until.
         retry.findsNoRoom = reply.getRetryAfterMs() >= LASTING_REFUSAL_MS && reply.getUntil() == 0;
+        retry.laterMayFit = reply.getLaterMayFit();
         long triedNanos = batch.triedNanos(loop.now());
         own.onSettled(Math.min(triedNanos, dropped.triedNanos()), Collections.max(reply.getSnapshotsList()));
         if (retry.findsNoRoom && wouldCrowdOut(reply)) {
@@ -499,6 +500,7 @@ public final class Writer implements WriteLinks.Listener {
         Batch rest = batch.successor(batch.failures, batch.reason);
         rest.failedByReply = batch.failedByReply;
         rest.findsNoRoom = batch.findsNoRoom;
+        rest.laterMayFit = batch.laterMayFit;
         WriteDetail cause = error(reason);
         long triedNanos = batch.triedNanos(loop.now());
 

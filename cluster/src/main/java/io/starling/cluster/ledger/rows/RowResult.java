@@ -55,6 +55,7 @@ public final class RowResult {
     private static final int FOR_SPACE = 9;
     private static final int OVERTAKING = 2;
     private static final int BUSY = 3;
+    private static final int OF_PRESENT_OBJECT = 4;
     private static final Fault[] FAULTS = Fault.values();
 
     /** Its place among its shard's rows in the batch. */
@@ -122,6 +123,15 @@ public final class RowResult {
 
     public boolean isBusy() {
         return outcome == Outcome.REFUSED && cause == BUSY;
+    }
+
+    /** Makes it a refusal for memory, of a report whose object can still move. */
+    public void setLaterMayFit() {
+        set(Outcome.REFUSED, 0).cause = OF_PRESENT_OBJECT;
+    }
+
+    public boolean laterMayFit() {
+        return outcome == Outcome.REFUSED && cause == OF_PRESENT_OBJECT;
     }
 
     /** Makes it a refusal because the row's space is full or deleted. */

@@ -53,6 +53,8 @@ public enum RowRule {
     /** A restore brings what has ended too, and is ordered among the backups that came before it. */
     BACKUPS_JOIN(6),
 
+    /** A report's refusal for memory tells whether its object is present. */
+    REFUSALS_TELL_PRESENCE(6),
     /** A report is refused once its space is deleted, even if its object has yet to be cleared away. */
     DELETED_AT_ONCE(6);
 

@@ -1,5 +1,7 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.rows.Row;
+import io.starling.cluster.ledger.rows.RowRule;
 import com.google.protobuf.ByteString;
 import io.starling.api.Varints;
 import io.starling.api.v1.Outcome;
@@ -85,6 +87,16 @@ final class Exceptions {
     /** For lack of memory. */
     void refuse() {
         give(Outcome.REFUSED, 0);
+    }
+
+    /** The same for a row that may be a report. Its sender holds the next ones back, which may need no memory. */
+    void refuse(Table table, int found, Row refused) {
+        if (refused.follows(RowRule.REFUSALS_TELL_PRESENCE) && table.isPresent(found)) {
+            result.setLaterMayFit();
+            append();
+        } else {
+            refuse();
+        }
     }
 
     void refuseAsBusy() {

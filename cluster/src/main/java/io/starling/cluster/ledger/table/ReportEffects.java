@@ -85,7 +85,7 @@ final class ReportEffects {
                 ? IdIndex.ABSENT
                 : makeRoom(table, found, row, bytes, retags, row.hasFields);
         if (slot == IdIndex.ABSENT) {
-            exceptions.refuse();
+            exceptions.refuse(table, found, row);
             return;
         }
         if (row.hasFields) {
@@ -118,7 +118,7 @@ final class ReportEffects {
                 exceptions.invalid(RowResult.Fault.FORGOTTEN);
                 return;
             } else if (!join.fits(row)) {
-                exceptions.refuse();
+                exceptions.refuse(table, slot, row);
                 return;
             }
             save(table, slot, join);
@@ -161,7 +161,7 @@ final class ReportEffects {
             table.versions.ties.set(slot, ties);
             exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
         } else {
-            exceptions.refuse();
+            exceptions.refuse(table, slot, row);
         }
     }
 

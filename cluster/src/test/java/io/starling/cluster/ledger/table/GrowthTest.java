@@ -90,6 +90,18 @@ class GrowthTest {
     }
 
     @Test
+    void aRefusalTellsWhetherTheObjectCanStillMove() {
+        table.write(CAR + "seq:1");
+        table.write(trips(1, 100));
+        table.limit = GrowthLimit.of(1024, true);
+
+        assertThat(table.write("id:'new' seq:1 lon:1 lat:2")).containsOnly(REFUSED);
+        assertThat(table.laterMayFit).isFalse();
+        assertThat(table.write(CAR + "seq:2 tags{values:'unheard of'}")).containsOnly(REFUSED);
+        assertThat(table.laterMayFit).isTrue();
+    }
+
+    @Test
     void aReleaseKeepsItsKeyHoweverFullTheTableIs() {
         String hold = "id:'%d' op:MARK mark{add:'claimed' holder:'a' key:'%s'}";
         String release = "id:'%d' op:MARK mark{drop:'claimed' holder:'a' key:'%s'}";

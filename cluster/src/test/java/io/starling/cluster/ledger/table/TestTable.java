@@ -33,6 +33,7 @@ final class TestTable implements ShardWatcher {
     Table table = new Table(0, 1);
     long snapshot = 1_800_000_000 * SECOND;
     int limit = GrowthLimit.ANY;
+    boolean laterMayFit;
     int format = Level.ofThisRelease();
 
     private final Applier applier = new Applier(this);
@@ -99,6 +100,7 @@ final class TestTable implements ShardWatcher {
         byte[] exceptions = entries.told.get(0).getRows().toByteArray();
         var result = new RowResult();
         for (Cursor in = new Cursor().open(exceptions, 0, exceptions.length); result.read(in); ) {
+            laterMayFit |= result.laterMayFit();
             results.set(
                     result.row,
                     new Result(result.outcome, result.snapshot, result.detail().build()));

@@ -18,6 +18,7 @@ public final class OutcomeLines {
     private static final byte[] EXPIRES = ascii(",\"expires\":");
     private static final byte[] EXPIRED = ascii(",\"expired\":true");
     private static final byte[] UNTIL = ascii(",\"until\":");
+    private static final byte[] LATER_MAY_FIT = ascii(",\"laterMayFit\":true");
     private static final byte[] REASON = ascii(",\"reason\":");
     private static final byte[] RETRY = ascii(",\"retryAfterMs\":");
     private static final byte[] ERROR = ascii(",\"error\":");
@@ -101,6 +102,9 @@ public final class OutcomeLines {
             out.add(ERROR).quoted(detail.getError());
         } else if (outcome == Outcome.REFUSED_VALUE || outcome == Outcome.UNKNOWN_VALUE) {
             out.add(RETRY).whole(reply.getRetryAfterMs()).add(ERROR).quoted(reply.getReason());
+            if (reply.getLaterMayFit()) {
+                out.add(LATER_MAY_FIT);
+            }
             if (outcome == Outcome.UNKNOWN_VALUE && reply.getUntil() != 0) {
                 out.add(UNTIL).whole(reply.getUntil());
             }
