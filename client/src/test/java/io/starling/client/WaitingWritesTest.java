@@ -67,7 +67,11 @@ class WaitingWritesTest extends TwoGateways {
 
     @Test
     void aReportCountsBehindOneWhoseTagsFindNoRoom() {
-        first.onWrite = (request, replies) -> replies.onNext(ScriptedGateway.reply(request, Outcome.REFUSED).toBuilder().setSnapshots(0, 0).setRetryAfterMs(1000).setLaterMayFit(true).build());
+        first.onWrite = (request, replies) -> replies.onNext(ScriptedGateway.reply(request, Outcome.REFUSED).toBuilder()
+                .setSnapshots(0, 0)
+                .setRetryAfterMs(1000)
+                .setLaterMayFit(true)
+                .build());
         StarlingClient client = connect(options(first).pinned(true));
         var unused = report(client, 1);
         time.advance(2000);

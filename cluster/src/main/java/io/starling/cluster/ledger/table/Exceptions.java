@@ -1,13 +1,13 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.ledger.rows.Row;
-import io.starling.cluster.ledger.rows.RowRule;
 import com.google.protobuf.ByteString;
 import io.starling.api.Varints;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteDetail;
 import io.starling.cluster.ledger.rows.Handles;
+import io.starling.cluster.ledger.rows.Row;
 import io.starling.cluster.ledger.rows.RowResult;
+import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ShardExceptions;
 import io.starling.model.ObjectState;
 import java.util.Arrays;
