@@ -19,15 +19,22 @@ A replay makes no events below the floor. Before any actor starts on a crowded d
 Then it takes turns between saving some copies and taking their rows out of the log, a record at a time. So room for one record is enough.
 Folders that 0.6.0 had filled with each of the two scripts opened on the same disks. Those of the burst went from 0 to 90 MB free of 100, in 10 s.
 
+The independent test of disks, run by a model, found two faults in the first version.
+
+| How it showed | Fix |
+|---|---|
+| Events filled disks that had less free than their quota. A new fence makes them without any batch, and a returning node fetches them. | Events ask for room as committed batches do. Those that find none stay with their copy, which takes no step and is not saved meanwhile. A replay stops there too. Deleting older events instead would lose some that were promised. |
+| `drain` and `/settledz` counted a copy on a full disk, and all writes then stopped. | A full disk counts as a stalled one, and its copies are not sound. |
+
 | Option, not built | Why not |
 |---|---|
 | Delete the log, and then save the tables from memory | All nodes would do so at once, and one power cut would lose everything. |
 | Borrow room outside the data folder | In a container that room is not durable, and elsewhere it is often the same disk. |
 | A file that holds room for the next start | The folders of 0.6.0 have none. |
 
-**Cost.** A disk needs the tables' size and the margin free, beside its checkpoints and events. A crowded disk writes more checkpoints.
+**Cost.** A disk needs the tables' size and the margin free, beside its checkpoints and events. A crowded disk writes more checkpoints. Where the quota of events does not fit, writes stop until it does.
 
-**What is left.** A disk may have no room for one record and one checkpoint, and hold no byte that can be spared. That takes 0.6.0 or another program to fill it.
+**What is left.** A disk may have no room for one record and one checkpoint, and hold no byte that can be spared. That takes 0.6.0, another program, or a step below level 6 that spills its events.
 Every change then overwrites or drops a byte that a replay needs, and a power cut may tear that write, on all nodes alike. So no program can go on safely. The node stops and loses nothing, and a few free MB let it start.
 
-**Tests.** `SmallDiskTest`. `aBurstOfTheSameReportsNeverFillsIt` failed before, and `aDiskThatWasFilledBlindlyOpensWithEveryWriteThroughAPowerCut` fails without `FullDisk`. `aDiskWithoutOneFreeByteOpens` shows the rest, and is expected to fail.
+**Tests.** `SmallDiskTest`. `aBurstOfTheSameReportsNeverFillsIt`, `eventsThatFindNoRoomWaitThroughARestartAndNoneIsLost` and `aNodeIsNeitherDrainedNorSettledBesideAFullDisk` failed before, and `aDiskThatWasFilledBlindlyOpensWithEveryWriteThroughAPowerCut` fails without `FullDisk`. `aDiskWithoutOneFreeByteOpens` shows the rest, and is expected to fail.

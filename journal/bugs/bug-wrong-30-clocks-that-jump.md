@@ -12,6 +12,6 @@ So clocks that are wrong for under an hour change no age, and a cluster that sta
 **Cost.** Clocks that had long been wrong and are put right are followed up to an hour later. `status` shows the gap for as long.
 
 **What is left.** Clocks that stay wrong for longer are followed, as before. Never to steer would end that, but nodes see the very same when clocks that were wrong are put right.
-Snapshot time would then stay wrong for ever, and with it the time of each event without a fix time, and each wait that is billed from one. Any rule is wrong in one of those two histories.
+Snapshot time would then stay wrong for ever, and with it the time of each event without a fix time, and each wait that is billed from one. Any rule is wrong in one of those two histories. [Fix times](bug-wrong-30-clocks-across-a-stop.md) now tell them apart, where there are any.
 
 **Tests.** `WrongClocksTest.clocksThatAreWrongForAWhileChangeNoAge` failed before the fix. `clocksThatStayWrongChangeNoAge` shows the rest, and is expected to fail.

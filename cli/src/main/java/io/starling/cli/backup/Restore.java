@@ -15,6 +15,7 @@ import io.starling.client.WriteResult;
 import io.starling.cluster.ledger.catalog.Lineage;
 import io.starling.cluster.shards.Shards;
 import io.starling.model.BadInput;
+import io.starling.model.ClockGap;
 import io.starling.model.FenceRules;
 import io.starling.model.Limits;
 import io.starling.model.Restores;
@@ -35,7 +36,7 @@ import java.util.stream.IntStream;
 
 /** Writes one space of a backup into a client's space, and tells what the cluster would not take. */
 public final class Restore {
-    /** Why an object, or its marks, were left out. */
+    /** Why an object, or its marks, were left out or are in doubt. */
     public enum Cause {
         FORGOTTEN(
                 "Left out %s: it may have ended after the backup, and been forgotten",
@@ -65,6 +66,9 @@ public final class Restore {
         OTHER_FENCE(
                 "Kept the fence %s: the file has another of that name, which may be newer",
                 "Where two clusters have put one fence differently, check it, and put the right one."),
+        DOUBTFUL_AGE(
+                "Restored %s, which may or may not have expired: the backup's cluster disagreed with its clocks",
+                "Where a backup's cluster disagreed with its clocks, all ages may be off by that gap. Have the objects report again."),
         INVALID("Cannot restore %s", "All but the invalid entries of the file can be restored.");
 
         public final String remedy;
@@ -150,6 +154,9 @@ public final class Restore {
         var objects = new Tally(client, false);
         var others = new Tally(client, false);
         saved.parts.read(part -> {
+            part.getObjectsList().stream()
+                    .filter(this::mayHaveExpired)
+                    .forEach(object -> leftOut.add(new LeftOut(Cause.DOUBTFUL_AGE, object.getId())));
             write(objects, part.getObjectsList().stream().map(this::withOrigin).toList());
             write(
                     others,
@@ -255,6 +262,16 @@ public final class Restore {
         }
         saved.parts.read(part -> part.getObjectsList().forEach(each -> ids.remove(each.getId())));
         ids.forEach(id -> leftOut.add(new LeftOut(Cause.LACKING, id)));
+    }
+
+    /** Nothing shows whether another cluster's snapshots or its clocks were right, unless the snapshots are still to come. */
+    private boolean mayHaveExpired(StoredObject object) {
+        long now = target.status.getSnapshot();
+        return Math.abs(backup.clockGapMicros()) > ClockGap.AGREEING_MICROS
+                && backup.cluster() != target.cluster
+                && backup.snapshot() <= now
+                && object.getExpires() != 0
+                && (object.getExpires() > now) != (object.getExpires() - backup.clockGapMicros() > now);
     }
 
     private StoredObject.Builder dated(StoredObject stored) {

@@ -305,6 +305,30 @@ class RestoresTest {
                 .build();
     }
 
+    @Test
+    void objectsWhoseExpiryDependsOnWhichClockWasRightAreNamed() throws Exception {
+        long hour = 3_600_000_000L;
+        try (var node = new FixtureNode(folder.resolve("node"))) {
+            long now = node.export().getSnapshot();
+            var last = ExportPart.newBuilder()
+                    .setCluster(7)
+                    .setSnapshot(now - hour)
+                    .setClockGapMicros(hour);
+            var objects = last.clone();
+            Map.of("gone", now - hour / 2, "doubtful", now + hour / 2, "alive", now + 2 * hour)
+                    .forEach((id, expires) -> objects.addObjectsBuilder()
+                            .setId(id)
+                            .setSeq(1)
+                            .setPlaced(true)
+                            .setReported(now - hour)
+                            .setExpires(expires));
+
+            assertThat(restore(node, HandMadeBackup.write(folder, objects.build(), last.build())))
+                    .extracting(LeftOut::id)
+                    .containsExactly("doubtful");
+        }
+    }
+
     private static int command(FixtureNode node, Path file) {
         return new CommandLine(new RestoreCommand()).execute(file.toString(), "--server", node.address());
     }

@@ -73,6 +73,7 @@ public final class Agent implements Actor {
     private final DoubleConsumer levelGauge;
 
     private final KeptTime time = new KeptTime();
+    private final NotedTime notedTime;
 
     private Poll poll = Poll.getDefaultInstance();
     private final HeldView view = new HeldView();
@@ -107,6 +108,7 @@ public final class Agent implements Actor {
                 .build();
         votersFile = new NamesFile(env, NamesFile.VOTERS);
         sourcesFile = new SourcesFile(env);
+        notedTime = new NotedTime(env, platform);
         leadership = new Leadership(env, settings.seeds(), votersFile.names());
         check(
                 log.get() != Consensus.Log.DAMAGED || leadership.knowsOthers(),
@@ -256,6 +258,7 @@ public final class Agent implements Actor {
         urgent = true;
         if (next.getTime() != 0) {
             time.onTold(next.getTime(), env.nanos());
+            notedTime.save(time.micros(env.nanos()));
         }
         if (next.getIncarnation() == env.incarnation() && view.take(next.getView())) {
             if (affiliation.stored() == 0) {
@@ -316,6 +319,7 @@ public final class Agent implements Actor {
                 .setPolledNanos(poll.getSentNanos())
                 .setWallMicros(env.wallMicros())
                 .setTime(time.micros(now))
+                .setNotedTime(time.micros(now) == 0 ? notedTime.micros() : 0)
                 .setView(view.get().getVersion())
                 .setSources(sourcesFile.names().hash())
                 .addAllUnreachable(some(platform.unreachable()))

@@ -1,6 +1,8 @@
 package io.starling.cluster.env;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /** What a node's actors run on. */
 public interface Platform extends Spawner {
@@ -29,6 +31,14 @@ public interface Platform extends Spawner {
 
     /** May be called from any thread. */
     Usage usage();
+
+    /** Empty where the system does not tell. */
+    default Optional<Uptime> uptime() {
+        return Optional.empty();
+    }
+
+    /** For how long the machine has run, by a clock that nobody can set. Each boot has another id. */
+    record Uptime(UUID boot, long micros) {}
 
     /** What the process has used since it started. */
     record Usage(long cpuMicros, long residentBytes, long messagesSent) {}

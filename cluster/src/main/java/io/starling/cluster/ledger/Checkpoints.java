@@ -75,6 +75,10 @@ final class Checkpoints {
         return copy.saved < copy.step && (copy.step > 0 || !copy.stranded);
     }
 
+    static boolean canBeSaved(ShardCopy copy) {
+        return isUnsaved(copy) && copy.newEvents.isEmpty();
+    }
+
     /** Begins one checkpoint at most. */
     void tick() {
         trimLog();
@@ -83,7 +87,7 @@ final class Checkpoints {
         }
         ShardCopy oldest = null;
         for (ShardCopy copy : copies) {
-            if (isUnsaved(copy) && (oldest == null || copy.saved < oldest.saved)) {
+            if (canBeSaved(copy) && (oldest == null || copy.saved < oldest.saved)) {
                 oldest = copy;
             }
         }
@@ -129,7 +133,7 @@ final class Checkpoints {
 
     private boolean repairNext() {
         Optional<ShardCopy> next = Streams.stream(copies)
-                .filter(copy -> copy.saved < copy.unsoundThrough && isUnsaved(copy))
+                .filter(copy -> copy.saved < copy.unsoundThrough && canBeSaved(copy))
                 .min(Comparator.comparingLong(copy -> copy.saved));
         next.ifPresent(copy -> new Saving(copy, false).writeSlice());
         return next.isPresent();

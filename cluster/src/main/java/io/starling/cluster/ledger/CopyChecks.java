@@ -2,7 +2,6 @@ package io.starling.cluster.ledger;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Env;
@@ -51,13 +50,11 @@ final class CopyChecks {
     /** A larger table sits out turns, so that the cost does not grow with the fleet. */
     private static final int SLOTS_PER_TURN = 16_384;
 
-    /** How long a verdict may take. Then copies that differ stop the cluster, and a clone asks again. */
-    private static final long UNDECIDED_NANOS = SECONDS.toNanos(2);
-
     private static final long NAMED_NANOS = MINUTES.toNanos(10);
 
     private final Env env;
     private final ShardCopies copies;
+    private final Disputes disputes;
     private final Consumer<ShardCopy> discard;
     private final DoubleConsumer confirmedCounter;
     private final DoubleConsumer discardedCounter;
@@ -90,16 +87,12 @@ final class CopyChecks {
         /** The table that was digested has this source. */
         String clonedFrom = "";
 
-        /** Once set, only a majority clears it. */
-        boolean differs;
-
-        long differsNanos;
-
         /** The snapshot at which a clone last wanted a comparison. */
         long asked;
     }
 
-    CopyChecks(Env env, ShardCopies copies, Consumer<ShardCopy> discard) {
+    CopyChecks(Env env, ShardCopies copies, Disputes disputes, Consumer<ShardCopy> discard) {
+        this.disputes = disputes;
         this.env = env;
         this.copies = copies;
         this.discard = discard;
@@ -110,7 +103,7 @@ final class CopyChecks {
     }
 
     /** Several threads may call it at once, each for its own shards. */
-    void onStepTaken(ShardCopy copy, long previousSnapshot) {
+    void onStepTaken(ShardCopy copy, long previousSnapshot, int level) {
         Check check = checks.get(copy.shard);
         boolean asked = previousSnapshot < check.asked && check.asked <= copy.snapshot;
         if (asked || hasTurn(copy, previousSnapshot)) {
@@ -118,7 +111,7 @@ final class CopyChecks {
             check.copy = copy;
             check.step = copy.step;
             check.clonedFrom = copy.table.clonedFrom;
-            check.making = new TableDigest(copy.table);
+            check.making = new TableDigest(copy.table, level);
         }
     }
 
@@ -161,9 +154,14 @@ final class CopyChecks {
         }
     }
 
+    /** The lane has been told to delete the copy's files. */
+    void onDeleted(int shard) {
+        disputes.end(shard);
+    }
+
     /** An image of such a copy would only give it a majority of its own making. */
     boolean isInDoubt(int shard) {
-        return checks.get(shard).differs;
+        return disputes.has(shard);
     }
 
     void tick(long newestSnapshot) {
@@ -173,14 +171,16 @@ final class CopyChecks {
             ShardCopy copy = check.copy;
             if (copy == null || copy != copies.get(shard)) {
                 stop(check);
-                check.differs = false;
+                if (copies.any(shard) == null) {
+                    disputes.end(shard);
+                }
             } else if (check.making != null) {
                 slots -= advance(check, copy, check.making, slots);
             } else {
                 judge(check, copy);
             }
         }
-        askForClones(newestSnapshot, slots + offeredSlots - digestedSlots);
+        askForVerdicts(newestSnapshot, slots + offeredSlots - digestedSlots);
         offeredSlots = 0;
         digestedSlots = 0;
     }
@@ -199,16 +199,16 @@ final class CopyChecks {
     }
 
     /** Asks for about as much as this tick had time to spare for, so that digests do not pile up. */
-    private void askForClones(long newestSnapshot, int spareSlots) {
+    private void askForVerdicts(long newestSnapshot, int spareSlots) {
         int slots = spareSlots;
         for (int i = 0; i < Shards.COUNT && slots > 0; i++) {
             lastAsked = (lastAsked + 1) % Shards.COUNT;
             ShardCopy copy = copies.get(lastAsked);
             Check check = checks.get(lastAsked);
             if (copy != null
-                    && !copy.table.clonedFrom.isEmpty()
+                    && (!copy.table.clonedFrom.isEmpty() || disputes.has(copy.shard))
                     && check.making == null
-                    && copy.snapshot - check.asked > NANOSECONDS.toMicros(UNDECIDED_NANOS)) {
+                    && copy.snapshot - check.asked > NANOSECONDS.toMicros(Disputes.UNDECIDED_NANOS)) {
                 onAsk(ComparisonAsk.newBuilder()
                         .setShard(copy.shard)
                         .setSnapshot(Math.max(newestSnapshot, copy.snapshot) + TURN_MICROS)
@@ -220,11 +220,7 @@ final class CopyChecks {
 
     void describe(LedgerReport.Builder report) {
         long now = env.nanos();
-        for (int shard = 0; shard < Shards.COUNT; shard++) {
-            if (isInDoubt(shard) && now - checks.get(shard).differsNanos > UNDECIDED_NANOS) {
-                report.setDisputed(report.getDisputed() | Masks.of(shard));
-            }
-        }
+        report.setDisputed(disputes.overdue());
         discarded = now - discardedNanos < NAMED_NANOS ? discarded : 0;
         report.setDiscarded(discarded).setDiscardedAt(discardedAt);
     }
@@ -265,6 +261,7 @@ final class CopyChecks {
                 copy.table.clonedFrom = "";
             }
             confirmedCounter.accept(1);
+            disputes.end(copy.shard);
             check.own = check.own.toBuilder().setConfirmed(true).build();
             copy.peers.forEach(peer -> send(peer, check.own));
             stop(check);
@@ -278,12 +275,14 @@ final class CopyChecks {
             discarded |= Masks.of(copy.shard);
             discardedAt = Math.max(discardedAt + 1, copy.snapshot);
             discardedNanos = env.nanos();
+            disputes.begin(copy.shard); // A restart would bring the table back, until its files are gone.
             discard.accept(copy);
         } else if (votes.size() > 1) {
-            if (!check.differs) {
+            if (!disputes.has(copy.shard)) {
                 LOG.error("The copies of shard {} differ at step {}.", copy.shard, check.step);
-                check.differs = true;
-                check.differsNanos = env.nanos();
+                disputes.begin(copy.shard);
+                check.asked =
+                        Math.max(check.asked, copy.snapshot); // A further comparison must not outdate this one yet.
             }
             unheard.forEach(
                     peer -> send(peer, check.own.toBuilder().setAsks(true).build()));

@@ -1,6 +1,9 @@
 package io.starling.cluster.ledger;
 
 import io.starling.cluster.env.Disk;
+import io.starling.cluster.env.Env;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * How far the log may grow. Only checkpoints let it go, so it must always leave room for a whole round of them, and for
@@ -9,35 +12,60 @@ import io.starling.cluster.env.Disk;
 final class DiskRoom {
     private static final long MOST_MARGIN_BYTES = 128 << 20;
 
-    /** For the voters' log, and for the events that are made between two looks at the disk. */
-    private final long marginBytes;
+    /** For the voters' log, and for what is written between two looks at the disk. */
+    private long marginBytes;
 
-    private long reserveBytes;
+    private long tableBytes;
     private long freeBytes;
 
     DiskRoom(Disk disk) {
-        marginBytes = Math.min(MOST_MARGIN_BYTES, disk.capacityBytes() / 8);
-        reserveBytes = marginBytes;
-        freeBytes = disk.freeBytes();
+        measure(disk).run();
+    }
+
+    /** Blocks. The result takes effect when the task is run. */
+    private Runnable measure(Disk disk) {
+        long margin = Math.min(MOST_MARGIN_BYTES, disk.capacityBytes() / 8);
+        long free = disk.freeBytes();
+        return () -> {
+            marginBytes = margin;
+            freeBytes = free;
+        };
     }
 
     /** A checkpoint is smaller than its table. */
     void reserveFor(ShardCopies copies, FenceStore fences) {
-        reserveBytes = marginBytes + copies.tableBytes() + fences.catalog.editions.weight();
-    }
-
-    void onMeasured(long nowFreeBytes) {
-        freeBytes = nowFreeBytes;
+        tableBytes = copies.tableBytes() + fences.catalog.editions.weight();
     }
 
     /** Whether new batches may take so much. */
     boolean fits(long bytes) {
-        return bytes <= freeBytes - reserveBytes;
+        return bytes <= freeBytes - tableBytes - marginBytes;
     }
 
     /** Committed batches may take part of the margin, since a copy that lacks one cannot go on. */
     boolean fitsCommitted(long bytes) {
         return fits(bytes - marginBytes / 2);
+    }
+
+    /** Whether only the voters' log may still grow. */
+    boolean isUsedUp() {
+        return freeBytes < marginBytes / 4;
+    }
+
+    /** Has the lane look at the disk after each job. */
+    Env.Lane measuring(Disk disk, Env.Lane lane) {
+        return (job, then) -> {
+            List<Runnable> measured = new ArrayList<>(1);
+            lane.submit(
+                    () -> {
+                        job.run();
+                        measured.add(measure(disk));
+                    },
+                    () -> {
+                        measured.forEach(Runnable::run);
+                        then.run();
+                    });
+        };
     }
 
     /** Whether a log of this size has taken half of its room, and is worth a round of checkpoints. */

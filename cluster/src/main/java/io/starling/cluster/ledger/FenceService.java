@@ -51,7 +51,7 @@ final class FenceService {
         this.store = store;
         this.copies = copies;
         this.backlog = backlog;
-        store.events.useLane(lane);
+        store.useLane(lane);
         catalogRepair = new CatalogRepair(env, lane, store);
         members = new MemberReads(env, copies);
         spaces = new SpaceService(env, store, copies);
@@ -117,6 +117,7 @@ final class FenceService {
     }
 
     void tick() {
+        copies.forEach(store::afterSteps);
         flush();
         members.tick();
         catalogRepair.tick();
@@ -226,6 +227,12 @@ final class FenceService {
 
     private @Nullable EventCopy eventCopy(int shard) {
         ShardCopy copy = copies.get(shard);
+        if (copy != null && !copy.newEvents.isEmpty()) {
+            return new EventCopy(
+                    copy.newEvents.get(0).getThrough() - 1,
+                    copy.newEvents.get(0).getAfter(),
+                    copy.peers);
+        }
         return copy == null ? null : new EventCopy(copy.snapshot, copy.table.fences.lastEvent(), copy.peers);
     }
 

@@ -21,8 +21,10 @@ final class FenceStore {
     private static final int OUTDATED_PARTS = 8;
 
     final EventStore events;
+    final DiskRoom room;
     Catalog catalog;
 
+    private final Disk disk;
     private final ShardCopies copies;
     private final CatalogFile file;
 
@@ -31,7 +33,15 @@ final class FenceStore {
         this.copies = copies;
         file = new CatalogFile(disk);
         catalog = file.read();
+        this.disk = disk;
         events = new EventStore(disk, retention);
+        room = new DiskRoom(disk);
+        events.keepWithin(room::fitsCommitted);
+        useLane(Env.Lane.AT_ONCE);
+    }
+
+    void useLane(Env.Lane lane) {
+        events.useLane(room.measuring(disk, lane));
     }
 
     /** A copy that the catalog does not cover can take no step. */
@@ -78,18 +88,37 @@ final class FenceStore {
                 (heapBytes + 2 * bytes.getMax() * bytes.getCount()) >> 20);
     }
 
-    /** Takes the events that the copy has made. */
+    /** Takes the events that the copy has made, as far as the disk has room. With any left it takes no step, and is not saved. */
     void afterSteps(ShardCopy copy) {
-        if (!copy.newEvents.isEmpty()) {
-            copy.newEvents.forEach(events.log(copy.shard)::add);
-            copy.newEvents.clear();
+        while (!copy.newEvents.isEmpty()
+                && events.hasRoomFor(copy.newEvents.get(0).getSerializedSize())) {
+            events.log(copy.shard).add(copy.newEvents.remove(0));
         }
+    }
+
+    /** Whether some copy's events wait for room on the disk. */
+    boolean lacksRoom() {
+        for (ShardCopy copy : copies) {
+            if (!copy.newEvents.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A checkpoint lets the log go, so the lane that will write it first saves what the log could make again. */
     void beforeCheckpoint(int shard, Env.Lane lane) {
-        events.log(shard).sync();
+        saveEvents(shard);
         saveCatalog(lane);
+    }
+
+    /** Does not ask for room. */
+    void saveEvents(int shard) {
+        ShardCopy copy = copies.any(shard);
+        while (copy != null && !copy.newEvents.isEmpty()) {
+            events.log(shard).add(copy.newEvents.remove(0));
+        }
+        events.log(shard).sync();
     }
 
     void saveCatalog(Env.Lane lane) {

@@ -11,6 +11,7 @@ import io.starling.cluster.ledger.files.LogThinner;
 import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.Step;
 import io.starling.cluster.wire.WriteBatch;
@@ -125,8 +126,18 @@ public final class FullDisk {
     private boolean saveSome() {
         var found = new LedgerRecovery(disk, 0).within(heapBytes);
         FenceStore fences = found.run(retention);
+        // Their checkpoints will free far more, so events may take half of what is left.
+        long eventsLeave = disk.freeBytes() / 2;
+        for (ShardCopy copy : found.copies) {
+            if (copy.newEvents.stream()
+                            .mapToLong(EventRecord::getSerializedSize)
+                            .sum()
+                    <= disk.freeBytes() - eventsLeave) {
+                fences.saveEvents(copy.shard);
+            }
+        }
         List<ShardCopy> unsaved = Streams.stream(found.copies)
-                .filter(Checkpoints::isUnsaved)
+                .filter(Checkpoints::canBeSaved)
                 .sorted(Comparator.comparingLong(copy -> copy.saved))
                 .toList();
         var writer = new CheckpointWriter(disk, LedgerFiles.UNFINISHED_CHECKPOINT);

@@ -2,14 +2,17 @@ package io.starling.cluster.ledger;
 
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
+import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.Step;
+import io.starling.cluster.wire.View;
 import io.starling.cluster.wire.WriteBatch;
 import io.starling.cluster.wire.WriterRun;
 import java.util.List;
 
 /**
  * Decides which copies go on from an image. One that lags catches up from its peers' logs, however slowly, unless that
- * takes more bytes than an image or the logs are gone. Ticks are counted, not time, so a pause of this node strands none.
+ * takes more bytes than an image or the logs are gone. A last witness uses the logs for as long as there are any.
+ * Ticks are counted, not time, so a pause of this node strands none.
  */
 final class Laggards {
     /** A copy that has lacked something for this long will not get it from a socket or a peer's first answer. */
@@ -23,6 +26,7 @@ final class Laggards {
 
     private final ShardCopies copies;
     private final StepBacklog backlog;
+    private List<Shard> shards = List.of();
     private long unweighedBytes;
     private long unweighedEntries;
 
@@ -33,6 +37,18 @@ final class Laggards {
 
     static boolean isStuck(ShardCopy copy) {
         return copy.stranded || copy.idleTicks > STUCK_TICKS;
+    }
+
+    void onView(View view) {
+        shards = view.getShardsList();
+    }
+
+    /** Whether only one peer is sound, so that this table may be all that could show a fault of that one. */
+    private boolean isLastWitness(ShardCopy copy) {
+        return copy.shard < shards.size()
+                && shards.get(copy.shard).getOneWitness()
+                && copy.step > 0
+                && copy.table.clonedFrom.isEmpty();
     }
 
     void tick() {
@@ -70,7 +86,7 @@ final class Laggards {
         for (ShardCopy copy : copies) {
             boolean dearer = (double) lacking[copy.shard] * entryBytes
                     > copy.table.bytes() / TABLE_PER_IMAGE + IMAGE_OVERHEAD_BYTES;
-            if (copy.step < backlog.stored() && dearer) {
+            if (copy.step < backlog.stored() && dearer && !isLastWitness(copy)) {
                 copy.strand();
             }
         }

@@ -13,6 +13,7 @@ import io.starling.cluster.ledger.table.TableImage;
 import io.starling.cluster.shards.Masks;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.CheckpointHead;
+import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.LogFact;
 import io.starling.cluster.wire.LogRecord;
 import io.starling.cluster.wire.WriteBatch;
@@ -35,6 +36,9 @@ final class LedgerRecovery {
     final List<Segment> segments = new ArrayList<>();
     final LoggedBatches.Index logged = new LoggedBatches.Index();
     final Format1Files format1;
+
+    /** The shards of its {@link Disputes}. */
+    long disputed;
 
     private final Disk disk;
     private final long hashSeed;
@@ -72,6 +76,7 @@ final class LedgerRecovery {
     LogByStep survey() {
         List<String> names = disk.list();
         for (int shard = 0; shard < Shards.COUNT && !names.isEmpty(); shard++) {
+            disputed |= names.contains(LedgerFiles.dispute(shard)) ? Masks.of(shard) : 0;
             if (names.contains(LedgerFiles.checkpoint(shard))) {
                 readCheckpoint(disk, shard, hashSeed).ifPresent(copy -> copies.set(copy.shard, copy));
             }
@@ -167,7 +172,9 @@ final class LedgerRecovery {
             window.dropThrough(step);
             log.readStep(step + 1, window);
             for (ShardCopy copy : copies) {
-                KnownStep next = copy.step == step && fences.covers(copy) ? window.ready(step + 1, copy.shard) : null;
+                KnownStep next = copy.step == step && fences.covers(copy) && !waitsForRoom(copy)
+                        ? window.ready(step + 1, copy.shard)
+                        : null;
                 if (next != null) {
                     fences.beforeStep(next, (batch, results) -> {});
                     fences.beforeSteps(copy);
@@ -181,6 +188,16 @@ final class LedgerRecovery {
             }
             fences.prune();
         }
+    }
+
+    /** Events without room stay in memory. The copy stops where the backlog can take it further, or before they fill the heap. */
+    private boolean waitsForRoom(ShardCopy copy) {
+        return !copy.newEvents.isEmpty()
+                && (copy.step >= backlog.stored()
+                        || copy.newEvents.stream()
+                                        .mapToLong(EventRecord::getSerializedSize)
+                                        .sum()
+                                > heapBytes / 4 / copies.count());
     }
 
     /** The lowest step of the copies that have reached this one. The others have come to a gap. */

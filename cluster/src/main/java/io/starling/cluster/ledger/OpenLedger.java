@@ -62,6 +62,7 @@ final class OpenLedger {
     private final Handovers handovers;
     private final Reads reads;
     private final CopyChecks checks;
+    private final FixVotes fixVotes = new FixVotes();
     private final FenceService fences;
     private final DoubleConsumer copiesGauge;
     private final DoubleConsumer tableBytesGauge;
@@ -91,7 +92,7 @@ final class OpenLedger {
         copies = recovery.copies;
         backlog = recovery.backlog;
         logged = new LoggedBatches(env, lane, recovery.logged);
-        diskRoom = new DiskRoom(env.disk());
+        diskRoom = fenceStore.room;
         diskRoom.reserveFor(copies, fenceStore);
         log = new SharedLog(env, copies, recovery.segments, logged, diskRoom, this::onSync);
         var hedges = new Hedges();
@@ -99,7 +100,7 @@ final class OpenLedger {
         detours = new Detours(env);
         cutter = new CutterLink(env, copies, backlog);
         reads = new Reads(env, copies);
-        checks = new CopyChecks(env, copies, this::replace);
+        checks = new CopyChecks(env, copies, new Disputes(env, lane, copies, recovery.disputed), this::replace);
         fences = new FenceService(env, lane, fenceStore, copies, backlog);
         stepper = new Stepper(env, copies, backlog, watcher, reads, checks, fences);
         gaps = new BatchGaps(env, copies, backlog, logged, hedges);
@@ -196,13 +197,15 @@ final class OpenLedger {
         }
         fences.reviewEvents();
         detours.onView(view);
+        laggards.onView(view);
         fences.spaces.onView(view);
         upgrade.onView(view);
         report();
     }
 
     void onSteps(Address from, CutMessage message) {
-        if (message.getCluster() != cluster) {
+        // While events wait for room no part of the log can go, so even steps would fill the disk in the end.
+        if (message.getCluster() != cluster || (diskRoom.isUsedUp() && fences.store.lacksRoom())) {
             return;
         }
         long before = backlog.head().getNumber();
@@ -309,6 +312,7 @@ final class OpenLedger {
         LOG.debug("Shard {} is safe with {}, so this copy is deleted.", shard, peersOf(shard));
         copies.set(shard, null);
         checkpoints.delete(shard);
+        checks.onDeleted(shard);
         fences.store.events.log(shard).clear();
         keepLeftovers();
         if (isListed(shard)) {
@@ -364,7 +368,7 @@ final class OpenLedger {
         parking.tick();
         diskRoom.reserveFor(copies, fences.store);
         log.tick();
-        fullNanos = log.fits(0) ? 0 : fullNanos + TICK_NANOS;
+        fullNanos = log.fits(0) && !fences.store.lacksRoom() ? 0 : fullNanos + TICK_NANOS;
         fences.tick();
         handovers.tick();
         cutter.tick();
@@ -373,6 +377,7 @@ final class OpenLedger {
         imageServer.tick();
         imageFetcher.tick();
         reads.tick();
+        fixVotes.tick(copies, backlog.head());
         checks.tick(backlog.head().getSnapshot());
         report();
     }
@@ -388,6 +393,7 @@ final class OpenLedger {
                 .setSyncNanos(copies.count() > 0 || log.isSyncing() ? log.syncNanos() : 0)
                 .setDiskSaturated(log.isSaturated())
                 .setFullNanos(fullNanos)
+                .setFixVotes(fixVotes.sum())
                 .setNewestStep(backlog.head().getNumber())
                 .setNewestSnapshot(backlog.head().getSnapshot());
         for (ShardCopy copy : copies) {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Iterables;
-import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Env;
 import io.starling.cluster.env.RecentShare;
 import io.starling.cluster.ledger.files.LedgerFiles;
@@ -88,7 +87,7 @@ final class SharedLog {
         this.env = env;
         this.copies = copies;
         this.onSync = onSync;
-        lane = env.newLane("log");
+        lane = room.measuring(env.disk(), env.newLane("log"));
         writer = new SegmentWriter(env.disk());
         finished = new ArrayDeque<>(segments);
         segment = new Segment(finished.isEmpty() ? 1 : finished.getLast().number + 1);
@@ -266,14 +265,7 @@ final class SharedLog {
             segmentStartNanos = syncStartNanos;
         }
         long[] offsets = new long[records.size()];
-        long[] freeBytes = {0};
-        Disk disk = env.disk();
-        Runnable write = () -> {
-            writer.write(records, spare == null ? null : spare.number, offsets);
-            freeBytes[0] = disk.freeBytes();
-        };
-        lane.submit(write, () -> {
-            room.onMeasured(freeBytes[0]);
+        lane.submit(() -> writer.write(records, spare == null ? null : spare.number, offsets), () -> {
             syncingBytes = 0;
             for (int i = 0; i < offsets.length; i++) {
                 logged.index.onSynced(records.get(i), offsets[i]);

@@ -90,7 +90,7 @@ final class Stepper {
 
     /** Applies one slice, and has the actor called again if there is more. Returns whether all possible is done. */
     boolean work() {
-        if (fences.store.events.isBehind()) {
+        if (fences.store.events.isBehind() || fences.store.lacksRoom()) {
             return true;
         }
         if (feeding.isEmpty() && others.isEmpty()) {
@@ -227,7 +227,7 @@ final class Stepper {
                 }
                 copy.table.followed.onStepTaken(snapshot);
                 watcher.reached(copy.shard, snapshot);
-                checks.onStepTaken(copy, previous);
+                checks.onStepTaken(copy, previous, next.step.getLevel());
             }
         }
 

@@ -14,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells the cutter what time it is. A new leader goes on from the time that running nodes have kept since the last one
- * polled them. Only if there is no such node does it take the word of the voters' wall clocks.
+ * polled them. If there is no such node, it goes by the uptime of most voters' machines. Only if those have rebooted does it
+ * take the word of their wall clocks.
  */
 final class ClusterTime {
     /** A voter that stayed up may be the only node that knows, so the wall clocks wait this long for all of them. */
@@ -76,13 +77,28 @@ final class ClusterTime {
                 .toArray();
         Optional<Readings> readings = Readings.of(walls, voters.size());
         if (!started && (advice.hasMajorityNanos() || haveKeptTime(voters))) {
-            start(advice, readings, nowNanos);
+            start(advice, voters, readings, nowNanos);
             started = advice.hasStartOffsetMicros();
         }
         if (started && readings.isPresent()) {
             wallOffsetMicros = Math.max(readings.get().earliest, Math.min(readings.get().latest, wallOffsetMicros));
-            advice.setWallOffsetMicros(wallOffsetMicros);
+            if (!areContradicted(nowNanos)) {
+                advice.setWallOffsetMicros(wallOffsetMicros);
+            }
         }
+    }
+
+    /**
+     * Whether the cuts name the gap to the clocks already, and the senders go by snapshot time. To steer would then falsify
+     * the age of each of their reports, so the cutter is not told of the clocks.
+     */
+    private boolean areContradicted(long nowNanos) {
+        return Math.abs(gapMicros) > ClockGap.AGREEING_MICROS
+                && Math.abs(offsetMicros - wallOffsetMicros - gapMicros) < ClockGap.LEAST_MICROS
+                && roll.answering(nowNanos).stream()
+                                .mapToDouble(node -> node.beat().getLedger().getFixVotes())
+                                .sum()
+                        > 0;
     }
 
     /** Whether the cutter has been told the time, which is all that its first cuts wait for. */
@@ -98,18 +114,22 @@ final class ClusterTime {
         return keepers > Math.max(1, voters.size() / 2);
     }
 
-    private void start(Advice.Builder advice, Optional<Readings> readings, long nowNanos) {
+    private void start(Advice.Builder advice, List<String> voters, Optional<Readings> readings, long nowNanos) {
         long[] kept = roll.answering(nowNanos).stream()
                 .filter(node -> node.beat().getTime() != 0)
                 .mapToLong(ClusterTime::keptOffset)
                 .sorted()
                 .toArray();
         if (kept.length > 0) {
-            advice.setStartOffsetMicros(kept[kept.length / 2]);
-            wallOffsetMicros = advice.getStartOffsetMicros() - gapMicros;
+            goOnFrom(advice, kept[kept.length / 2]);
             return;
         }
         if (readings.isEmpty() || !advice.hasMajorityNanos()) {
+            return;
+        }
+        Optional<Readings> noted = notedTime(voters, nowNanos);
+        if (noted.isPresent()) {
+            goOnFrom(advice, noted.get().earliest);
             return;
         }
         // Without a majority the absent decide: a start from a clock that is behind would make the next restart jump
@@ -130,6 +150,24 @@ final class ClusterTime {
                                 outageMicros / 1_000_000);
             }
         }
+    }
+
+    private void goOnFrom(Advice.Builder advice, long startOffsetMicros) {
+        advice.setStartOffsetMicros(startOffsetMicros);
+        wallOffsetMicros = startOffsetMicros - gapMicros;
+    }
+
+    /** Most voters must agree, since one that has long been down has missed the steering, and a container's uptime may restart. */
+    private Optional<Readings> notedTime(List<String> voters, long nowNanos) {
+        long least = lastSnapshot - ClockGap.LEAST_MICROS - NANOSECONDS.toMicros(nowNanos);
+        long[] noted = voters.stream()
+                .flatMap(voter -> roll.heardFrom(voter).stream())
+                .filter(voter -> voter.beat().getNotedTime() != 0)
+                .mapToLong(voter -> voter.offsetOf(voter.beat().getNotedTime()))
+                .filter(offset -> offset >= least)
+                .sorted()
+                .toArray();
+        return Readings.of(noted, voters.size()).filter(most -> most.latest - most.earliest <= ClockGap.LEAST_MICROS);
     }
 
     private static long keptOffset(Contact node) {

@@ -5,7 +5,9 @@ import static io.starling.cluster.sim.World.millis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.Outcome;
+import io.starling.cluster.env.NodeSettings;
 import io.starling.cluster.sim.SimNode;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,6 +53,66 @@ class LimitsTest {
             cluster.start(0);
             cluster.world.runFor(millis(5_000));
             return cluster.place(10, 10);
+        }
+    }
+
+    @Nested
+    class SeedsOnTheFoldersOfAnEarlierTrial {
+        private final TestCluster cluster = new SecondHistoryTest.TrialComesBack().cluster;
+        private final List<String> seeds = List.of(name(0), name(1), name(2));
+
+        @BeforeEach
+        void loseNotes() {
+            seeds.forEach(seed -> cluster.world.node(seed).notes.lose());
+            cluster.world.expectStops(
+                    stop -> String.valueOf(stop.cause().getMessage()).contains("Two clusters"));
+        }
+
+        @Test
+        void doNotServe() {
+            assertThat(startAndWrite()).doesNotContain(Outcome.APPLIED);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value =
+                        "wrong-30: seeds without notes or id, out of their cluster's reach, serve the one whose folders they have",
+                withExceptions = AssertionError.class)
+        void doNotServeWhileTheyAreCutOff() {
+            cluster.world.network().isolate(seeds);
+
+            assertThat(startAndWrite()).doesNotContain(Outcome.APPLIED);
+        }
+
+        private List<Outcome> startAndWrite() {
+            IntStream.range(0, 3).forEach(cluster::start);
+            cluster.world.runFor(millis(10_000));
+            return cluster.world.node(name(0)).up() ? cluster.place(10, 10) : List.of();
+        }
+    }
+
+    @Nested
+    class HalfOfTheNodesWithMostVotesAndACopyOfEachShard {
+        private final TestCluster cluster = new TestCluster(3);
+
+        @BeforeEach
+        void loseTheOtherHalf() {
+            for (int node = 3; node < 6; node++) {
+                cluster.roles.put(
+                        node, EnumSet.complementOf(EnumSet.of(NodeSettings.Role.VOTER, NodeSettings.Role.LEDGER)));
+                cluster.start(node);
+            }
+            cluster.await(s -> s.getNodesCount() == 6 && s.getProblemsCount() == 0);
+            IntStream.range(3, 6).forEach(node -> cluster.world.node(name(node)).powerLoss());
+            cluster.world.runFor(millis(20_000));
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "limit-22: half of the nodes are no majority, and must refuse",
+                withExceptions = AssertionError.class)
+        void serve() {
+            assertThat(cluster.place(10, 10)).containsOnly(Outcome.APPLIED);
         }
     }
 }

@@ -398,7 +398,7 @@ class SecondHistoryTest {
     }
 
     /** The cluster has moved off its seeds, which are down, and have the folders of a cluster that they had before. */
-    private static final class TrialComesBack {
+    static final class TrialComesBack {
         final TestCluster cluster = new TestCluster(3, TestCluster::name, node -> "", 6);
         final List<Runnable> realFolders;
         final long realId;

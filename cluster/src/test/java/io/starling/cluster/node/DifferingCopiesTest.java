@@ -12,6 +12,8 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Query;
 import io.starling.api.v1.Tags;
 import io.starling.api.v1.Write;
+import io.starling.api.v1.WriteRequest;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.port.Answers;
 import io.starling.cluster.port.Encodings;
@@ -24,10 +26,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DifferingCopiesTest {
     private static final List<String> ALL = List.of("a", "b", "c");
@@ -94,6 +98,104 @@ class DifferingCopiesTest {
         assertThat(status().getProblemsList())
                 .noneMatch(problem -> problem.contains("discarded"))
                 .anyMatch(problem -> problem.contains("no majority"));
+    }
+
+    @Test
+    void aRestartEndsNoDispute() {
+        reportWithOtherTagsAt(Map.of("a", "free", "b", "away"));
+        world.runFor(CHECKED_NANOS);
+
+        ALL.forEach(name -> world.node(name).powerLoss());
+        ALL.forEach(name -> nodes.start(name, ALL));
+
+        for (int look = 0; look < 100; look++) {
+            world.runFor(millis(100));
+            assertThat(storedTag("a")).isEmpty();
+        }
+        assertThat(status().getProblems(0)).contains("shard " + SHARD, "no majority");
+    }
+
+    @Test
+    void aThirdCopyEndsADisputeThatHasOutlastedARestart() {
+        reportWithOtherTagsAt(Map.of("a", "free"));
+        world.network()
+                .tap((from, to, message) ->
+                        from.node().equals("c") && message.getLedger().hasDigest() ? null : message);
+        world.runFor(CHECKED_NANOS);
+        assertThat(status().getProblems(0)).contains("no majority");
+        world.network().tap((from, to, message) -> message);
+
+        ALL.forEach(name -> world.node(name).crash());
+        start();
+
+        assertAllShowBusy();
+        assertThat(ALL)
+                .allSatisfy(
+                        name -> assertThat(world.node(name).disk(Address.LEDGER).list())
+                                .noneMatch(file -> file.startsWith("disputed")));
+    }
+
+    @Test
+    void theLastRightCopyCatchesUpFromTheLogsThoughAnImageIsSmaller() {
+        assertNeverTakesOverTheWrongTag(6);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "wrong-30: once the logs are gone, a change of the only up-to-date copy looks like a missed write",
+            withExceptions = AssertionError.class)
+    void theLastRightCopyIsHeardAfterALongAbsence() {
+        assertNeverTakesOverTheWrongTag(45);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "wrong-30: a changed copy answers until it is compared",
+            withExceptions = AssertionError.class)
+    void aChangedCopyNeverAnswers() {
+        reportWithOtherTagsAt(Map.of(findFeeder(), "free"));
+
+        assertAllShowBusy();
+    }
+
+    /** The copy on "a" is wrong, and "c" loses its disk while "b" takes so long to read its own. */
+    private void assertNeverTakesOverTheWrongTag(int readingSeconds) {
+        awaitComparison();
+        reportWithOtherTagsAt(Map.of("a", "free"));
+        world.runFor(millis(1000));
+        world.node("b").crash();
+        long readingNanos = millis(4000 + 1000L * readingSeconds);
+        world.node("b").laneDelay(readingNanos, readingNanos + 1);
+        nodes.start("b", ALL);
+        world.node("b").laneDelay(millis(1), millis(2));
+        world.runFor(millis(1500));
+        String neighbour = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "van-" + i)
+                .filter(id -> IdBytes.shard(id.getBytes(ISO_8859_1)) == SHARD)
+                .findFirst()
+                .orElseThrow();
+        for (int seq = 1; seq <= 60; seq++) {
+            var request = WriteRequest.newBuilder();
+            for (int part = 0; part < 80; part++) {
+                String suffix = "x".repeat(90) + part;
+                request.addWritesBuilder()
+                        .setId(neighbour)
+                        .setSeq(80L * seq + part)
+                        .setLon(1)
+                        .setLat(1)
+                        .getTagsBuilder()
+                        .addAllValues(IntStream.range(0, 40)
+                                .mapToObj(tag -> tag + suffix)
+                                .toList());
+            }
+            nodes.ports("a").writes().write(request.build(), reply -> {});
+            world.runFor(millis(15));
+        }
+        world.runFor(millis(1000));
+        wipe("c");
+        world.runFor(millis(1000L * readingSeconds) + CHECKED_NANOS);
+
+        assertThat(storedTag("b")).isNotEqualTo(Optional.of("free"));
     }
 
     @Test

@@ -7,7 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Throwables;
+import io.starling.api.v1.Circle;
+import io.starling.api.v1.ClusterStatus;
+import io.starling.api.v1.DrainRequest;
+import io.starling.api.v1.Fence;
+import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.GetReply;
+import io.starling.api.v1.NodeStatus;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.WriteRequest;
 import io.starling.cluster.env.Address;
@@ -16,6 +22,7 @@ import io.starling.cluster.ledger.FullDisk;
 import io.starling.cluster.port.Arrival;
 import io.starling.cluster.sim.SimDisk;
 import io.starling.cluster.sim.SimNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -123,6 +130,64 @@ class SmallDiskTest {
         node.diskBytes(20 << 20);
         nodes.world.runFor(millis(3_000));
         assertThat(nodes.place("a", 3)).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void eventsThatFindNoRoomWaitThroughARestartAndNoneIsLost() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        List<SimNode> all = cluster.names.stream().map(cluster.world::node).toList();
+        all.forEach(each -> each.diskBytes(80 << 20, 66 << 20));
+        int fences = 300;
+        cluster.nodes
+                .ports("a")
+                .fences()
+                .change(
+                        IntStream.range(0, fences)
+                                .mapToObj(fence -> FenceOp.newBuilder()
+                                        .setPut(Fence.newBuilder()
+                                                .setName("%0120d".formatted(fence))
+                                                .setVersion(1)
+                                                .setChannel("all")
+                                                .setCircle(Circle.newBuilder()
+                                                        .setLon(10)
+                                                        .setLat(50)
+                                                        .setMeters(100)))
+                                        .build())
+                                .toList(),
+                        results -> {});
+        cluster.world.runFor(millis(10_000));
+        cluster.leaveOnly();
+        cluster.names.forEach(cluster::start);
+        cluster.world.runFor(millis(10_000));
+
+        assertThat(cluster.nodes.status("a").orElseThrow().getProblemsList())
+                .anyMatch(problem -> problem.contains("nearly full"));
+
+        all.forEach(each -> each.diskBytes(80 << 20, 0));
+        cluster.awaitWhole("a", 3);
+        cluster.move("a", 10);
+        Map<String, Integer> counts = new TreeMap<>();
+        List<String> cursors = new ArrayList<>(List.of(""));
+        Map<String, Integer> some;
+        do {
+            some = cluster.events("a", cursors.get(cursors.size() - 1), cursors::add);
+            some.forEach((event, count) -> counts.merge(event, count, Integer::sum));
+        } while (!some.isEmpty());
+        assertThat(counts.values()).hasSize(fences).containsOnly(Disaster.CARS);
+    }
+
+    @Test
+    void aNodeIsNeitherDrainedNorSettledBesideAFullDisk() {
+        var cluster = new Disaster(1, 3);
+        cluster.move("a", 10);
+        cluster.world.node("c").diskBytes(80 << 20, 72 << 20);
+        cluster.world.runFor(millis(5_000));
+
+        ClusterStatus status = cluster.drain("a", DrainRequest.newBuilder().setNode("b"));
+
+        assertThat(status.getNodesList()).noneMatch(NodeStatus::getDraining);
+        assertThat(status.getUnsettled()).isNotEmpty();
     }
 
     private void fillBlindly() {

@@ -112,6 +112,46 @@ class WrongClocksTest {
         assertAgesAreRight(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {3600, -3600, 30})
+    void clocksThatStayWrongChangeNoAgeWhileFixTimesContradictThem(long aheadSeconds) {
+        jumpClocks(aheadSeconds);
+
+        for (int report = 0; report < 20; report++) {
+            world.runFor(millis(5_000));
+            assertAgesAreRight(1);
+        }
+    }
+
+    @Test
+    void clocksThatAgreeWithTheFixTimesAreFollowed() {
+        runAhead(12);
+
+        for (int report = 0; report < 50; report++) {
+            assertAgesAreRight(8);
+            world.runFor(millis(2_000));
+        }
+
+        assertThat(status().getClockGapMicros()).isLessThan(8 * SECOND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,3600", "0,-3600", "0,-20", "60,0", "60,3600"})
+    void aStopWithoutARebootOfMostMachinesCountsRightWhateverTheClocksDo(long gapSeconds, long jumpSeconds) {
+        onAll(SimNode::showUptime);
+        onAll(SimNode::powerLoss);
+        runAhead(gapSeconds);
+        world.runFor(millis(60_000));
+        var report = Write.newBuilder().setId("parked").setSeq(1).setLon(13).setLat(52);
+        assertThat(nodes.write("a", report.build())).isEqualTo(Outcome.APPLIED);
+        world.node("c").powerLoss();
+
+        restart(jumpSeconds);
+
+        GetReply parked = get("parked");
+        assertThat(parked.getSnapshot() - parked.getObject().getReported()).isBetween(36 * SECOND, 39 * SECOND);
+    }
+
     @Test
     void clocksThatStayWhereTheyJumpedAreFollowedInTheEnd() {
         jumpClocks(11);

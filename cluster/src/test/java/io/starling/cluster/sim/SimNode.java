@@ -11,8 +11,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
@@ -85,8 +87,11 @@ public final class SimNode implements Platform {
     private @Nullable Incarnation process;
     private long heapBytes = 4L << 30;
     private boolean powerless;
+    private boolean showsUptime;
+    private long bootNanos;
     private boolean diskFull;
     private long shownDiskBytes;
+    private long foreignBytes;
     private BooleanSupplier diskUsedUp = () -> false;
     long clockErrorMicros;
     long minLaneNanos = 100_000;
@@ -224,6 +229,7 @@ public final class SimNode implements Platform {
     /** Ends the process, and loses or tears what it had not synced. */
     public void powerLoss() {
         powerless = true;
+        bootNanos = world.nanos();
         crash();
         inbound.forEach(SimLink::probe);
         disks.values().forEach(disk -> disk.losePower(world.random()));
@@ -252,6 +258,18 @@ public final class SimNode implements Platform {
 
     public long wallMicros() {
         return EPOCH_MICROS + world.nanos() / 1_000 + clockErrorMicros;
+    }
+
+    /** Only a power cut then counts as a reboot. Otherwise every start looks like one. */
+    public void showUptime() {
+        showsUptime = true;
+    }
+
+    @Override
+    public Optional<Uptime> uptime() {
+        return showsUptime
+                ? Optional.of(new Uptime(new UUID(name.hashCode(), bootNanos), (world.nanos() - bootNanos) / 1_000))
+                : Optional.empty();
     }
 
     public void jumpClock(long byMicros) {
@@ -291,6 +309,12 @@ public final class SimNode implements Platform {
 
     /** The disk is full while the node's files have this many bytes. */
     public void diskBytes(long bytes) {
+        diskBytes(bytes, 0);
+    }
+
+    /** The same for a disk of which other programs take so much. */
+    public void diskBytes(long bytes, long foreign) {
+        foreignBytes = foreign;
         diskUsedUp = () -> usedBytes() >= bytes;
         shownDiskBytes = bytes;
     }
@@ -301,7 +325,7 @@ public final class SimNode implements Platform {
     }
 
     public long usedBytes() {
-        return disks.values().stream().mapToLong(SimDisk::bytes).sum();
+        return foreignBytes + disks.values().stream().mapToLong(SimDisk::bytes).sum();
     }
 
     /** While the disk is full, a write that would grow a file fails. */

@@ -15,6 +15,7 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -108,6 +109,11 @@ public final class ThreadPlatform implements Platform, AutoCloseable {
     @Override
     public int machineCores() {
         return Integer.getInteger("starling.machine.cores", cores);
+    }
+
+    @Override
+    public Optional<Uptime> uptime() {
+        return MachineUptime.read();
     }
 
     @Override

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <p>The newest events are in memory alone, since the ledger's log can make them again until the next checkpoint.
  */
 public final class EventLog {
-    private static final int RECORD_BYTES = 64 << 10;
+    static final int RECORD_BYTES = 64 << 10;
     /** Readers that keep up need no disk. */
     private static final int RECENT_BYTES = 2 * RECORD_BYTES;
 

@@ -11,6 +11,7 @@ import io.starling.cluster.wire.FenceReport;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public final class EventStore {
     /** Until the actor takes over, the store is on the lane itself. */
     private Env.Lane lane = Env.Lane.AT_ONCE;
 
+    private LongPredicate fits = wanted -> true;
     private long waitingBytes;
     private int reads;
     private long floor;
@@ -80,6 +82,16 @@ public final class EventStore {
 
     public void useLane(Env.Lane next) {
         lane = next;
+    }
+
+    /** Takes what says whether the disk has room for so many bytes. */
+    public void keepWithin(LongPredicate room) {
+        fits = room;
+    }
+
+    /** Each shard may have most of a record in memory besides. */
+    public boolean hasRoomFor(long moreBytes) {
+        return fits.test(waitingBytes + moreBytes + (long) Shards.COUNT * EventLog.RECORD_BYTES);
     }
 
     public EventLog log(int shard) {
@@ -164,7 +176,7 @@ public final class EventStore {
 
     /** Fetched events leave most of the room to the node's own. */
     boolean hasRoomToFetch() {
-        return waitingBytes < MOST_WAITING_BYTES / 8;
+        return waitingBytes < MOST_WAITING_BYTES / 8 && hasRoomFor(0);
     }
 
     void onLane(int jobBytes, Consumer<Disk> job, Runnable then) {

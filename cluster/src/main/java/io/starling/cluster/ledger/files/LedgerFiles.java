@@ -32,6 +32,10 @@ public final class LedgerFiles {
         return String.format(Locale.ROOT, "table-%02d", shard);
     }
 
+    public static String dispute(int shard) {
+        return String.format(Locale.ROOT, "disputed-%02d", shard);
+    }
+
     public static void checkFormat(String name, int format) {
         Invariant.check(
                 format >= EARLIEST_FORMAT && DiskFormat.isKnown(format),

@@ -2,29 +2,43 @@ package io.starling.cluster.ledger.table;
 
 import com.google.protobuf.MessageLite;
 import io.starling.api.Fields;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.fences.FenceImage;
 import io.starling.cluster.ledger.rows.IdBytes;
 import io.starling.cluster.wire.LabelRecord;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash of a table as it was at one moment, worked out a slice at a time while the table goes on.
  *
- * <p>It covers what callers can see of each id, and not how that is stored. Right copies differ in their bytes, since each
+ * <p>It covers what callers can see of each id. From level 6 on it also covers the keys, versions and dropped names, which
+ * decide later writes. It leaves out how all that is stored. Right copies differ in their bytes, since each
  * numbers its own sets of labels, and one may have loaded an earlier release's checkpoint where another replayed the log.
  */
 public final class TableDigest implements AutoCloseable {
+    /** A run of keys takes about as long as so many slots. */
+    private static final int SLOTS_PER_KEY_RUN = 512;
+
     private final TableImage image;
     private final MarkClock clock;
     private final Int2LongOpenHashMap ofLabels = new Int2LongOpenHashMap();
     private final Fields field = new Fields();
+
+    /** Null below level 6. */
+    private final @Nullable Versions versions;
+
+    private final int keyRuns;
+    private int keyRun;
     private int slot;
     private long digest;
 
     /** The table must have reached its last step, so that no expired mark is left in it. */
-    public TableDigest(Table table) {
+    public TableDigest(Table table, int level) {
         image = TableImage.withoutVersions(table);
+        versions = level >= Level.SIX ? table.versions.frozen(image::record) : null;
+        keyRuns = level >= Level.SIX ? image.keyRuns() : 0;
         clock = table.markClock;
         digest = image.fences.head.getSerializedSize() == 0 ? 0 : hash(image.fences.head);
         digest += image.fences.digestOfDeferred();
@@ -40,14 +54,18 @@ public final class TableDigest implements AutoCloseable {
             ObjectRecord record = image.record(slot);
             if (record.state() != ObjectRecord.FREE) {
                 long labels = ofLabels.computeIfAbsent(record.labels(), this::hashLabels);
-                digest += record.digest(image.fields.digest(slot, labels + slot));
+                digest += record.digest(image.fields.digest(
+                        slot, labels + slot + (versions == null ? 0 : hashVersions(versions, record))));
             }
         }
-        return count;
+        for (; count < mostSlots && keyRun < keyRuns; count += SLOTS_PER_KEY_RUN) {
+            image.keys(keyRun++, 0).forEach(key -> digest += HashCommon.mix(hash(key.stored()) + key.space()));
+        }
+        return Math.min(count, mostSlots);
     }
 
     public boolean isWhole() {
-        return slot == image.slots();
+        return slot == image.slots() && keyRun == keyRuns;
     }
 
     public long value() {
@@ -68,11 +86,29 @@ public final class TableDigest implements AutoCloseable {
                 case LabelRecord.MARK_EXPIRES_FIELD_NUMBER ->
                     hash = HashCommon.mix(hash + clock.snapshotAt(field.value()));
                 case LabelRecord.MARK_HOLDERS_FIELD_NUMBER, LabelRecord.MARK_VERSIONS_FIELD_NUMBER ->
-                    hash = IdBytes.longHash(field.bytes(), field.fieldStart(), field.end() - field.fieldStart(), hash);
-                default -> {}
+                    hash = hashField(hash);
+                default -> hash = versions == null ? hash : hashField(hash);
             }
         }
         return hash;
+    }
+
+    private long hashField(long seed) {
+        return IdBytes.longHash(field.bytes(), field.fieldStart(), field.end() - field.fieldStart(), seed);
+    }
+
+    private long hashVersions(Versions all, ObjectRecord record) {
+        long hash = extend(all.earlierLivesEnd(slot), all.of(Versions.Part.TAGS, slot));
+        hash = extend(extend(hash, all.ofFields(slot)), all.ofLastRemoval(slot));
+        if (image.labelSet(record.labels()).hasMarks()) {
+            hash = extend(hash, all.of(Versions.Part.MARKS, slot));
+        }
+        Ties ties = all.ties.of(slot);
+        return ties.equals(Ties.NONE) ? hash : hash + hash(ties.stored());
+    }
+
+    private static long extend(long hash, Version version) {
+        return HashCommon.mix(HashCommon.mix(hash + version.epoch()) + version.seq());
     }
 
     private static long hash(MessageLite part) {

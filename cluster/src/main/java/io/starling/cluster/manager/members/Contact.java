@@ -179,7 +179,11 @@ public final class Contact {
 
     /** Its copies may look up to date, since they take steps in memory, but they vouch for nothing. */
     public boolean hasStalledDisk() {
-        return beat.getLedger().getSyncNanos() > STALLED_NANOS;
+        return beat.getLedger().getSyncNanos() > STALLED_NANOS || hasFullDisk();
+    }
+
+    public boolean hasFullDisk() {
+        return beat.getLedger().getFullNanos() > STALLED_NANOS;
     }
 
     /** Whether it has stored nothing for as long as a node may be silent, be it for its disk or for restarts. */

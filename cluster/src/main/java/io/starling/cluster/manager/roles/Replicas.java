@@ -101,6 +101,7 @@ public final class Replicas {
             next.add(after.toBuilder()
                     .setTwoMachines(apart.machines())
                     .setTwoZones(apart.zones())
+                    .setOneWitness(hasOneWitness(number, after))
                     .clearDetours()
                     .addAllDetours(loneCopies.detours(after, links))
                     .build());
@@ -120,6 +121,11 @@ public final class Replicas {
                 && news.getStored() > configuration.format1().getStep()) {
             change.setFormat1(Format1End.getDefaultInstance());
         }
+    }
+
+    private boolean hasOneWitness(int number, Shard shard) {
+        return Configuration.wholeCopies(shard).size() >= COPIES
+                && soundness.sound(number).size() == 1;
     }
 
     /** Small nodes may be filled in place of such a member, as if it were lost. In an outage all read their disks. */

@@ -29,7 +29,10 @@ public final class Soundness {
     }
 
     public List<NodeRecord> sound(int shard) {
-        return keepers(shard).filter(node -> isSound(node, shard)).toList();
+        return keepers(shard)
+                .filter(node -> isSound(node, shard)
+                        && roll.of(node).filter(Contact::hasFullDisk).isEmpty())
+                .toList();
     }
 
     /** How many of this node's shards have no complete copy on another disk. */

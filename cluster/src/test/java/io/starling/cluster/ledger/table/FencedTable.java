@@ -81,7 +81,7 @@ final class FencedTable {
     }
 
     long digest() {
-        try (var digest = new TableDigest(rows.table)) {
+        try (var digest = new TableDigest(rows.table, Level.SIX)) {
             digest.advance(Integer.MAX_VALUE);
             return digest.value();
         }

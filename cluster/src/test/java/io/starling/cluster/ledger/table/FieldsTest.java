@@ -13,6 +13,7 @@ import io.starling.api.v1.Filter;
 import io.starling.api.v1.Outcome;
 import io.starling.api.v1.StoredObject;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.simulation.FieldInputs;
 import io.starling.cluster.simulation.PlainFields;
@@ -196,7 +197,7 @@ class FieldsTest {
     }
 
     private static long digest(TestTable table) {
-        try (var digest = new TableDigest(table.table)) {
+        try (var digest = new TableDigest(table.table, Level.SIX)) {
             digest.advance(Integer.MAX_VALUE);
             return digest.value();
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.env.Level;
 import io.starling.cluster.ledger.LoneCopy;
 import io.starling.cluster.port.Encodings;
 import io.starling.cluster.wire.ImagePart;
@@ -77,7 +78,7 @@ class ReleasedLogsTest {
 
     /** What the copies of a shard compare. */
     private static long compared(Table table) {
-        try (var digest = new TableDigest(table)) {
+        try (var digest = new TableDigest(table, Level.SIX)) {
             digest.advance(Integer.MAX_VALUE);
             return digest.value();
         }

@@ -1,0 +1,42 @@
+package io.starling.cluster.ledger.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.cluster.env.Level;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableDigestTest {
+    /** The writes leave the same to be seen, and differ in a key, a dropped name, or the version of the tags or of a removal. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "op:MARK id:'a' mark{add:'held' key:'key-%d'}",
+                "op:MARK id:'a' mark{drop:'name-%d' key:'key'}",
+                "id:'a' seq:%d lon:1 lat:2 tags{values:'free'}",
+                "op:REMOVE id:'a' seq:%d"
+            })
+    void whatDecidesLaterWritesIsComparedFromLevelSixOn(String write) {
+        List<TestTable> copies = List.of(new TestTable(), new TestTable());
+        for (int i = 0; i < 2; i++) {
+            TestTable copy = copies.get(i);
+            copy.write("id:'a' seq:9 lon:1 lat:2", write.formatted(3 + i));
+            if (write.contains("drop")) {
+                copy.table.reach(copy.snapshot + 1000 * TestTable.SECOND, null); // Its key would tell too.
+            }
+        }
+
+        assertThat(digest(copies.get(0), Level.FIVE)).isEqualTo(digest(copies.get(1), Level.FIVE));
+        assertThat(digest(copies.get(0), Level.SIX)).isNotEqualTo(digest(copies.get(1), Level.SIX));
+    }
+
+    private static long digest(TestTable copy, int level) {
+        try (var digest = new TableDigest(copy.table, level)) {
+            while (!digest.isWhole()) {
+                digest.advance(1);
+            }
+            return digest.value();
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package io.starling.cluster.node;
+
+import static io.starling.cluster.sim.World.millis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.starling.api.v1.Outcome;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An operator has recovered one node of three, while the others run out of its reach. */
+class OldMajorityTest {
+    private final Disaster cluster = new Disaster(1, 3);
+
+    @BeforeEach
+    void recoverBehindAPartition() {
+        cluster.move("a", 10);
+        cluster.world.network().isolate(List.of("a"));
+        cluster.world.runFor(millis(5_000));
+        cluster.recover("a");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "limit-22: an old majority that reaches no survivor sees only a lost node",
+            withExceptions = AssertionError.class)
+    void itAcknowledgesNothing() {
+        assertThat(cluster.nodes.place("b", 1)).isNotEqualTo(Outcome.APPLIED);
+    }
+}
