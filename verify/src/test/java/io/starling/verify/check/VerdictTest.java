@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each case is one history in two versions: a right one, which must pass, and one with a planted violation. */
 class VerdictTest {
@@ -538,6 +539,17 @@ class VerdictTest {
         assertThat(Iterables.concat(cases(), FenceCases.all()))
                 .map(Case::expected)
                 .contains(Violation.values());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "progress is dated by its arrival, however long a backlog has held it up",
+            withExceptions = AssertionError.class)
+    void progressFromBeforeACutIsNoAnswerOfAMinority() {
+        Script script = twoObjects().watch(all(), true).result(20, A, B).ping(1).sleep(2000);
+
+        assertThat(script.cutOff(5000).sleep(2000).progress(20, 1).verdict().violations())
+                .isEmpty();
     }
 
     @Test
