@@ -15,6 +15,10 @@
 If that came only later, it binds only those who could hear the cluster then. The client's own results are never excused for its own calls. All else is [limit-21](bug-late-3-unheard-refusals.md).
 The rule holds in every space of every seed, and in a seed with an upgrade from the commit on. A request of the library does not count apart from its call.
 
+**What sweeps found then.** In seed 9811, a cut-off node had a way to the others only through one that had just joined, and its refusal went unmarked. limit-21 does not cover that, so the oracle does not excuse it.
+It is open, and no fix was tried: `UnheardFailuresTest.aRefusalCountsAtANodeThatReachesOnlyOneWhichJoinedSinceItsCut`. Such a node could also give its word to all that have sought the leader through it.
+Seed 9627 was a false alarm of `DeletionCheck`, which did not know a committed step that no ledger node had synced yet. It now takes the steps from the leader's messages too.
+
 **Cost.** A client whose writes wait and that no node answers dials each address ten times a second. Until it knows its cluster, it may tell a stranger at a given address of its wait.
 A write that it has sent and given up crosses the link once more, in requests of up to 512 KB, one at a time. Those that find no room there count until their objects' next writes, or for 10 s.
 

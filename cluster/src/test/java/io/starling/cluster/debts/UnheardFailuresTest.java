@@ -192,6 +192,19 @@ class UnheardFailuresTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "late-3: a node gives its word only to the voters, seeds and ledger nodes that it knows",
+            withExceptions = AssertionError.class)
+    void aRefusalCountsAtANodeThatReachesOnlyOneWhichJoinedSinceItsCut() {
+        var senders = new Senders(3);
+        senders.world.network().isolate(List.of(senders.victim));
+        senders.nodes.start("n3", senders.all);
+        senders.run(3000);
+        senders.refuse(report("car", 1));
+        assertThat(senders.run(1000)).endsWith(true);
+    }
+
+    @Test
     void aFailedWriteDoesNotKeepALostGatewaysLogOpen() {
         var senders = new Senders(5);
         String lost = senders.all.stream()

@@ -59,6 +59,11 @@ public final class DeletionCheck {
         this.nodes = nodes;
     }
 
+    /** Takes a committed step, which no ledger node need have synced yet. */
+    public void onStep(Step step) {
+        steps.put(step.getNumber(), step);
+    }
+
     public int checked() {
         return checked;
     }

@@ -103,7 +103,9 @@ final class Simulation {
             world.network().delay(millis(1) / 4, millis(random.nextInt(1, 5))); // As between zones.
         }
         moments = new Moments(world);
+        var deletions = new DeletionCheck(world, this::nodes);
         world.network().tap((from, to, message) -> {
+            message.getCuts().getSteps().getStepsList().forEach(deletions::onStep);
             observe(message);
             Envelope passed = tap.pass(from, to, loads.pass(from, to, moments.pass(from, to, message)));
             // A planted bug stands for a lying disk, which is for the other checks to find.
@@ -113,7 +115,7 @@ final class Simulation {
         int size = random.nextInt(SEEDS_PER_LARGE) == 0 ? LARGE : SIZES.get(random.nextInt(SIZES.size()));
         cluster = new Cluster(world, aim == null ? size : 5 + 2 * random.nextInt(2), new Releases(level));
         spreadChecks.addAll(cluster.spreadChecks);
-        world.beforeRemoval = new DeletionCheck(world, cluster::names)::beforeRemoval;
+        world.beforeRemoval = deletions::beforeRemoval;
         inputs = new Inputs(world.random().split());
         inputs.fields = seed / SEEDS_WITHOUT_FIELDS % 2 == 0 ? FieldInputs.NONE : new FieldInputs(seed);
         history = new History(
@@ -162,6 +164,10 @@ final class Simulation {
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError("Seed " + seed + ": " + failure + "\n  after " + String.join("; ", log), failure);
         }
+    }
+
+    private List<String> nodes() {
+        return cluster.names();
     }
 
     private void observe(Envelope message) {
