@@ -26,6 +26,8 @@ The independent test of disks, run by a model, found two faults in the first ver
 | Events filled disks that had less free than their quota. A new fence makes them without any batch, and a returning node fetches them. | Events ask for room as committed batches do. Those that find none stay with their copy, which takes no step and is not saved meanwhile. A replay stops there too. Deleting older events instead would lose some that were promised. |
 | `drain` and `/settledz` counted a copy on a full disk, and all writes then stopped. | A full disk counts as a stalled one, and its copies are not sound. |
 
+It also noted, from reading, that `FullDisk` ran before a recovery was finished, and could take a copy past its planned step. It now runs afterwards. No test shows that case.
+
 | Option, not built | Why not |
 |---|---|
 | Delete the log, and then save the tables from memory | All nodes would do so at once, and one power cut would lose everything. |

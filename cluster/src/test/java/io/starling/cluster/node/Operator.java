@@ -42,8 +42,9 @@ public final class Operator {
 
     /** The same for a node that can be recovered. The task starts it again, once it has crashed for that. */
     public Node start(NodeSettings settings, SimNode machine, Level level, Runnable startAgain) {
-        new FullDisk(machine.disk(Address.LEDGER), settings.events(), machine.heapBytes()).makeRoom();
+
         Agent.finishRecovery(settings, machine::disk);
+        new FullDisk(machine.disk(Address.LEDGER), settings.events(), machine.heapBytes()).makeRoom();
         return onStarted(
                 settings,
                 Node.start(

@@ -75,8 +75,10 @@ public final class NodeProcess {
                     .await();
             folder.adoptFormat();
         }
-        new FullDisk(folder.diskOf(Slots.name(Address.LEDGER)), settings.events(), platform.heapBytes()).makeRoom();
+
         Agent.finishRecovery(settings, slot -> folder.diskOf(Slots.name(slot)));
+        // Only now, since a replay could take a copy beyond the step that a recovery has planned for it.
+        new FullDisk(folder.diskOf(Slots.name(Address.LEDGER)), settings.events(), platform.heapBytes()).makeRoom();
         node = Node.start(settings, platform, folder.level(release), restart::countDown);
         if (publicPorts.isPresent()) {
             publicPorts.get().listen(node.admin(), node.ports(), platform.watchdog(), platform.room());
