@@ -44,6 +44,7 @@ final class FenceGate {
             fences.heldUp.add(hashOfId(row, bytes));
             exceptions.refuseAsBusy();
         } else if (moves && fences.crossesTooMany(slot, row.lonE7, row.latE7)) {
+            table.versions.setInvalid(slot, Version.of(row));
             exceptions.invalid(RowResult.Fault.TOO_MANY_CROSSINGS);
         } else if (!fences.settle(slot)) {
             fences.heldUp.add(hashOfId(row, bytes));

@@ -34,19 +34,20 @@ final class Versions {
         }
     }
 
-    static final int COLUMNS = 11;
+    static final int COLUMNS = 13;
 
     private static final int REMOVAL_COLUMN = 4;
     private static final int FIELDS_COLUMN = 6;
+    private static final int INVALID_COLUMN = 8;
 
     /** From here on each is a plain number, and no part of a version. */
-    private static final int EARLIER_LIVES_COLUMN = 8;
+    private static final int EARLIER_LIVES_COLUMN = 10;
 
     /** With {@link ObjectRecord#IN_A_ROW}: every higher seq up to the record's has applied. So a fleet that counts from 1 has only zeros. */
-    private static final int ROW_AFTER_COLUMN = 9;
+    private static final int ROW_AFTER_COLUMN = 11;
 
     /** With {@link ObjectRecord#SHIFTED}: the fix time as it was sent, or 0 if that is not known. */
-    private static final int SENT_FIX_COLUMN = 10;
+    private static final int SENT_FIX_COLUMN = 12;
 
     final TableTies ties;
 
@@ -122,6 +123,15 @@ final class Versions {
     /** For the newest removal of an object that is back, or about to be. */
     void keepRemoval(int slot, Version version) {
         write(REMOVAL_COLUMN, slot, version);
+    }
+
+    /** That of the last report that came in its turn, but had too many crossings. No write waits for it. */
+    Version ofInvalid(int slot) {
+        return read(INVALID_COLUMN, slot);
+    }
+
+    void setInvalid(int slot, Version version) {
+        write(INVALID_COLUMN, slot, version);
     }
 
     /** What {@link Horizon#earlierLivesEnd} said when the id got its slot. Whatever was forgotten since was another id. */
