@@ -27,7 +27,8 @@ After a restore into a new cluster the replayed removal won again, since backups
 
 ## The remaining cases
 
-**Two ties over 62 apart blocked all older late writes.** `TableTies` now keeps an object's last 128 exactly, and weighs them. Without room for one, the losing write is refused.
+**Two ties over 62 apart blocked all older late writes.** `TableTies` now keeps an object's last 128 exactly, and weighs them. Beyond a sixteenth of the table's memory, a new one takes the place of its object's oldest.
+A first version had no such share, and the independent test of this fix filled a cluster with ties. It also found that backups lacked the row below. `TiesTest` and `RestoredBackupsTest` have both.
 
 **A loser that first came after a newer report passed as late.** A bit of the record now says that the seq before it applied too, and a column says where that row began. A fleet that counts from 1, or by the clock, needs no memory for it. Any other needs 8 bytes a slot.
 

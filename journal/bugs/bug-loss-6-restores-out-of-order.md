@@ -62,3 +62,16 @@ Nor has a fence's row a condition there, so before `upgrade` a restored deletion
 **Cost.** A restore sends one more row for each live fence that the file lacks, and exports the space once if it must name lacking objects. A fleet that replays old reports without `fixTime` into a new cluster gets them named, until it has caught up.
 
 **Tests.** `RestoredBackupsTest`, `BackupsAfterRecoveryTest` and `RestoresTest`. Four of their cases were expected to fail until then, and `deletedFencesLiftedLimitsAndBansStayEndedInAnyOrder` is as it first was.
+
+## Backups of a lost time, in the recovered cluster
+
+**Found by** the independent test of these fixes, run by a model, on real processes. All such backups counted as the space's own, which has seen all that came after them.
+
+| How it showed | Fix |
+|---|---|
+| One removed the next driver with an id. | The rule for reused ids holds for them too. |
+| The older of two revived a forgotten driver, or a fence. | It counts as known once the newer is in. In the other order, the newer names the present objects that it lacks. |
+| The newer one's fences were refused. | They replace those from earlier backups of the same cluster. |
+| A ban from a foreign backup became the cluster's own. | It counts as unnoted, so a later foreign backup names it. |
+
+`BackupsAfterRecoveryTest` and `DeletedFencesTest` have the cases.

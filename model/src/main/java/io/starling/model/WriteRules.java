@@ -259,6 +259,9 @@ public final class WriteRules {
         checkVersion("stored.lastRemoval", stored.getLastRemoval(), stored);
         checkRange("the number of stored.ties", stored.getTies().getVersionsCount(), 0, Restores.MOST_TIES);
         stored.getTies().getVersionsList().forEach(version -> checkVersion("stored.ties", version, stored));
+        if (Long.compareUnsigned(stored.getTies().getInARowFrom(), stored.getSeq()) > 0) {
+            throw new BadInput("stored.ties.inARowFrom must not be above stored.seq");
+        }
         checkVersion("stored.ties.floor", stored.getTies().getFloor(), stored);
         checkLabels("stored.endedMarks", stored.getEndedMarksList());
         checkLabels("stored.endedFields", stored.getEndedFieldsList());

@@ -149,8 +149,10 @@ public final class Restore {
     }
 
     private Report writeAll(Consumer<String> progress) throws IOException {
+        Outcome standing = target.ordersBackups() ? askStanding() : Outcome.UNKNOWN;
+        boolean beforeRecovery = standing == Outcome.DUPLICATE && !target.wrote(saved.id);
         // Fences come first, so that the objects' visits find them.
-        FenceLoad fences = writeFences(progress);
+        FenceLoad fences = writeFences(standing, progress);
         var objects = new Tally(client, false);
         var others = new Tally(client, false);
         saved.parts.read(part -> {
@@ -166,8 +168,10 @@ public final class Restore {
         String outcomes = objects.finish();
         toInsistOn.forEach(object -> write(others, List.of(insisting(object))));
         others.finish();
-        if (target.ordersBackups() && leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID) && conclude()) {
-            nameLacking();
+        if (target.ordersBackups()
+                && leftOut.stream().noneMatch(each -> each.cause == Cause.INVALID)
+                && (conclude() || beforeRecovery)) {
+            nameLacking(beforeRecovery);
         }
         if (!toInsistOn.isEmpty()) {
             outcomes += ". Those in conflict then got the file's marks that do not expire, where they had room";
@@ -181,8 +185,7 @@ public final class Restore {
                         .toList());
     }
 
-    private FenceLoad writeFences(Consumer<String> progress) throws IOException {
-        Outcome standing = target.ordersBackups() ? askStanding() : Outcome.UNKNOWN;
+    private FenceLoad writeFences(Outcome standing, Consumer<String> progress) throws IOException {
         boolean own = standing == Outcome.DUPLICATE || target.wrote(saved.id);
         boolean old = target.status.getSnapshot() - backup.snapshot() >= FenceRules.DELETION_MICROS;
         var restore = FenceRestore.newBuilder()
@@ -242,8 +245,8 @@ public final class Restore {
         return doubts.get();
     }
 
-    /** Names the objects that the file lacks, and that came from backups which it may descend from. */
-    private void nameLacking() throws IOException {
+    /** Names the objects that the file lacks, and that came from backups or from a cluster which it may descend from. */
+    private void nameLacking(boolean beforeRecovery) throws IOException {
         Lineage lineage = new Lineage(saved.ancestors).with(Lineage.of(saved.id));
         Set<String> ids = new HashSet<>();
         try (var export = client.export()) {
@@ -253,7 +256,8 @@ public final class Restore {
                         .filter(each -> !each.getSourcesList().contains(saved.id)
                                 && !each.getPartialSourcesList().contains(saved.id))
                         .filter(each -> lineage.doubtsAny(each.getSourcesList())
-                                || lineage.doubtsAny(each.getPartialSourcesList()))
+                                || lineage.doubtsAny(each.getPartialSourcesList())
+                                || (beforeRecovery && wasPresentBefore(each)))
                         .forEach(each -> ids.add(each.getId()));
             }
         } catch (InterruptedException e) {
@@ -272,6 +276,14 @@ public final class Restore {
                 && backup.snapshot() <= now
                 && object.getExpires() != 0
                 && (object.getExpires() > now) != (object.getExpires() - backup.clockGapMicros() > now);
+    }
+
+    /** Whether it is present by a report that this cluster took before the backup. */
+    private boolean wasPresentBefore(StoredObject object) {
+        return object.getPlaced()
+                && object.getSourcesCount() == 0
+                && object.getReported() < backup.snapshot()
+                && (object.getExpires() == 0 || object.getExpires() > target.status.getSnapshot());
     }
 
     private StoredObject.Builder dated(StoredObject stored) {

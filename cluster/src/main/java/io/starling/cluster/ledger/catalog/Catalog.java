@@ -1,6 +1,7 @@
 package io.starling.cluster.ledger.catalog;
 
 import com.google.common.collect.Streams;
+import io.starling.api.v1.BackupId;
 import io.starling.api.v1.DeleteSpaceRequest;
 import io.starling.api.v1.FenceDelete;
 import io.starling.api.v1.FenceRestore;
@@ -332,7 +333,12 @@ public final class Catalog {
     private void makeRoom(int limit) {
         List<Edition> oldest = deletions.makeRoom(GrowthLimit.ceilingBytes(limit), snapshot);
         if (!oldest.isEmpty()) {
-            add(new Edition(nextStored(null).setGraves(Graves.of(oldest)).build()));
+            StoredEdition.Builder graves = nextStored(null).setGraves(Graves.of(oldest));
+            BackupId source = oldest.get(0).source;
+            if (source != null && oldest.stream().allMatch(each -> source.equals(each.source))) {
+                graves.setSource(source);
+            }
+            add(new Edition(graves.build()));
         }
     }
 

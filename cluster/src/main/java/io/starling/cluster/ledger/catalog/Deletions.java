@@ -71,7 +71,7 @@ final class Deletions {
             if (version.isPresent()) {
                 var deletion = StoredEdition.newBuilder().setSnapshot(next.graves.getSnapshot());
                 deletion.getRowBuilder().getDeleteBuilder().setName(name).setVersion(version.getAsLong());
-                return new Edition(deletion.build());
+                return new Edition((next.source == null ? deletion : deletion.setSource(next.source)).build());
             }
         }
         return null;

@@ -23,7 +23,8 @@ final class RestoredFence {
         BackupId here =
                 restore.getTarget().toBuilder().setSnapshot(known.snapshot).build();
         BackupId source = known.source != null ? known.source : here;
-        boolean followsSource = known.source != null && !restore.getOwn() && lineage.covers(source);
+        boolean followsSource =
+                known.source != null && (restore.getOwn() ? Lineage.of(backup) : lineage).covers(source);
         boolean mayFollow = lineage.doubts(source) || (restore.getOwn() && known.snapshot <= backup.getSnapshot());
         boolean higher = Long.compareUnsigned(Edition.versionOf(row), known.version) > 0;
         boolean deleted = known.shape == null;

@@ -183,7 +183,8 @@ public final class Applier {
         }
         return slot == IdIndex.ABSENT
                 ? !ReportEffects.isBehindHorizon(table, row, sheet.texts())
-                : table.pages.record(slot).compareTo(earlier.epoch(), earlier.seq()) > 0 && !earlier.equals(table.versions.ofInvalid(slot));
+                : table.pages.record(slot).compareTo(earlier.epoch(), earlier.seq()) > 0
+                        && !earlier.equals(table.versions.ofInvalid(slot));
     }
 
     private static long inSnapshotTime(long fixTime, Table table) {

@@ -154,15 +154,10 @@ final class ReportEffects {
         return row.follows(RowRule.FIRST_STAYS) && table.versions.isTaken(slot, Version.of(row));
     }
 
-    /** It gets a final outcome only once its retries are sure to get the same. */
+    /** Its retries will get the same. */
     private void turnAway(Table table, int slot, Row row, boolean repeats) {
-        Ties ties = table.versions.ties.of(slot).with(Version.of(row));
-        if (Growth.allowsKey(table, row, table.versions.ties.weightOfChange(slot, ties))) {
-            table.versions.ties.set(slot, ties);
-            exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
-        } else {
-            exceptions.refuse(table, slot, row);
-        }
+        table.versions.ties.add(slot, Ties.NONE.with(Version.of(row)), row.limit);
+        exceptions.passOver(repeats, table.pages.record(slot), table.snapshot);
     }
 
     private void save(Table table, int slot, Join join) {

@@ -60,7 +60,8 @@ final class Restoration {
                         || RestoreEffects.isBehindHorizon(table, row, bytes, stored, Version.ofReport(stored))
                         || (held.equals(Version.NONE)
                                 ? standing.isOutdated()
-                                : isOfAForgottenReport(bytes) || (standing.isNews() && isNewer && isEarlier())));
+                                : isOfAForgottenReport(bytes)
+                                        || ((standing.isNews() || rank.outdates() > 0) && isNewer && isEarlier())));
         wasHere = mayHaveEnded || !held.equals(Version.NONE);
 
         var tried = new Join(table, found);
@@ -92,9 +93,7 @@ final class Restoration {
     }
 
     boolean fits() {
-        return join.fits(row)
-                && Growth.allowsKey(table, row, table.versions.ties.weightOfChange(found, Ties.of(stored.getTies())))
-                && (!moves || !stored.getPlaced() || Growth.allowsPlace(table, found, row));
+        return join.fits(row) && (!moves || !stored.getPlaced() || Growth.allowsPlace(table, found, row));
     }
 
     /** Whether the table has the backup's very report or removal. */
@@ -106,7 +105,6 @@ final class Restoration {
 
     /** The object's fences have been told that it will change. */
     void save(int slot, RestoreEffects effects, @Nullable ShardWatcher watcher) {
-        Ties ties = anew ? Ties.NONE : table.versions.ties.of(slot);
         if (moves && !isNewer) {
             table.horizon.add(row, record(), record().applied(), table.slots);
         }
@@ -120,8 +118,12 @@ final class Restoration {
             table.versions.free(slot);
         }
         join.saveVersions(slot);
-        table.versions.ties.set(
-                slot, moves || join.hasTaken() || hasItsVersion(slot) ? ties.with(Ties.of(stored.getTies())) : ties);
+        if (moves || join.hasTaken() || hasItsVersion(slot)) {
+            table.versions.ties.add(slot, Ties.of(stored.getTies()), row.limit);
+        }
+        if (moves && stored.getTies().hasInARowFrom()) {
+            table.versions.setInARowFrom(slot, stored.getTies().getInARowFrom());
+        }
         table.pages.record(slot).setRestored(restored);
         if (verdict != Verdict.FORGOTTEN && verdict != Verdict.REUSED) {
             table.fences.afterRestore(slot, stored, wasHere);

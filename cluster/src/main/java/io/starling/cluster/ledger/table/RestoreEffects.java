@@ -37,7 +37,8 @@ final class RestoreEffects {
         if (row.follows(RowRule.TRANSLATED_BACKUPS)) {
             stored = BackupTimes.translate(stored, table);
         }
-        if (!stored.hasKey() && !(stored.hasBackup() && row.follows(RowRule.BACKUPS_JOIN))) {
+        boolean losesSources = rank.outdates() > 0 && stored.getSourcesCount() + stored.getPartialSourcesCount() > 0;
+        if (losesSources || (!stored.hasKey() && !(stored.hasBackup() && row.follows(RowRule.BACKUPS_JOIN)))) {
             table.unnoted.add(table.snapshot);
         }
         if (stored.hasKey()) {

@@ -26,8 +26,10 @@ enum Standing {
     static Standing of(StoredObject stored, Provenance object, Lineage restored, Losses losses) {
         Lineage sources = sourcesOf(stored);
         Lineage here = Lineage.of(stored.getTarget());
-        if (!stored.hasBackup() || (losses.wasThis(stored.getCluster()) && isOfTargetsSpace(stored))) {
+        if (!stored.hasBackup()) {
             return OWN;
+        } else if (losses.wasThis(stored.getCluster()) && isOfTargetsSpace(stored)) {
+            return restored.without(Lineage.of(stored.getBackup())).covers(stored.getBackup()) ? KNOWN : OWN;
         } else if (here.covers(sources)) {
             return lineageOf(stored).covers(restored) ? OWN : KNOWN;
         } else if (object.sources.covers(sources) || restored.covers(sources) || here.covers(stored.getBackup())) {

@@ -1,15 +1,26 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import io.starling.cluster.wire.ImagePage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /** The {@link Ties} of a table's objects, of which few have any. */
 final class TableTies {
+    /** Beyond this part of the table's ceiling, a new tie takes the place of its object's oldest. It is part of the disk format. */
+    private static final int PARTS = 16;
+
     private Int2ObjectOpenHashMap<Ties> bySlot = new Int2ObjectOpenHashMap<>(0);
     private long weight;
 
     Ties of(int slot) {
         return bySlot.getOrDefault(slot, Ties.NONE);
+    }
+
+    /** Takes the row's {@link GrowthLimit}. */
+    void add(int slot, Ties more, int limit) {
+        Ties all = of(slot).with(more);
+        boolean fits = weight + weightOfChange(slot, all) <= GrowthLimit.ceilingBytes(limit) / PARTS;
+        set(slot, fits ? all : all.newest(Math.max(1, of(slot).versions().size())));
     }
 
     void set(int slot, Ties ties) {
@@ -25,7 +36,7 @@ final class TableTies {
         return weight;
     }
 
-    long weightOfChange(int slot, Ties ties) {
+    private long weightOfChange(int slot, Ties ties) {
         return ties.weight() - of(slot).weight();
     }
 

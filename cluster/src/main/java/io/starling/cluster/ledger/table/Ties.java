@@ -48,9 +48,14 @@ record Ties(List<Version> versions, Version floor) {
                 .distinct()
                 .sorted(Comparator.comparingLong(Version::epoch).thenComparingLong(Version::seq))
                 .toList();
-        int excess = all.size() - Restores.MOST_TIES;
+        return new Ties(all, lowest).newest(Restores.MOST_TIES);
+    }
+
+    /** The floor stands for the others. */
+    Ties newest(int most) {
+        int excess = versions.size() - most;
         return excess <= 0
-                ? new Ties(all, lowest)
-                : new Ties(List.copyOf(all.subList(excess, all.size())), all.get(excess - 1));
+                ? this
+                : new Ties(List.copyOf(versions.subList(excess, versions.size())), versions.get(excess - 1));
     }
 }

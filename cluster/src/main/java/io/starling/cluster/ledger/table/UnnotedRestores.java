@@ -5,7 +5,7 @@ import io.starling.cluster.ledger.rows.RowRule;
 import io.starling.cluster.wire.ImageHead;
 
 /**
- * Until when a table may have taken in backups without a {@link Provenance}: below level 6, or from a command that names none. Their
+ * Until when a table may have taken in backups without a {@link Provenance}: below level 6, through its own of a lost time, or from a command that names none. Their
  * data look like the cluster's own.
  */
 final class UnnotedRestores {

@@ -246,6 +246,15 @@ final class Versions {
         if (!ties.of(slot).equals(Ties.NONE)) {
             stored.setTies(ties.of(slot).stored());
         }
+        if (records.apply(slot).isBehind(ObjectRecord.IN_A_ROW)) {
+            stored.getTiesBuilder().setInARowFrom(columns[ROW_AFTER_COLUMN].get(slot) + 1);
+        }
+    }
+
+    /** As {@link #set}. */
+    void setInARowFrom(int slot, long seq) {
+        records.apply(slot).setBehind(ObjectRecord.IN_A_ROW, true);
+        columns[ROW_AFTER_COLUMN].set(slot, seq - 1);
     }
 
     long bytes() {

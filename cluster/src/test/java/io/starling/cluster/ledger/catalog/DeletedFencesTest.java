@@ -13,7 +13,9 @@ import io.starling.cluster.wire.CommonRow;
 import io.starling.cluster.wire.Step;
 import io.starling.model.SpacePrefix;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Deletions take bounded memory. A second catalog, which keeps starting again from its image, must give the same outcomes. */
 class DeletedFencesTest {
@@ -91,6 +93,45 @@ class DeletedFencesTest {
 
         assertThat(steady.apply(put(0, 1).build(), full).getOutcome()).isEqualTo(Outcome.REFUSED);
         assertThat(steady.apply(delete(0).build(), full).getOutcome()).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void theLaterOfTwoBackupsFromALostTimeDeletesTheEarlierOnesFence() {
+        second = 10;
+        begin();
+        var restore = FenceRestore.newBuilder().setOwn(true);
+        restore.getBackupBuilder().setOrigin(7).setSnapshot(snapshotAt(1));
+        apply(put(0, 1).setRestore(restore));
+        restore.getBackupBuilder().setSnapshot(snapshotAt(2));
+
+        assertThat(apply(delete(0).setRestore(restore))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    void aLaterBackupPutsAFenceWhoseRestoredDeletionIsBuried() {
+        var restore = FenceRestore.newBuilder();
+        restore.getBackupBuilder().setOrigin(7).setSnapshot(1);
+        for (int ride = 0; ride < 5000; ride++) {
+            begin();
+            apply(delete(ride).setRestore(restore));
+        }
+        assertThat(steady.head().getBuriedThrough()).isPositive();
+        restart();
+        restore.getBackupBuilder().setSnapshot(2);
+
+        assertThat(apply(put(0, 3).setRestore(restore))).isEqualTo(Outcome.APPLIED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "crash-23: backups lack buried deletions", withExceptions = AssertionError.class)
+    void aBackupHasEveryDeletionThatStillCounts() {
+        ride(100);
+        CatalogImage image = steady.editions.imageAt(steady.editions.count());
+
+        assertThat(IntStream.range(0, image.slots())
+                        .filter(slot -> image.lastOp(slot, snapshotAt(second)).isPresent())
+                        .count())
+                .isEqualTo(100L * RIDES_PER_SECOND);
     }
 
     private void ride(int seconds) {

@@ -132,4 +132,45 @@ class BackupsAfterRecoveryTest {
 
         assertThat(second.object("car").getPlaced()).isFalse();
     }
+
+    @Test
+    void aBackupFromTheLostTimeLeavesTheNextCarWithItsId() {
+        second.write();
+        first.write(REPORT + 8, REMOVAL + 9);
+        Backup lost = first.backup();
+        second.recoverFrom(first);
+        second.write(REPORT + 2);
+
+        assertThat(second.restore(lost)).containsExactly("car");
+        assertThat(second.write(REPORT + 3)).containsExactly(Outcome.APPLIED);
+    }
+
+    @Test
+    void theOlderOfTwoBackupsFromTheLostTimeRevivesNothing() {
+        second.write();
+        first.write(REPORT + 1);
+        Backup older = first.backup();
+        first.write(REMOVAL + 2);
+        first.forget();
+        Backup newer = first.backup();
+        second.recoverFrom(first);
+        second.restore(newer);
+
+        assertThat(second.restore(older)).containsExactly("car");
+        assertThat(second.backup().objects()).isEmpty();
+    }
+
+    @Test
+    void aBanThatCameThroughABackupOfTheLostTimeIsNotTheClustersOwn() {
+        var third = new BackedUpTable(first);
+        third.write();
+        first.write(REPORT + 1, BAN);
+        second.restore(first.backup());
+        Backup lost = second.backup();
+        third.recoverFrom(second);
+        third.restore(lost);
+        first.write(PARDON);
+
+        assertThat(third.restore(first.backup())).containsExactly("car");
+    }
 }

@@ -1,6 +1,5 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.model.FenceRules;
 import static io.starling.api.v1.Outcome.APPLIED;
 import static io.starling.api.v1.Outcome.DUPLICATE;
 import static io.starling.api.v1.Outcome.REFUSED;
@@ -11,6 +10,7 @@ import io.starling.api.v1.Outcome;
 import io.starling.api.v1.Write;
 import io.starling.cluster.ledger.rows.BatchLegend;
 import io.starling.cluster.ledger.rows.GrowthLimit;
+import io.starling.model.FenceRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -74,19 +74,29 @@ class OvertakingTest {
         var fenced = new FencedTable();
         fenced.take(
                 fenced.after(1).build(),
-                BoundedStepsTest.circles(FenceRules.CROSSED + 1, fence -> fence.setCross(true).getCircleBuilder().setLon(1 + Integer.parseInt(fence.getName()) % 2)),
+                BoundedStepsTest.circles(
+                        FenceRules.CROSSED + 1,
+                        fence -> fence.setCross(true)
+                                .getCircleBuilder()
+                                .setLon(1 + Integer.parseInt(fence.getName()) % 2)),
                 List.of(TestTable.parse("id:'a' seq:1 lon:0 lat:1")));
-        fenced.take(fenced.after(TestTable.SECOND).build(), List.of(), List.of(TestTable.parse("id:'a' seq:2 lon:3 lat:1")));
+        fenced.take(
+                fenced.after(TestTable.SECOND).build(),
+                List.of(),
+                List.of(TestTable.parse("id:'a' seq:2 lon:3 lat:1")));
         assertThat(fenced.outcomes).containsExactly(Outcome.INVALID);
         fenced.reload();
         fenced.take(fenced.after(TestTable.SECOND).build(), List.of(), List.of());
-        List<Write> writes = List.of(TestTable.parse("id:'a' seq:4 lon:0 lat:1"), TestTable.parse("id:'a' seq:3 lon:0 lat:1"));
+        List<Write> writes =
+                List.of(TestTable.parse("id:'a' seq:4 lon:0 lat:1"), TestTable.parse("id:'a' seq:3 lon:0 lat:1"));
         Sheet sheet = TestTable.rows(writes);
         sheet.set(BatchLegend.AFTER_SEQ, 0, 3);
         sheet.set(BatchLegend.AFTER_SEQ, 1, 2);
         fenced.rows.snapshot++;
 
-        assertThat(fenced.rows.apply(writes, TestEntries.encode(sheet, 0))).map(Result::outcome).containsExactly(REFUSED, APPLIED);
+        assertThat(fenced.rows.apply(writes, TestEntries.encode(sheet, 0)))
+                .map(Result::outcome)
+                .containsExactly(REFUSED, APPLIED);
     }
 
     private List<Outcome> writeBoth() {

@@ -163,6 +163,16 @@ class RestoredBackupsTest {
         assertThat(second.object("car").getSeq()).isEqualTo(8);
     }
 
+    @Test
+    void aRemovalWithAUsedSeqChangesNothingThoughItFirstComesAfterARestore() {
+        first.write(REPORT + "4 tags{values:'taxi'}", REPORT + 5, REPORT + 6);
+        second.restore(first.backup());
+
+        second.write(REMOVAL + 5);
+
+        assertThat(second.object("car").getTagsList()).containsExactly("taxi");
+    }
+
     private static String claim(String ride) {
         return "id:'car' op:MARK ttl_seconds:7200 mark{add:'claimed' holder:'%s' key:'%s'}".formatted(ride, ride);
     }

@@ -7,6 +7,7 @@ import static io.starling.api.v1.Outcome.SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.starling.api.v1.StoredObject;
+import io.starling.cluster.ledger.rows.GrowthLimit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,19 @@ class TiesTest {
         table.write(REMOVAL + "seq:5");
 
         assertThat(table.object("car").getTagsList()).containsExactly("taxi");
+    }
+
+    @Test
+    void aFleetThatAlwaysTiesLeavesRoomForOthers() {
+        table.limit = GrowthLimit.of(100 << 10, true);
+        for (int seq = 0; seq < 300; seq += 2) {
+            for (int car = 0; car < 100; car++) {
+                String write = "id:'%d' seq:%d ".formatted(car, seq);
+                assertThat(table.write(write + "lon:1 lat:2", write + "op:REMOVE"))
+                        .containsExactly(APPLIED, SUPERSEDED);
+            }
+        }
+        assertThat(table.write(REPORT + "seq:1")).containsExactly(APPLIED);
     }
 
     private void tie(int from, int to) {
