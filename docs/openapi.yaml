@@ -257,7 +257,7 @@ paths:
         - name: after
           in: query
           schema: {type: string}
-          description: A cursor, `now`, or `now-1500` for 1,500 ms ago. Without it, from the oldest.
+          description: A cursor, `now`, or `since-TIME` on the clock of the header Starling-Now, which the reply to `now` has. Without it, from the oldest.
       responses:
         "200":
           description: Events, and a progress at least every 100 ms.

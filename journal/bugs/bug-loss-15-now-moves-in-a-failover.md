@@ -7,9 +7,11 @@
 
 **Cause.** Each attempt asked for `now` again.
 
-**Fix.** A request that leaves over 50 ms after the call asks for `now-MILLISECONDS`, and the gateway begins that much earlier. No node has answered by then, so only the client's own count of time can say when the call was.
+**What failed.** At first a request that left over 50 ms after the call said how late it was. A second independent test showed that this missed the request's own way, and the first 50 ms: with no fault, Python and TypeScript skipped the event of a write right after the call in 70 of 80 tries.
+
+**Fix.** The reply to `now` tells the cluster's time. The client takes off all that has passed since the call, and asks again from there. A delay anywhere can only make that earlier.
 A forwarder saves its start before anything else.
 
-**Cost.** Such a reader may also get events from a few milliseconds before its call. A node of 0.6.0 refuses the request, so nodes are upgraded first. As without a failover, the request's own way to the gateway is not counted.
+**Cost.** A second request. The reader may also get events from just before its call, by as much as the first reply was on its way. At a node of 0.6.0, `now` is still the arrival.
 
 **Tests.** `EventStreamTest`, `test_events.py`, `events.test.js`, `EventReaderTest.aReaderThatAsksForNowLateGetsWhatHasHappenedSince` and `ForwardIT.oneThatBeganNowAndWasKilledAtOnceGoesOnFromThere`.

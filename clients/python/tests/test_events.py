@@ -15,7 +15,9 @@ class EventsTest(unittest.IsolatedAsyncioTestCase):
 
         async def events(request):
             asked.append(request.query["after"])
-            if len(asked) > 1:
+            if len(asked) == 2:
+                return web.Response(text='{"cursor":"late","progress":1}\n', headers={"Starling-Now": "900000"})
+            if len(asked) > 2:
                 return web.Response(text='{"cursor":"c","event":"enter"}\n')
             await asyncio.sleep(0.11)
             return web.Response(status=503)
@@ -27,7 +29,8 @@ class EventsTest(unittest.IsolatedAsyncioTestCase):
         reader = aiter(starling.events("tolls", "now"))
         await anext(reader)
         await reader.aclose()
-        self.assertRegex(asked[1], r"^now-\d{3,}$")
+        self.assertRegex(asked[2], r"^since-\d+$")
+        self.assertLessEqual(int(asked[2].removeprefix("since-")), 900_000 - 110)
 
     async def test_a_cancellation_that_meets_arriving_data_ends_the_reader(self):
         async def events(request):

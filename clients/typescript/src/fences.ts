@@ -8,8 +8,6 @@ const OPS_IN_A_REQUEST = 1000;
 const CHARS_IN_A_REQUEST = 256 << 10;
 /** A node sends over ten progress lines a second. After so many with the same cursor, another may do better. */
 const MOST_REPEATS = 40;
-/** A request that leaves later than this says how long ago 'now' was. */
-const PROMPT_MS = 50;
 
 export interface Fence {
   op: 'put';
@@ -134,14 +132,19 @@ export class Events implements AsyncIterable<FenceEvent> {
   async *#read(): AsyncGenerator<FenceEvent> {
     const { route, patienceMs } = this.#nodes;
     const visit = await route.visit();
-    const lateMs = Math.round(performance.now() - this.#openedMs);
-    const after = this.cursor === 'now' && lateMs > PROMPT_MS ? `now-${lateMs}` : this.cursor;
+    const after = this.cursor;
     const query = new URLSearchParams({ channel: this.channel, ...(after && { after }) });
     let [rest, repeats] = ['', 0];
     try {
       for await (const { status, headers, text } of visit.stream(`/v1/events?${query}`, route.headers, patienceMs)) {
         const message = `${visit.address}: ${status} ${text.slice(0, 1000).trim()}`;
         if (this.#nodes.isFinal(visit.address, status, headers)) throw new StarlingError(message);
+        const nowMs = Number(headers['starling-now']);
+        if (nowMs > 0) {
+          // To a node, 'now' is when the request arrives. So ask again, from the time of the call.
+          this.cursor = `since-${nowMs - Math.ceil(performance.now() - this.#openedMs)}`;
+          return;
+        }
         rest += text;
         if (!'{"cursor"'.startsWith(rest.slice(0, 9)) || repeats > MOST_REPEATS) throw new Unanswered(message);
         this.#nodes.onServed();

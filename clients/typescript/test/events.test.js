@@ -11,7 +11,9 @@ test('now stays the time of the call in a failover', async (context) => {
   const server = createServer(async (request, reply) => {
     reply.setHeader('Starling-Cluster', 'c1');
     if (!request.url.startsWith('/v1/events')) return reply.end();
-    if (asked.push(request.url) > 1) return reply.end('{"cursor":"c","event":"enter"}\n');
+    if (asked.push(request.url) === 2) reply.setHeader('Starling-Now', 900_000);
+    if (asked.length === 2) return reply.end('{"cursor":"late","progress":1}\n');
+    if (asked.length > 2) return reply.end('{"cursor":"c","event":"enter"}\n');
     await sleep(110);
     reply.writeHead(503).end();
   }).listen(0, '127.0.0.1');
@@ -26,5 +28,5 @@ test('now stays the time of the call in a failover', async (context) => {
   await reader.next();
   await reader.return();
 
-  assert.match(asked[1], /after=now-\d{3,}$/);
+  assert.ok(Number(/after=since-(\d+)$/.exec(asked[2])?.[1]) <= 900_000 - 100, asked[2]);
 });

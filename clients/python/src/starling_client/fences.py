@@ -1,6 +1,7 @@
 """Stored fences, and the streams of their events."""
 import asyncio
 import json
+import math
 import random
 import time
 from typing import Any, AsyncGenerator, Iterable, Literal, NotRequired, Required, TypedDict
@@ -16,8 +17,6 @@ OPS_IN_A_REQUEST = 1000
 BYTES_IN_A_REQUEST = 256 << 10
 # A node sends over ten progress lines a second. After so many with the same cursor, another may do better.
 MOST_REPEATS = 40
-# A request that leaves later than this says how long ago "now" was.
-PROMPT_MS = 50
 
 
 class FenceOp(TypedDict, total=False):
@@ -135,15 +134,17 @@ class Events:
         """Gives the lines of one connection, and then raises. The caller's own time is no node's silence."""
         route = self._nodes.route
         visit = await route.visit()
-        late_ms = round(1000 * (time.monotonic() - self._opened))
-        after = f"now-{late_ms}" if self.cursor == "now" and late_ms > PROMPT_MS else self.cursor
-        query = urlencode({"channel": self._channel} | ({"after": after} if after else {}))
+        query = urlencode({"channel": self._channel} | ({"after": self.cursor} if self.cursor else {}))
         try:
             with visit.session() as session:
                 async with asyncio.timeout(2 * self._nodes.patience):
                     reply = await session.get(
                         URL(f"{visit.address.url}/v1/events?{query}", encoded=True), headers=route.identity.headers)
                 async with reply:
+                    if now_ms := int(reply.headers.get("Starling-Now", 0)):
+                        # To a node, "now" is when the request arrives. So ask again, from the time of the call.
+                        self.cursor = f"since-{now_ms - math.ceil(1000 * (time.monotonic() - self._opened))}"
+                        return
                     rest = b""
                     while part := await self._next_part(reply):
                         if reply.status != 200:

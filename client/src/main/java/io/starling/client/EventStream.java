@@ -1,5 +1,6 @@
 package io.starling.client;
 
+import com.google.common.math.LongMath;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -13,6 +14,7 @@ import io.starling.client.internal.gateways.Calls;
 import io.starling.client.internal.gateways.Gateway;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Loop;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -37,9 +39,6 @@ public final class EventStream implements AutoCloseable {
     private static final int FRAMES_AHEAD = 4;
     private static final long PATIENCE_NANOS = 1_000 * Loop.MILLI;
     private static final int MOST_DOUBLINGS = 3;
-
-    /** A request that leaves later than this says how long ago {@link #NOW} was. */
-    private static final long PROMPT_MS = 50;
 
     private final Loop loop;
     private final Calls calls;
@@ -74,7 +73,12 @@ public final class EventStream implements AutoCloseable {
             }
             long patienceNanos = PATIENCE_NANOS << Math.min(failures, MOST_DOUBLINGS);
             Object news = attempt.await(Math.min(untilNanos - loop.now(), patienceNanos - attempt.stillNanos));
-            if (news instanceof EventsFrame frame) {
+            if (news instanceof Since since) {
+                cursor = "since-" + since.time;
+                attempt.cancel();
+                tried.clear();
+                attempt = new Attempt();
+            } else if (news instanceof EventsFrame frame) {
                 if (!frame.getCursor().equals(cursor)) {
                     cursor = frame.getCursor();
                     attempt.stillNanos = 0;
@@ -105,6 +109,9 @@ public final class EventStream implements AutoCloseable {
         closed = true;
         attempt.cancel();
     }
+
+    /** The cluster's time at the call, or a little earlier. To a gateway, "now" is only when the request arrives. */
+    private record Since(long time) {}
 
     /** One call to one gateway. */
     private final class Attempt extends ClientCall.Listener<EventsFrame> {
@@ -163,10 +170,9 @@ public final class EventStream implements AutoCloseable {
 
         private void start(Gateway gateway) {
             if (!cancelled && !closed) {
-                long lateMs = (loop.now() - openedNanos) / Loop.MILLI;
                 var request = EventsRequest.newBuilder()
                         .setChannel(channel)
-                        .setAfter(after.equals(NOW) && lateMs > PROMPT_MS ? NOW + "-" + lateMs : after)
+                        .setAfter(after)
                         .build();
                 address = gateway.address;
                 call = gateway.call(StarlingGrpc.getEventsMethod(), noticingBytes(), loop.headers(), request, this);
@@ -176,7 +182,8 @@ public final class EventStream implements AutoCloseable {
 
         @Override
         public void onMessage(EventsFrame frame) {
-            news.add(frame);
+            long passedMs = LongMath.divide(loop.now() - openedNanos, Loop.MILLI, RoundingMode.UP);
+            news.add(frame.getTime() == 0 ? frame : new Since(frame.getTime() - passedMs));
             frameGrew.set(false);
         }
 

@@ -11,6 +11,7 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.starling.api.v1.EventsFrame;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,18 +23,23 @@ class EventStreamTest extends TwoGateways {
         List<String> asked = new CopyOnWriteArrayList<>();
         both.forEach(gateway -> gateway.onEvents = (request, frames) -> {
             asked.add(request.getAfter());
-            frames.onError(Status.UNAVAILABLE.asException());
+            if (asked.size() == 2) {
+                frames.onNext(
+                        EventsFrame.newBuilder().setCursor("late").setTime(5000).build());
+            } else {
+                frames.onError(Status.UNAVAILABLE.asException());
+            }
         });
 
         try (EventStream events = connect(options(first, second)).fences().events("tolls", EventStream.NOW)) {
             time.advance(700);
-            while (asked.size() < 2) {
+            while (asked.size() < 3) {
                 assertThat(events.next(Duration.ZERO)).isNull();
                 time.settle();
             }
         }
 
-        assertThat(asked.get(1)).isEqualTo("now-700");
+        assertThat(asked.get(2)).isEqualTo("since-4300");
     }
 
     @Test

@@ -1,12 +1,12 @@
 package io.starling.cluster.events;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.starling.api.v1.EventsRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.shards.Shards;
 import io.starling.cluster.wire.FenceMessage;
+import io.starling.cluster.writes.StampClock;
 import io.starling.model.SpacePrefix;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,14 +23,13 @@ import org.jspecify.annotations.Nullable;
  * every shard has been fetched up to its place. That order is the same at every gateway, and from every copy.
  */
 final class EventReader extends Errand implements FencePort.Events {
-    /** A client that asks late, as after a failover, says how many milliseconds ago its caller did. */
-    private static final Pattern NOW = Pattern.compile("now(?:-(\\d{1,12}))?");
-
+    private static final String NOW = "now";
+    private static final Pattern SINCE = Pattern.compile("since-(\\d{1,18})");
     private static final long PROGRESS_NANOS = MILLISECONDS.toNanos(50);
 
     private final String channel;
     private final boolean fromNow;
-    private final long lateMicros;
+    private final OptionalLong sinceMillis;
     private final Cursors.@Nullable Parsed after;
     /** It has been told of a gap up to this snapshot, and goes on without the missing events. */
     private final long excusedThrough;
@@ -49,9 +48,9 @@ final class EventReader extends Errand implements FencePort.Events {
     EventReader(FenceReads reads, EventsRequest request) {
         super(reads);
         channel = request.getChannel();
-        Matcher now = NOW.matcher(request.getAfter());
-        fromNow = now.matches();
-        lateMicros = fromNow && now.group(1) != null ? MILLISECONDS.toMicros(Long.parseLong(now.group(1))) : 0;
+        Matcher since = SINCE.matcher(request.getAfter());
+        sinceMillis = since.matches() ? OptionalLong.of(Long.parseLong(since.group(1))) : OptionalLong.empty();
+        fromNow = sinceMillis.isPresent() || request.getAfter().equals(NOW);
         after = fromNow || request.getAfter().isEmpty() ? null : Cursors.parse(request.getAfter(), channel);
         excusedThrough = after == null ? 0 : after.excusedThrough();
         fetcher = new EventFetcher(this, channel, queues);
@@ -87,7 +86,7 @@ final class EventReader extends Errand implements FencePort.Events {
             failure(arrivedNanos, nowNanos).ifPresent(this::fail);
         }
         if (!over && queues.isEmpty()) {
-            findStart(nowNanos);
+            findStart();
         }
         if (!queues.isEmpty()) {
             passOn(nowNanos);
@@ -119,7 +118,7 @@ final class EventReader extends Errand implements FencePort.Events {
         fetcher.onLoss(node);
     }
 
-    private void findStart(long nowNanos) {
+    private void findStart() {
         if (after != null) {
             Position start = after.position();
             after.foreignTo(reads.cluster)
@@ -127,8 +126,13 @@ final class EventReader extends Errand implements FencePort.Events {
         } else if (!fromNow) {
             startAt(Position.endOf(0));
         } else if (hasPassedBarrier()) {
-            long backMicros = lateMicros == 0 ? 0 : lateMicros + NANOSECONDS.toMicros(nowNanos - arrivedNanos);
-            startAt(Position.endOf(Math.max(0, reads.barrier.floor() - backMicros)));
+            long floor = reads.barrier.floor();
+            (sinceMillis.isEmpty()
+                            ? OptionalLong.of(floor)
+                            : StampClock.snapshotAt(sinceMillis.getAsLong(), reads.cluster, floor))
+                    .ifPresentOrElse(
+                            snapshot -> startAt(Position.endOf(Math.min(snapshot, floor))),
+                            () -> end(reply -> reply.gone().accept("that time is not of this cluster's clock")));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.starling.cluster.cuts.ClusterClock;
 import io.starling.cluster.port.Stamp;
+import java.util.OptionalLong;
 
 /**
  * The clock by which senders stamp their attempts. It follows snapshot time, so all gateways agree on it. Its start is
@@ -28,8 +29,19 @@ public final class StampClock {
 
     /** Whether the attempt's stamp tells that it was sent before this snapshot of the cluster. */
     public static boolean isBefore(Stamp stamp, long cluster, long snapshot) {
-        long leadMs = startOf(cluster) + snapshot / 1000 - stamp.sentMs();
+        long leadMs = millisAt(cluster, snapshot) - stamp.sentMs();
         return leadMs > 0 && leadMs < FOREIGN_MS;
+    }
+
+    public static long millisAt(long cluster, long snapshot) {
+        return startOf(cluster) + snapshot / 1000;
+    }
+
+    /** The snapshot time of a reading, unless that is so far from this snapshot that it is of another clock. */
+    public static OptionalLong snapshotAt(long millis, long cluster, long near) {
+        return Math.abs(millis - millisAt(cluster, near)) < FOREIGN_MS
+                ? OptionalLong.of(Math.max(0, millis - startOf(cluster)) * 1000)
+                : OptionalLong.empty();
     }
 
     private static long startOf(long cluster) {

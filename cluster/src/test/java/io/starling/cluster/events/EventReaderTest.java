@@ -24,6 +24,7 @@ import io.starling.cluster.wire.EventsResult;
 import io.starling.cluster.wire.FenceMessage;
 import io.starling.cluster.wire.Shard;
 import io.starling.cluster.wire.View;
+import io.starling.cluster.writes.StampClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -140,7 +141,7 @@ class EventReaderTest {
     void aReaderThatAsksForNowLateGetsWhatHasHappenedSince() {
         makeEvents();
 
-        follow("now-60", Integer.MAX_VALUE);
+        follow("since-" + StampClock.millisAt(CLUSTER, 0), Integer.MAX_VALUE);
 
         assertThat(read).isEqualTo(all);
     }

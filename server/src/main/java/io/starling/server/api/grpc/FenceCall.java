@@ -16,6 +16,7 @@ import io.starling.api.v1.MembersRequest;
 import io.starling.cluster.port.FencePort;
 import io.starling.cluster.port.Reply;
 import io.starling.cluster.port.Stamp;
+import io.starling.cluster.port.WritePort;
 import io.starling.model.BadInput;
 import io.starling.model.FenceRules;
 import io.starling.server.api.json.ByteBuilder;
@@ -36,6 +37,7 @@ final class FenceCall<T> extends SingleCall<T> {
     private static final int LENGTH_DELIMITED = 2;
 
     private final FencePort fences;
+    private final WritePort writes;
     private final String sent;
     private final BiConsumer<FenceCall<T>, T> answerer;
     private final AtomicReference<@Nullable Runnable> paused = new AtomicReference<>();
@@ -44,6 +46,7 @@ final class FenceCall<T> extends SingleCall<T> {
     FenceCall(Start start, FencePort fences, BiConsumer<FenceCall<T>, T> answerer) {
         super(start);
         this.fences = fences;
+        writes = start.ports().writes();
         sent = Objects.requireNonNullElse(start.headers().get(WriteHeaders.SENT), "0");
         this.answerer = answerer;
     }
@@ -99,23 +102,24 @@ final class FenceCall<T> extends SingleCall<T> {
     void events(EventsRequest request) {
         FencePort.Events events = fences.events(request);
         release = events::close;
-        follow(events);
+        follow(events, request.getAfter().equals("now"));
     }
 
-    private void follow(FencePort.Events events) {
+    private void follow(FencePort.Events events, boolean withTime) {
         if (isClosed()) {
             events.close();
             return;
         }
         Reply<FencePort.EventBatch> reply = reply(batch -> withRoom(() -> {
-            sendFrames(batch);
-            withRoom(() -> follow(events));
+            sendFrames(batch, withTime ? writes.stampTime() : 0);
+            withRoom(() -> follow(events, false));
         }));
         events.next(new FencePort.EventsReply(reply, reason -> fail(Status.OUT_OF_RANGE, reason)));
     }
 
-    private void sendFrames(FencePort.EventBatch batch) {
+    private void sendFrames(FencePort.EventBatch batch, long time) {
         var frame = new ByteBuilder();
+        frame.add(EventsFrame.newBuilder().setTime(time).build().toByteArray());
         if (!batch.start().isEmpty()) {
             addCursor(EventsFrame.START_FIELD_NUMBER, ByteBuilder.ascii(batch.start()), frame);
         }

@@ -96,11 +96,11 @@ final class FenceCalls {
                         .setAfter(UrlParameters.text(exchange.request, AFTER))
                         .build());
         exchange.whenOver(events::close);
-        follow(exchange, events);
+        follow(exchange, events, UrlParameters.text(exchange.request, AFTER).equals("now"));
     }
 
     /** Sending waits for a slow reader, and only then is more asked for. */
-    private static void follow(Exchange exchange, FencePort.Events events) {
+    private static void follow(Exchange exchange, FencePort.Events events, boolean withTime) {
         Reply<FencePort.EventBatch> reply = exchange.reply(batch -> {
             if (exchange.request.method().equals(HttpMethod.HEAD)) {
                 exchange.response.end(new byte[0]);
@@ -109,12 +109,17 @@ final class FenceCalls {
             if (!exchange.response.isStarted()) {
                 exchange.response.type(Response.JSON_LINES).headers().set("x-accel-buffering", "no");
             }
+            if (withTime) {
+                exchange.response
+                        .headers()
+                        .set("starling-now", exchange.ports().writes().stampTime());
+            }
             var json = new FenceJson();
             var output = new LineOutput(exchange.response::send);
             batch.forEach((bytes, from, to, cursor) -> json.event(bytes, from, to, cursor, output.next()));
             FenceJson.progress(batch.cursor(), batch.progress(), batch.stale(), output.next());
             output.finish();
-            follow(exchange, events);
+            follow(exchange, events, false);
         });
         events.next(new FencePort.EventsReply(
                 reply,

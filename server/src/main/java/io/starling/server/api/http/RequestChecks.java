@@ -61,7 +61,7 @@ final class RequestChecks {
             headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
                     .set(
                             HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS,
-                            "starling-cluster, starling-time, starling-credit")
+                            "starling-cluster, starling-time, starling-now, starling-credit")
                     .set(HttpHeaderNames.VARY, "origin");
         }
         if (!exchange.request.method().equals(HttpMethod.OPTIONS)
