@@ -15,3 +15,5 @@
 **Cost.** A WebSocket's peer must answer pings, as browsers and libraries do. A replaced watch that finds no room can stay stale in place of failing.
 
 **Left.** Plain HTTP has no ping that a peer must answer. The queries of a `POST /v1/watch` whose reader has vanished count until its socket's buffer is full, or TCP gives up. No client library uses that form.
+
+**What broke this fix.** An independent test, run by a model, had a steady reader of 2 kB/s cut off, whose pings waited behind a large result. `Pulse` now allows a second for each kB before the first ping (`WebSocketTest.aPingBehindManyLinesMayTakeLonger`).

@@ -153,6 +153,23 @@ class WebSocketTest {
         }
     }
 
+    @Test
+    void aPingBehindManyLinesMayTakeLonger() throws Exception {
+        try (var served = new Served(cluster.ports());
+                Socket slow = served.connect()) {
+            Served.openWebSocket(slow, "");
+            QueryPort.Subscriber gateway = cluster.subscribers.take();
+            for (int line = 0; line < 500; line++) {
+                gateway.frame(progress());
+                slow.getInputStream().skipNBytes(slow.getInputStream().readNBytes(2)[1]);
+            }
+            for (int round = 1; round <= 7; round++) {
+                cluster.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(5));
+                assertThat(slow.getInputStream().readNBytes(2)).containsExactly(0x89, 0);
+            }
+        }
+    }
+
     private static ByteString progress() {
         return WatchFrame.newBuilder()
                 .setProgress(Progress.newBuilder().setPong(1))

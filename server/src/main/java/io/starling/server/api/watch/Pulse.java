@@ -13,9 +13,14 @@ final class Pulse {
     private static final long ASK_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final int MOST_UNANSWERED = 6;
 
+    /** A slow reader meets a ping only after the lines before it, and gets one more for each so many bytes of them. */
+    private static final int BYTES_PER_PING = 5_000;
+
     private final Exchange exchange;
     private long quietSince;
     private int unanswered;
+    private long sentWhenHeard;
+    private long bytesBeforePing;
 
     Pulse(Exchange exchange) {
         this.exchange = exchange;
@@ -32,6 +37,7 @@ final class Pulse {
     void onSignOfLife() {
         quietSince = exchange.memory.nanos();
         unanswered = 0;
+        sentWhenHeard = exchange.response.leftBytes();
     }
 
     private void check(Runnable ping) {
@@ -40,7 +46,10 @@ final class Pulse {
             onSignOfLife();
         } else if (exchange.memory.nanos() - quietSince >= ASK_NANOS) {
             quietSince = exchange.memory.nanos();
-            if (unanswered++ < MOST_UNANSWERED) {
+            if (unanswered == 0) {
+                bytesBeforePing = Math.min(exchange.response.leftBytes() - sentWhenHeard, 2L * WatchStream.SOCKET_BYTES);
+            }
+            if (unanswered++ < MOST_UNANSWERED + bytesBeforePing / BYTES_PER_PING) {
                 ping.run();
             } else {
                 exchange.channel.abortAfter(0);
