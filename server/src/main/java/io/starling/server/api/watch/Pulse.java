@@ -47,7 +47,8 @@ final class Pulse {
         } else if (exchange.memory.nanos() - quietSince >= ASK_NANOS) {
             quietSince = exchange.memory.nanos();
             if (unanswered == 0) {
-                bytesBeforePing = Math.min(exchange.response.leftBytes() - sentWhenHeard, 2L * WatchStream.SOCKET_BYTES);
+                bytesBeforePing =
+                        Math.min(exchange.response.leftBytes() - sentWhenHeard, 2L * WatchStream.SOCKET_BYTES);
             }
             if (unanswered++ < MOST_UNANSWERED + bytesBeforePing / BYTES_PER_PING) {
                 ping.run();
