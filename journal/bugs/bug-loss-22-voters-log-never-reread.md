@@ -8,6 +8,7 @@
 
 **Fix.** Rereading no longer depends on a file's owner remembering it. Every folder but the ledger's is small, so `MirroredDisk` holds all of it in memory.
 Every 5 s it compares each file, past the page cache. It writes anew what is damaged, missing or older, and deletes what has come back.
+The first version only logged a file that it could not read, or a vanished folder, as the independent test of clocks showed. Both now count as damage.
 
 The nodes had first exited, since the voters contradicted their steps. That refusal left nothing on disk, and by the next start the voters had passed those steps.
 So it now leaves the file `forked`, which stops every later start. Steps that the node no longer holds count too, if they are dated after its newest.

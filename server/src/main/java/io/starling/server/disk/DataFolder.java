@@ -109,13 +109,17 @@ public final class DataFolder implements AutoCloseable {
         mendIdentity();
         for (MirroredDisk disk : mirrored.values()) {
             try {
-                if (lock.isOpen()) {
+                if (isInUse()) {
                     disk.mend();
                 }
             } catch (UncheckedIOException failure) {
                 warnOf(failure);
             }
         }
+    }
+
+    private boolean isInUse() {
+        return lock.isOpen() && Files.exists(folder.resolve(IDENTITY_FILE));
     }
 
     private static void warnOf(UncheckedIOException failure) {
@@ -128,9 +132,7 @@ public final class DataFolder implements AutoCloseable {
         ByteBuffer found = ByteBuffer.allocate(right.length + 1);
         try (Disk.File file = top.reread(IDENTITY_FILE)) {
             file.read(0, found);
-            if (!found.flip().equals(ByteBuffer.wrap(right))
-                    && lock.isOpen()
-                    && Files.exists(folder.resolve(IDENTITY_FILE))) {
+            if (!found.flip().equals(ByteBuffer.wrap(right)) && isInUse()) {
                 LoggerFactory.getLogger(DataFolder.class)
                         .error("The file {} is damaged, and is being replaced. Check this node's disk.", IDENTITY_FILE);
                 raiseTo(format);

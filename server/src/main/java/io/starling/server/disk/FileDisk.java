@@ -41,10 +41,14 @@ public final class FileDisk implements Disk {
     /** Creates the folder and any missing parents, for its owner alone. What it holds is durable on return. */
     public FileDisk(Path folder) {
         this.folder = folder.toAbsolutePath();
-        run("create", this.folder, () -> createDurably(this.folder));
-        OwnerOnly.restrict(this.folder);
+        create();
+    }
+
+    void create() {
+        run("create", folder, () -> createDurably(folder));
+        OwnerOnly.restrict(folder);
         // A process that was killed may have left a rename that can be seen, but that a power cut would still undo.
-        run("sync", this.folder, () -> syncFolder(this.folder));
+        run("sync", folder, () -> syncFolder(folder));
     }
 
     private static void createDurably(Path folder) throws IOException {

@@ -1,6 +1,7 @@
 package io.starling.server.disk;
 
 import io.starling.cluster.env.Disk;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -62,12 +63,16 @@ final class MirroredDisk implements Disk {
             Content content = files.get(name);
             right = content == null ? null : Arrays.copyOf(content.bytes, content.size);
         }
-        boolean exists = real.list().contains(name);
-        if (right == null || !exists) {
-            return right == null && !exists;
+        try {
+            boolean exists = real.list().contains(name);
+            if (right == null || !exists) {
+                return right == null && !exists;
+            }
+            int mismatch = Arrays.mismatch(right, onDisk(name));
+            return mismatch < 0 || mismatch == right.length;
+        } catch (UncheckedIOException unreadable) {
+            return false;
         }
-        int mismatch = Arrays.mismatch(right, onDisk(name));
-        return mismatch < 0 || mismatch == right.length;
     }
 
     private synchronized void mendIfUnsound(String name) {
@@ -78,11 +83,13 @@ final class MirroredDisk implements Disk {
                 .error("The file {} is damaged, and is being replaced. Check this node's disk.", name);
         Content content = files.get(name);
         if (content == null) {
+            real.create();
             real.delete(name);
             return;
         }
         // Should this fail, no later write may seem to succeed on a file that a start cannot read.
         content.handles.forEach(handle -> handle.file.close());
+        real.create();
         real.replace(name, DRAFT, Arrays.copyOf(content.bytes, content.size));
         content.handles.forEach(handle -> handle.file = real.open(name));
     }

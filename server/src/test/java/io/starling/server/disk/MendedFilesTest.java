@@ -60,4 +60,20 @@ class MendedFilesTest {
 
         assertThat(new FileDisk(root.resolve("agent")).list()).containsExactly("cluster-2");
     }
+
+    @Test
+    void aFolderThatHasVanishedIsMadeAnew() throws IOException {
+        Path path = Files.createDirectories(root.resolve("sequencer")).resolve("raft");
+        Files.writeString(path, "one");
+        try (DataFolder folder = DataFolder.open(root, "c", "n");
+                Disk.File file = folder.diskOf("sequencer").open("raft")) {
+            Files.delete(path);
+            Files.delete(root.resolve("sequencer"));
+
+            folder.mend();
+            file.write(3, UTF_8.encode(" two"));
+        }
+
+        assertThat(path).hasContent("one two");
+    }
 }
