@@ -36,7 +36,7 @@ Each expected failure has a twin that bounds today's cost, and a line in the [kn
 
 `ForwardFaultsIT` kills a forwarder, its broker and its node. `RecoveredSpacesTest` recovers spaces and a forwarder's position. `SeveralAddressesIT` looks up a name whose first address is silent. `UpkeepInFaultsTest` strikes bookmarks and `forget` with five kinds of fault. None found a bug. The balancers' check says when its own stalls make a missed limit inconclusive.
 
-Both fault scripts now list a paused gateway as cut off. Nobody hears it, so its waiting writes fall under the known issue of unheard nodes.
+The fault scripts' pauses can fail with `TRIED_UNMARKED`, by the known issue of unheard nodes. Listing a paused gateway as cut off was undone, since it also excused what that gateway refuses after it wakes.
 
 **Tried and failed.** CI does not run `verify/partitions`. On four busy cores, three runs of five reported `MINORITY_ANSWERED`. In the record that was examined, the progress had been made 3 s before the cut and had sat in a backlog. Allowing for the recorder's own stalls did not cure that, and was undone. `VerdictTest.progressFromBeforeACutIsNoAnswerOfAMinority` is expected to fail.
 

@@ -254,6 +254,18 @@ class DebtsTest {
 
     @Test
     void aLostCopyDoesNotHoldUpTheCheckOfManyRefusals() {
+        loseACopyAmongManyRefusals(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node that is lost beside a burst of retries makes results stale for a moment",
+            withExceptions = AssertionError.class)
+    void norDoesItMakeAnythingStale() {
+        loseACopyAmongManyRefusals(0);
+    }
+
+    private static void loseACopyAmongManyRefusals(int mostStaleSteps) {
         var senders = new Senders(5);
         senders.all.stream()
                 .filter(node -> !List.of(senders.leader, senders.victim, senders.bystander)
@@ -267,7 +279,7 @@ class DebtsTest {
         assertThat(marks)
                 .filteredOn(stale -> stale)
                 .as("steps in which the cuts came too late")
-                .hasSizeLessThanOrEqualTo(2);
+                .hasSizeLessThanOrEqualTo(mostStaleSteps);
     }
 
     private static Write tagged(Write report) {
