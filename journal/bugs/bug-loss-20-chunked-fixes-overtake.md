@@ -10,7 +10,7 @@
 So other objects go on, and a retry frees the object whether it comes in the same body or at another node.
 
 A sender that never retries would freeze that object. To let its reports pass after a while would lose the events of a sender who reads no reply before its body ends.
-So after 10 s the node ends a live body, with a last line that says why. It does so at once if it cannot keep track, beyond 65,536 failed reports or for lack of buffers.
+So after 10 s the node ends a live body, with a last line that says why. If it cannot keep track, beyond 65,536 failed reports or for lack of buffers, it refuses all the rest. To end the body there left large loads without outcomes.
 
 **The same mistake elsewhere.** A mark could overtake a report of its request that the ledger had refused, and so be judged by older tags. From level 6 it follows that report too.
 Nothing can follow a refused mark, which has no version, so the manual has always told callers to await a mark's outcome.

@@ -96,6 +96,21 @@ class BodyOrderTest {
     }
 
     @Test
+    void everyLineGetsItsOutcomeHoweverManyFail() throws Exception {
+        var cluster = new ScriptedPorts();
+        cluster.writeRefusal = Optional.of("busy");
+        try (var served = new Served(cluster.ports());
+                var body = new Endless(served.connect())) {
+            for (int seq = 0; seq < 80_000; seq += 500) {
+                assertThat(body.send(IntStream.range(seq, seq + 500).toArray())).contains("refused");
+                for (int line = 1; line < 500; line++) {
+                    assertThat(body.nextLine()).contains("refused");
+                }
+            }
+        }
+    }
+
+    @Test
     void anEndlessBodyEndsIfItsSenderNeverRetries() throws Exception {
         var cluster = new ScriptedPorts();
         try (var served = new Served(cluster.ports());

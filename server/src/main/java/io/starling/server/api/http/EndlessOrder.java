@@ -93,9 +93,6 @@ final class EndlessOrder {
 
     /** Why a live body should end, since some of its objects would else never move again. */
     Optional<String> deadEnd() {
-        if (lostTrack) {
-            return Optional.of("The node has no room to keep this body's order. Send what failed in a new request.");
-        }
         return neglected
                 ? Optional.of("A report that failed was not sent again within " + RETRY_SECONDS
                         + " s, and its object's later ones must not overtake it. Go on in a new request.")
