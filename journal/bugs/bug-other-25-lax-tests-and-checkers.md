@@ -15,7 +15,7 @@
 | `DebtsTest`, `DrillTest`, `ManyMachinesTest` | Nothing is stale when a node returns | Expected to fail. On four cores one seed is stale for 975 ms |
 | `DebtsTest`, `DoubtsTest`, `NarrowLinkTest`, `ReadinessTest` | A slow or silent gateway makes nobody stale | Expected to fail |
 | `GrowthTest`, `HorizonTest`, `ResendTest`, `TokenFileTest`, `DrainTest` | The first limits, timing and unaided restart | Expected to fail |
-| `TableTest` | A model without the table's limit on ties | One seed of three is expected to fail |
+| `TableTest` | A model without the table's limit on ties | Passes since loss-13's second fix |
 | `FormatsTest` | New fields count, except in fixtures from before them | It passes |
 
 Each expected failure has a twin that bounds today's cost, and a line in the [known issues](../../docs/known-issues.md).

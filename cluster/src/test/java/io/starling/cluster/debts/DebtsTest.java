@@ -459,9 +459,6 @@ class DebtsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a node that was cut off makes results stale until it has checked its failed writes",
-            withExceptions = AssertionError.class)
     void andMakesNothingStale() {
         IntStream.of(600, 3000, 9000)
                 .forEach(awayMs -> assertThat(returnWithRefusals(awayMs, 0)).containsOnly(false));
