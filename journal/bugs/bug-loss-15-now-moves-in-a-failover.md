@@ -12,6 +12,6 @@
 **Fix.** The reply to `now` tells the cluster's time. The client takes off all that has passed since the call, and asks again from there. A delay anywhere can only make that earlier.
 A forwarder saves its start before anything else.
 
-**Cost.** A second request. The reader may also get events from just before its call, by as much as the first reply was on its way. At a node of 0.6.0, `now` is still the arrival.
+**Cost.** A second request. The reader may also get events from just before its call, by as much as the first reply was on its way, and by a twentieth of the time until it first read. That is for the cluster's time running fast after a clock was set, which the independent try found. At a node of 0.6.0, `now` is still the arrival, and such a node refuses the second request. So nodes are upgraded first.
 
 **Tests.** `EventStreamTest`, `test_events.py`, `events.test.js`, `EventReaderTest.aReaderThatAsksForNowLateGetsWhatHasHappenedSince` and `ForwardIT.oneThatBeganNowAndWasKilledAtOnceGoesOnFromThere`.

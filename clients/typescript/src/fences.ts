@@ -8,6 +8,8 @@ const OPS_IN_A_REQUEST = 1000;
 const CHARS_IN_A_REQUEST = 256 << 10;
 /** A node sends over ten progress lines a second. After so many with the same cursor, another may do better. */
 const MOST_REPEATS = 40;
+/** The pace of the cluster's time while it catches up with the voters' clocks. */
+const FASTEST_CLOCK = 1.05;
 
 export interface Fence {
   op: 'put';
@@ -142,7 +144,7 @@ export class Events implements AsyncIterable<FenceEvent> {
         const nowMs = Number(headers['starling-now']);
         if (nowMs > 0) {
           // To a node, 'now' is when the request arrives. So ask again, from the time of the call.
-          this.cursor = `since-${nowMs - Math.ceil(performance.now() - this.#openedMs)}`;
+          this.cursor = `since-${nowMs - Math.ceil(FASTEST_CLOCK * (performance.now() - this.#openedMs))}`;
           return;
         }
         rest += text;

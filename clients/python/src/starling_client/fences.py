@@ -17,6 +17,8 @@ OPS_IN_A_REQUEST = 1000
 BYTES_IN_A_REQUEST = 256 << 10
 # A node sends over ten progress lines a second. After so many with the same cursor, another may do better.
 MOST_REPEATS = 40
+# The pace of the cluster's time while it catches up with the voters' clocks.
+FASTEST_CLOCK = 1.05
 
 
 class FenceOp(TypedDict, total=False):
@@ -143,7 +145,8 @@ class Events:
                 async with reply:
                     if now_ms := int(reply.headers.get("Starling-Now", 0)):
                         # To a node, "now" is when the request arrives. So ask again, from the time of the call.
-                        self.cursor = f"since-{now_ms - math.ceil(1000 * (time.monotonic() - self._opened))}"
+                        passed_ms = 1000 * FASTEST_CLOCK * (time.monotonic() - self._opened)
+                        self.cursor = f"since-{now_ms - math.ceil(passed_ms)}"
                         return
                     rest = b""
                     while part := await self._next_part(reply):

@@ -1,6 +1,5 @@
 package io.starling.client;
 
-import com.google.common.math.LongMath;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
 import io.grpc.ClientStreamTracer;
@@ -14,7 +13,6 @@ import io.starling.client.internal.gateways.Calls;
 import io.starling.client.internal.gateways.Gateway;
 import io.starling.client.internal.transport.Failure;
 import io.starling.client.internal.transport.Loop;
-import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -39,6 +37,9 @@ public final class EventStream implements AutoCloseable {
     private static final int FRAMES_AHEAD = 4;
     private static final long PATIENCE_NANOS = 1_000 * Loop.MILLI;
     private static final int MOST_DOUBLINGS = 3;
+
+    /** The pace of the cluster's time while it catches up with the voters' clocks. */
+    private static final double FASTEST_CLOCK = 1.05;
 
     private final Loop loop;
     private final Calls calls;
@@ -182,7 +183,7 @@ public final class EventStream implements AutoCloseable {
 
         @Override
         public void onMessage(EventsFrame frame) {
-            long passedMs = LongMath.divide(loop.now() - openedNanos, Loop.MILLI, RoundingMode.UP);
+            long passedMs = (long) Math.ceil(FASTEST_CLOCK * (double) (loop.now() - openedNanos) / Loop.MILLI);
             news.add(frame.getTime() == 0 ? frame : new Since(frame.getTime() - passedMs));
             frameGrew.set(false);
         }

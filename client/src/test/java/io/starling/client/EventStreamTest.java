@@ -39,7 +39,7 @@ class EventStreamTest extends TwoGateways {
             }
         }
 
-        assertThat(asked.get(2)).isEqualTo("since-4300");
+        assertThat(asked.get(2)).isEqualTo("since-4265");
     }
 
     @Test

@@ -141,6 +141,9 @@ class EventReaderTest {
     void aReaderThatAsksForNowLateGetsWhatHasHappenedSince() {
         makeEvents();
 
+        follow("since-" + StampClock.millisAt(CLUSTER + 1, 0), Integer.MAX_VALUE);
+        assertThat(endings).containsExactly("gone");
+        endings.clear();
         follow("since-" + StampClock.millisAt(CLUSTER, 0), Integer.MAX_VALUE);
 
         assertThat(read).isEqualTo(all);
