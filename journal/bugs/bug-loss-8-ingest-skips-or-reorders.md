@@ -51,6 +51,7 @@ A new group's processes keep step for six minutes around their start and around 
   A build without that slack was tried: it took 60 s for 7 s of history, so it would never catch up with a live topic.
   To know that no other process holds an older record of an id, each would have to read all partitions. One process reads a quarter of Kestrel's rate, so that, or leaving the merge to one, would make six minutes of merging into 25 of stale results.
 - **Beyond the records that fit in memory, only timestamps order the partitions.** If most are wrong, or an id's own is too early, and its previous record is further away than that, its order is lost. An exact merge must keep something for each record of the backlog.
+  With the last third of 30,000 records from a clock 20 s slow, in 16 partitions, about half of the events were recorded. The rule that drew a partition ahead had saved 96% there, and the merge by timestamps alone 38%.
 - A new group does not see a growth whose added partitions all stayed empty for six minutes.
 
 The first two each have a case in `TimeOrderTest` that is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** One more connection at the start. Nodes of 0.6.0 do not check it.
 
 **Test.** `IngestSpaceIT.itStopsWhenItsSpaceIsMadeAgain`.
+
+**The independent try** found that the client does not take this refusal as final, so `ingest` can retry for four minutes before it stops. That is open.
