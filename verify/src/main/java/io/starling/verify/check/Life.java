@@ -318,10 +318,10 @@ final class Life {
 
     private void begin(Operation cause, State state, long snapshot) {
         long from = Math.max(snapshot, spans.lastKey());
-        spans.put(from, new Span(state));
         if (!cause.isMark()) {
-            trail.add(state, from);
+            trail.add(spans.lastEntry().getValue().state, state, from);
         }
+        spans.put(from, new Span(state));
     }
 
     private void doubt(Operation operation, Times times) {

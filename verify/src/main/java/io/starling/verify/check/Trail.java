@@ -16,8 +16,13 @@ final class Trail {
 
     private final List<Change> changes = new ArrayList<>();
 
-    void add(State state, long snapshot) {
-        changes.add(new Change(state, snapshot, true));
+    /** A late write that repeats the object's tags and fields gives fences nothing to judge, so they need not notice it. */
+    void add(State before, State after, long snapshot) {
+        boolean noticed = !after.version().equals(before.version())
+                || !after.tags().equals(before.tags())
+                || !after.at(snapshot).marks().equals(before.at(snapshot).marks())
+                || !after.fields().values().equals(before.fields().values());
+        changes.add(new Change(after, snapshot, noticed));
     }
 
     void addDoubt(State state, long notBefore) {

@@ -122,13 +122,16 @@ final class FenceCases {
                     return bad ? read(s) : read(s, enter(1, 1).setReason(FENCE), leave(2, 2));
                 }),
                 wrong("a deleted fence goes on", (s, bad) -> {
-                    inside(s)
-                            .fence(
-                                    FenceOp.newBuilder()
-                                            .setDelete(FenceDelete.newBuilder().setName("f")),
-                                    2 * SECOND)
-                            .write(update(2, OUT), APPLIED, 3 * SECOND);
+                    inside(s).fence(delete("f"), 2 * SECOND).write(update(2, OUT), APPLIED, 3 * SECOND);
                     return read(s, enter(1, 1), bad ? leave(2, 3) : leaveInPlace(1, 3, FENCE));
+                }),
+                wrong("a deleted fence's leave comes after late tags that differ", (s, bad) -> {
+                    var late = update(2, OUT).setTags(bad ? Writes.tags("free", "van") : Writes.tags("free"));
+                    inside(s)
+                            .write(update(3, IN).clearTags(), APPLIED, 2 * SECOND)
+                            .fence(delete("f"), 3 * SECOND)
+                            .superseded(late, 0, 3, 3 * SECOND);
+                    return read(s, enter(1, 1), leaveInPlace(3, 4, FENCE));
                 }),
                 new Case(
                         "an event comes after its progress",
@@ -192,6 +195,10 @@ final class FenceCases {
                         .setName(name)
                         .setCircle(Circle.newBuilder().setLon(IN).setMeters(1000))
                         .setFilter(Queries.having("free")));
+    }
+
+    private static FenceOp.Builder delete(String name) {
+        return FenceOp.newBuilder().setDelete(FenceDelete.newBuilder().setName(name));
     }
 
     private static Write.Builder update(long seq, int lon) {
