@@ -43,6 +43,9 @@ A new group's processes keep step for six minutes around their start and around 
 
 **The second independent try** found two faults of this fix, and both are mended. A partition that held an older `seq` of the next id went on first, so one late report drew a whole partition ahead. And each start that retention had left counted as a growth, so two processes needed 40 minutes for two hours of history.
 
+**The third independent try** lost half of the events of a backlog of only 30,000 records, of which the last third came from a clock 20 s slow. Two of its 16 partitions held most of them, and each was read ahead only to its sixteenth of the room.
+A partition may now use the room that others leave, and all 30,000 events were recorded. `aPartitionIsReadAheadIntoTheRoomThatOthersLeave` failed before.
+
 **Tests.** `TimeOrderTest.aFastClockReordersNoOtherProducersRecords` and `processesOfANewGroupKeepStepToo` were expected to fail, and pass. Its seeded backlogs check every id's order.
 
 ## What is left, and what failed
@@ -51,7 +54,6 @@ A new group's processes keep step for six minutes around their start and around 
   A build without that slack was tried: it took 60 s for 7 s of history, so it would never catch up with a live topic.
   To know that no other process holds an older record of an id, each would have to read all partitions. One process reads a quarter of Kestrel's rate, so that, or leaving the merge to one, would make six minutes of merging into 25 of stale results.
 - **Beyond the records that fit in memory, only timestamps order the partitions.** If most are wrong, or an id's own is too early, and its previous record is further away than that, its order is lost. An exact merge must keep something for each record of the backlog.
-  With the last third of 30,000 records from a clock 20 s slow, in 16 partitions, about half of the events were recorded. The rule that drew a partition ahead had saved 96% there, and the merge by timestamps alone 38%.
 - A new group does not see a growth whose added partitions all stayed empty for six minutes.
 
 The first two each have a case in `TimeOrderTest` that is expected to fail.

@@ -19,7 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * Merges a topic's partitions while keys may have moved between them, as {@link Growth} tells. A record waits until each
- * partition has been fetched as far as it reached then, or fills its room. Among those that wait, {@link IdOrder} keeps each
+ * partition has been fetched as far as it reached then, or the room runs short. Among those that wait, {@link IdOrder} keeps each
  * id's order. The timestamps only choose the partition that goes on. One thread uses it.
  */
 final class TimeOrder {
@@ -51,7 +51,7 @@ final class TimeOrder {
      */
     Map<TopicPartition, OffsetAndMetadata> add(
             ConsumerRecords<byte[], byte[]> records, Map<TopicPartition, Long> from, long nowNanos) {
-        boolean full = held.values().stream().mapToLong(HeldRecords::bytes).sum() >= MOST_BYTES;
+        boolean full = heldBytes() >= MOST_BYTES;
         Map<TopicPartition, OffsetAndMetadata> ends = new HashMap<>(records.nextOffsets());
         ends.replaceAll((partition, next) -> held.computeIfAbsent(
                         partition,
@@ -61,9 +61,10 @@ final class TimeOrder {
         return ends;
     }
 
-    /** Those that have their share of the room, among so many. */
+    /** Once the room is full, those that have their share of it, among so many. */
     Set<TopicPartition> sated(int partitions) {
-        return Set.copyOf(Maps.filterValues(held, each -> each.bytes() >= MOST_BYTES / partitions)
+        boolean full = heldBytes() >= MOST_BYTES;
+        return Set.copyOf(Maps.filterValues(held, each -> full && each.bytes() >= MOST_BYTES / partitions)
                 .keySet());
     }
 
@@ -106,6 +107,10 @@ final class TimeOrder {
         return out;
     }
 
+    private long heldBytes() {
+        return held.values().stream().mapToLong(HeldRecords::bytes).sum();
+    }
+
     private Topic topic(String name) {
         return topics.computeIfAbsent(name, none -> new Topic(new IdOrder(), new Pace()));
     }
@@ -136,10 +141,15 @@ final class TimeOrder {
             }
         }
         waiting.forEach(each -> ready.add(new Turn(each)));
+        long allWholeNanos = waiting.stream().mapToLong(wholeNanos).min().orElse(Long.MAX_VALUE);
+        long bytes = heldBytes();
         Map<Long, Long> latestByFetch = new HashMap<>();
         long skippedNanos = Long.MAX_VALUE; // Likewise for those whose turn has been skipped.
         long skippedTime = Long.MAX_VALUE;
         while (!ready.isEmpty()) {
+            if (bytes < MOST_BYTES / 2) {
+                clearNanos = Math.min(clearNanos, allWholeNanos);
+            }
             HeldRecords earliest = ready.remove().records;
             long fetchedNanos = earliest.first().fetchedNanos();
             long time = earliest.firstTime();
@@ -152,12 +162,13 @@ final class TimeOrder {
                 skippedTime = Math.min(skippedTime, time);
                 continue;
             }
-            boolean hadEnough = earliest.bytes() >= enoughBytes;
+            long bytesBefore = earliest.bytes();
             earliest.passFirst(out);
+            bytes -= bytesBefore - earliest.bytes();
             if (!earliest.isEmpty()) {
                 ready.add(new Turn(earliest));
             }
-            if (hadEnough && earliest.bytes() < enoughBytes) {
+            if (bytesBefore >= enoughBytes && earliest.bytes() < enoughBytes) {
                 clearNanos = Math.min(clearNanos, wholeNanos.applyAsLong(earliest));
             }
         }

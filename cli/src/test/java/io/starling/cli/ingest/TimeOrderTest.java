@@ -68,7 +68,9 @@ class TimeOrderTest {
         endsAt(OLD, 3);
         assertThat(take()).isEmpty();
         fetch(OLD, 35);
-        assertThat(take()).containsExactly(35L, 40L);
+        assertThat(take()).containsExactly(35L);
+        endsAt(ADDED, 2);
+        assertThat(take()).containsExactly(40L);
     }
 
     @Test
@@ -214,6 +216,23 @@ class TimeOrderTest {
     void aBacklogThatFitsKeepsEachIdsOrderWhateverItsTimestamps(int seed) {
         var random = new Random(seed);
         keepsEachIdsOrder(random, 1000, time -> random.nextInt(1_000_000));
+    }
+
+    @Test
+    void aPartitionIsReadAheadIntoTheRoomThatOthersLeave() {
+        valueBytes = (int) TimeOrder.MOST_BYTES / 4;
+        fetch(OLD, List.of(new Fix("car", 2, 10)));
+        valueBytes = 100;
+        fetch(ADDED, List.of(new Fix("bike", 1, 20)));
+        endsAt(OLD, 2);
+        endsAt(ADDED, 1);
+        assertThat(take()).isEmpty();
+
+        fetch(OLD, List.of(new Fix("bike", 0, 20_000)));
+        endsAt(OLD, 2);
+        endsAt(ADDED, 1);
+
+        assertThat(take()).containsSubsequence(20_000L, 20L);
     }
 
     @ParameterizedTest
