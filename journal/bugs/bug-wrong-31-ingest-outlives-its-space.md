@@ -12,4 +12,4 @@
 
 **Test.** `IngestSpaceIT.itStopsWhenItsSpaceIsMadeAgain`.
 
-**The independent try** found that the client does not take this refusal as final, so `ingest` can retry for four minutes before it stops. That is open.
+**The independent try** found that the client did not take this refusal as final, so `ingest` retried for four minutes. The refusal now begins like that for an unknown space, and `ingest` stopped after 2 s. `IngestSpaceIT.itsClientGivesUpAWriteToTheFormerSpace` timed out without that.

@@ -7,6 +7,7 @@ import io.starling.api.v1.Query;
 import io.starling.client.ClientOptions;
 import io.starling.client.Queries;
 import io.starling.client.StarlingClient;
+import io.starling.client.Writes;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -73,5 +74,21 @@ class IngestSpaceIT extends WithKafka {
         assertThat(running.exitValue()).isOne();
         assertThat(starling.output()).contains("made again");
         assertThat(starling.run(ingest + " --space rides", 1)).contains("lacks those records");
+    }
+
+    @Test
+    void itsClientGivesUpAWriteToTheFormerSpace() throws Exception {
+        String server = "127.0.0.1:" + starling.port;
+        upWithTopic(1);
+        starling.run("spaces put rides --server " + server);
+        var options = ClientOptions.servers(server).space("rides").retryFor(Duration.ofMinutes(5));
+
+        try (var rides = StarlingClient.connect(options.spaceMade(1))) {
+            assertThat(rides.write(Writes.update("car", 2, 10, 50).build())
+                            .handle((result, failure) -> result + " " + failure))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .asString()
+                    .contains("made again");
+        }
     }
 }

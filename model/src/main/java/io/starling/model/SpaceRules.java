@@ -71,6 +71,15 @@ public final class SpaceRules {
     }
 
     public static String unknown(String name) {
-        return "there is no space " + BadInput.quote(name) + "; an admin makes one with `starling spaces put`";
+        return absent(name, "; an admin makes one with `starling spaces put`");
+    }
+
+    public static String madeAgain(String name) {
+        return absent(name, " as this caller knew it; it has been deleted and made again");
+    }
+
+    /** By the first words, clients tell this refusal from a stranger's 404. */
+    private static String absent(String name, String why) {
+        return "there is no space " + BadInput.quote(name) + why;
     }
 }

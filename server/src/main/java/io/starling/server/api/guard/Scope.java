@@ -78,10 +78,7 @@ public final class Scope {
         boolean current = ports.spaces().isCurrent();
         if (meant != null && !meant.equals(Long.toString(ports.spaces().made(space)))) {
             throw current
-                    ? new Refused(
-                            HttpResponseStatus.NOT_FOUND,
-                            Status.Code.NOT_FOUND,
-                            "the space " + space + " has been deleted and made again")
+                    ? new Refused(HttpResponseStatus.NOT_FOUND, Status.Code.NOT_FOUND, SpaceRules.madeAgain(space))
                     : new Refused(
                             HttpResponseStatus.SERVICE_UNAVAILABLE, Status.Code.UNAVAILABLE, SpacePort.NOT_CURRENT);
         }
