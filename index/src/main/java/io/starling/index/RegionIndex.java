@@ -182,6 +182,11 @@ public final class RegionIndex {
         return (long) objects() * IndexBytes.OBJECT + fleet.labels.bytes();
     }
 
+    /** The part of that which is free, and waits for the next burst. */
+    public long spareBytes() {
+        return fleet.spareBytes();
+    }
+
     /** The length of the longest set of tags and marks that a result may hold. */
     public int longestLabelsBytes() {
         return fleet.labels.longestBytes();

@@ -78,7 +78,7 @@ public final class RegionMeter {
                 .setReady(ready && !lost)
                 .setLost(lost)
                 .setObjects(index.objects())
-                .setBytes(index.bytes())
+                .setBytes(index.bytes() - index.spareBytes())
                 .setQueries(index.queries())
                 .setGuestQueries(index.guestQueries());
         if (ready) {

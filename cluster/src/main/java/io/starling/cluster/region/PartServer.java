@@ -185,6 +185,7 @@ final class PartServer {
 
     /** Does a slice of the work that has had to wait. */
     void serve() {
+        sessions.closeIfBacklogged();
         startParts();
         for (HostedRegion region : regions.values()) {
             if (region.hasWork()) {

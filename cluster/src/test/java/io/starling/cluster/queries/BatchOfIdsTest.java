@@ -16,15 +16,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BatchOfIdsTest {
     private static final long HEAP_BYTES = 128 << 20;
 
     @Test
-    @ExpectedToFail(
-            value = "crash-25: a batch of queries by id makes all its answers before it looks for room",
-            withExceptions = AssertionError.class)
     void aBatchIsRefusedUnlessItsAnswersFitTheHeap() {
         LongStream.rangeClosed(1, 8).forEach(seed -> askForTooMuch(new WholeNodes(seed)));
     }

@@ -28,6 +28,7 @@ public final class FieldRecords {
     private byte[] counts = {};
     private int pageCount;
     private long words;
+    private long usedWords;
 
     /** By count of values. */
     private final List<IntArrayList> free = new ArrayList<>(0);
@@ -56,6 +57,7 @@ public final class FieldRecords {
             page[at(record) + 1 + index] = bits[from + index];
         }
         size++;
+        usedWords += 1 + count;
         lastCount = count;
 
         return record;
@@ -77,6 +79,12 @@ public final class FieldRecords {
     public void free(int record) {
         free.get(count(record)).add(record);
         size--;
+        usedWords -= 1 + count(record);
+    }
+
+    /** The part of the pages that waits to be used again. */
+    public long freeBytes() {
+        return Long.BYTES * (words - usedWords);
     }
 
     /** Brings those of some labels that are records into the cache, and the ones that are likely to take their places. */

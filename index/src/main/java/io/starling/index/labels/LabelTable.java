@@ -135,6 +135,17 @@ public final class LabelTable {
                 + (names == ABSENT ? 0 : FieldSet.encodedBytes(encodedBytes(names), tagCount(names)));
     }
 
+    /** What a record takes, or one user's share of a set, as if no other set had its tags. */
+    public int bytesPerUser(int setOrRecord) {
+        if (FieldRecords.isRecord(setOrRecord)) {
+            return Long.BYTES * (1 + records.count(setOrRecord));
+        }
+        int length = encodedBytes(setOrRecord);
+        int count = tagCount(setOrRecord);
+        return (int) (IndexBytes.ofSets(1, length, count) + IndexBytes.ofLabels(length, count))
+                / sets.users(setOrRecord);
+    }
+
     public void retain(int set) {
         sets.retain(set);
     }

@@ -95,6 +95,11 @@ public final class ChangeLog {
         return restated.contains(slot);
     }
 
+    /** It is at least the number of objects that have come, gone, or changed their tags or marks. */
+    public int restatedCount() {
+        return restated.size();
+    }
+
     void restate(int slot) {
         restated.add(slot);
     }

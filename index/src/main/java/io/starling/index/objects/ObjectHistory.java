@@ -108,6 +108,20 @@ final class ObjectHistory {
         return end - (settles.isEmpty() ? first : settles.getLong(settles.size() - 1));
     }
 
+    boolean hasSettles() {
+        return !settles.isEmpty();
+    }
+
+    /** Returns false if only the last settle is left. */
+    boolean forgetOldest() {
+        if (oldest + 2 >= settles.size()) {
+            return false;
+        }
+        oldest += 2;
+        first = settles.getLong(oldest + 1);
+        return true;
+    }
+
     void forgetAll() {
         settles.clear();
         oldest = 0;

@@ -10,7 +10,6 @@ import io.starling.model.ObjectState;
 import io.starling.model.geo.Box;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 
@@ -46,8 +45,10 @@ public final class RegionObjects {
     private final IntArrayList batch = new IntArrayList(0);
     private int[] likelySlots = {};
 
-    /** Pairs: a position in the history, and the set, the record of fields or the complement of the slot that it is the last to need. */
-    private final LongArrayFIFOQueue retired = new LongArrayFIFOQueue();
+    private final Retired retired = new Retired(table, labels, this::free);
+
+    /** What the log alone needed of those, when all others were last freed. */
+    private long loggedBytes;
 
     /** The slots of dropped objects that the history still needs, and whose keys have passed to others. */
     private final IntOpenHashSet keyless = new IntOpenHashSet(0);
@@ -133,7 +134,40 @@ public final class RegionObjects {
         log.clear();
         history.onSettled(snapshot, mostEntries());
         settled = true;
-        freeRetired();
+        tagLists.arrivals.clear();
+        loggedBytes = 0;
+        shortenHistory();
+    }
+
+    /** What a burst may have left free for the next one. It is no part of the objects' size. */
+    public long spareBytes() {
+        return Math.min(labels.records.freeBytes(), 2 * mostRetiredBytes());
+    }
+
+    /** Former labels and fields may take about as much as the present ones. */
+    private long mostRetiredBytes() {
+        long presentBytes = labels.bytes() - labels.records.freeBytes() - retired.bytes();
+        return Math.max(0, presentBytes) + Retired.ENTRY_BYTES * mostEntries();
+    }
+
+    private void shortenHistory() {
+        do {
+            retired.freeThrough(history.first());
+        } while (retired.bytes() > mostRetiredBytes() && history.forgetOldest());
+    }
+
+    /** A late region may be far from its next settle. */
+    private void boundHistory() {
+        if (history.hasSettles() && retired.bytes() > mostRetiredBytes()) {
+            shortenHistory();
+        }
+        if (retired.bytes() > Math.max(mostRetiredBytes(), loggedBytes + loggedBytes / 4)) {
+            history.forgetAll();
+            retired.keepOnlyFor(log, history.end());
+            loggedBytes = retired.bytes();
+        } else if (history.sinceLastSettle() > mostEntries()) {
+            history.forgetAll();
+        }
     }
 
     private long mostEntries() {
@@ -185,9 +219,10 @@ public final class RegionObjects {
         log.readLatest();
         if (!settled) {
             history.forgetAll();
-            freeRetired();
-        } else if (history.sinceLastSettle() > mostEntries()) {
-            history.forgetAll(); // The next settle would, and a late region may be far from that.
+            tagLists.arrivals.clear();
+            retired.freeThrough(history.first());
+        } else {
+            boundHistory();
         }
     }
 
@@ -295,7 +330,7 @@ public final class RegionObjects {
         remember(slot);
         relabel(slot, LabelTable.ABSENT);
         table.setDroppedAt(slot, history.end());
-        retire(~slot);
+        retired.addSlot(slot, history.end());
         size--;
     }
 
@@ -344,41 +379,13 @@ public final class RegionObjects {
         }
     }
 
-    private void retire(int setOrSlot) {
-        retired.enqueue(history.end());
-        retired.enqueue(setOrSlot);
+    private void retire(int setOrRecord) {
+        retired.addLabels(setOrRecord, history.end());
     }
 
-    private void freeRetired() {
-        tagLists.arrivals.clear();
-        while (!retired.isEmpty() && retired.firstLong() <= history.first()) {
-            long position = retired.dequeueLong();
-            int setOrSlot = (int) retired.dequeueLong();
-            if (FieldRecords.isRecord(setOrSlot)) {
-                labels.records.free(setOrSlot);
-            } else if (setOrSlot >= 0) {
-                batch.add(setOrSlot);
-            } else if (table.wasDroppedAt(~setOrSlot, position)) {
-                slotsByKey.remove(table.key(~setOrSlot), ~setOrSlot);
-                keyless.remove(~setOrSlot);
-                table.free(~setOrSlot);
-            }
-            if (batch.size() == BATCH) {
-                releaseBatch();
-            }
-        }
-        releaseBatch();
-    }
-
-    private void releaseBatch() {
-        if (labels.areManySets()) {
-            for (int i = 0; i < batch.size(); i++) {
-                labelFetcher.add(batch.getInt(i));
-            }
-            labelFetcher.fetchForRelease();
-        }
-        while (!batch.isEmpty()) {
-            labels.release(batch.popInt());
-        }
+    private void free(int slot) {
+        slotsByKey.remove(table.key(slot), slot);
+        keyless.remove(slot);
+        table.free(slot);
     }
 }

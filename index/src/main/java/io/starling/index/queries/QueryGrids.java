@@ -17,6 +17,8 @@ import io.starling.index.selections.SelectionTree;
 import io.starling.index.selections.WasteAccounts;
 import io.starling.index.store.Room;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -52,6 +54,7 @@ final class QueryGrids {
     private final PileSieve piles;
     private final LabelFetcher labelFetcher;
     private final Consumer<RegionQuery> refuse;
+    private final IntConsumer restart;
 
     /** The queries to list before the next matching. Some may have ended since. */
     private final IntArrayList unlisted = new IntArrayList();
@@ -72,9 +75,13 @@ final class QueryGrids {
     private int toImprove;
     private int nextToImprove;
 
-    /** @param refuse gets each live query whose covers find no room */
-    QueryGrids(Settlement settlement, QueryTable table, Room room, Consumer<RegionQuery> refuse) {
+    /**
+     * @param refuse gets each live query whose covers find no room
+     * @param restart gets the number of each live query whose grids must go
+     */
+    QueryGrids(Settlement settlement, QueryTable table, Room room, Consumer<RegionQuery> refuse, IntConsumer restart) {
         this.refuse = refuse;
+        this.restart = restart;
         nearestHits = new Hits(tickets, room.limitBytes());
         areaHits = new Hits(tickets, room.limitBytes());
         this.settlement = settlement;
@@ -126,6 +133,8 @@ final class QueryGrids {
 
     /** Brings the cells to the snapshot, and finds the hits. */
     void matchChanges() {
+        boolean newPeriod = waste.onSnapshot(settlement.snapshot);
+        grids.keepToShare(newPeriod, this::evictFrom);
         listings.takeIncomplete(ticket -> relist(table.at(tickets.row(ticket))));
         listings.sweep(settlement.snapshot);
         for (int i = 0; i < unlisted.size(); i++) {
@@ -147,8 +156,20 @@ final class QueryGrids {
                 settlement.fleet.log.fetchTags(labelFetcher);
             }
         }
-        if (waste.onSnapshot(settlement.snapshot) || grids.isReviewing()) {
+        if (newPeriod || grids.isReviewing()) {
             grids.review(settlement.snapshot);
+        }
+    }
+
+    private void evictFrom(Set<Grid> going) {
+        for (int number = 0; number < table.limit(); number++) {
+            RegionQuery query = table.find(number);
+            if (query != null && Arrays.stream(query.plan).anyMatch(going::contains)) {
+                if (query.live) {
+                    restart.accept(number);
+                }
+                release(query);
+            }
         }
     }
 

@@ -157,6 +157,19 @@ public final class QueryTable {
         }
     }
 
+    /** Gives a new query its subscribers, from one that has more than that. */
+    void handOverSome(RegionQuery from, RegionQuery to, int subscribers) {
+        for (int given = 0; given < subscribers; given++) {
+            int handle = from.handle(from.subscribers() - 1);
+            unsubscribe(from, handle);
+            if (given == 0) {
+                setFirstSubscriber(to, handle, tags[handle]);
+            } else {
+                follow(to, handle);
+            }
+        }
+    }
+
     /** Returns a live query with the same result, if it knows of one. If not, later ones may join this one. */
     @Nullable
     NearestQuery joinOrOffer(NearestQuery query) {

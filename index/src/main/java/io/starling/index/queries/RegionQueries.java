@@ -36,7 +36,7 @@ public final class RegionQueries {
     private final AreaSearch areaSearch;
     private final CatchUp catchUp;
     private final Sleepers sleepers;
-    private final IntConsumer waker = this::wake;
+    private final IntConsumer restarter = this::restart;
 
     // The queries that wait for a search, and those that have more to gather, each in the order of their turns.
     private final IntLinkedOpenHashSet waiting = new IntLinkedOpenHashSet(USUALLY_WAITING);
@@ -55,7 +55,7 @@ public final class RegionQueries {
         this.fleet = fleet;
         table = new QueryTable(fleet);
         settlement = new Settlement(fleet, table, room.limitBytes());
-        plans = new QueryGrids(settlement, table, room, this::refuse);
+        plans = new QueryGrids(settlement, table, room, this::refuse, restarter);
         NearestSearch search = new NearestSearch(settlement, plans);
         AreaUpkeep areas = new AreaUpkeep(settlement, plans);
         turns = new Turns(settlement, plans, new NearestUpkeep(settlement, plans, search), areas, this::putOff);
@@ -110,11 +110,7 @@ public final class RegionQueries {
         guests -= isGuest(query) ? 1 : 0;
         if (query.followers != null) {
             table.unsubscribe(query, handle);
-            int includes = query.includes;
-            query = new NearestQuery(
-                    table, table.filters.retain(query.filter), query.aheadSeconds, null, query.k, query.maxMeters);
-            query.include(includes);
-            table.add(query);
+            query = copyOf(query);
         }
         query.aim(lonE7, latE7, reachMeters);
         if (query.live && nearest.mayKeepCandidates(query)) {
@@ -158,7 +154,7 @@ public final class RegionQueries {
         settlement.budget.renew(upkeepNanos);
         turns.takeAll(sink);
         plans.improveSome();
-        sleepers.wake(waker);
+        sleepers.wake(restarter);
         settlement.budget.renew(startingNanos);
         while (!waiting.isEmpty() && !settlement.isSpent()) {
             startNext(waiting, true, sink);
@@ -186,10 +182,11 @@ public final class RegionQueries {
     }
 
     /** One that has moved is about to start anyway. */
-    private void wake(int number) {
+    private void restart(int number) {
         RegionQuery query = table.get(number);
         if (!table.rows.is(query.row, QueryRows.LEAVING)) {
-            settlement.sendPutOff(query.row, 0);
+            settlement.sendPutOff(
+                    query.row, query instanceof AreaQuery area ? area.members() : table.ranking.members(query.row));
         }
         stop(query);
         waiting.add(number);
@@ -201,7 +198,7 @@ public final class RegionQueries {
         settlement.sendRefusal(query.row);
     }
 
-    /** One whose grids are not filled by the end of the budget goes to the back, so that it holds up no other. */
+    /** One with unfilled grids or with subscribers left to answer goes to the back, so that it holds up no other. */
     private void startNext(IntLinkedOpenHashSet queue, boolean mayYield, PartialSink sink) {
         RegionQuery query = table.get(queue.removeFirstInt());
         if (mayYield && !waiting.isEmpty() && !query.live && query instanceof NearestQuery near && isDear(near)) {
@@ -242,6 +239,13 @@ public final class RegionQueries {
     }
 
     private boolean start(NearestQuery query) {
+        if (query.followers != null && query.subscribers() > settlement.resultsThatFit(query.k)) {
+            NearestQuery some = splitOff(query, settlement.resultsThatFit(query.k));
+            if (!start(some)) {
+                wide.add(some.number);
+            }
+            return false;
+        }
         NearestQuery equal = table.joinOrOffer(query);
         if (equal != null) {
             nearest.send(query, equal);
@@ -258,6 +262,23 @@ public final class RegionQueries {
         query.live = true;
         table.rows.set(query.row, QueryRows.LEAVING, false);
         return true;
+    }
+
+    /** Gives some of its subscribers to an equal query. They come together again as each starts. */
+    private NearestQuery splitOff(NearestQuery shared, int subscribers) {
+        NearestQuery some = copyOf(shared);
+        some.aim(shared.lonE7, shared.latE7, shared.limitMeters);
+        table.handOverSome(shared, some, subscribers);
+        return some;
+    }
+
+    /** A shared query has no exclusions. The copy has no place and no subscriber yet. */
+    private NearestQuery copyOf(NearestQuery shared) {
+        var copy = new NearestQuery(
+                table, table.filters.retain(shared.filter), shared.aheadSeconds, null, shared.k, shared.maxMeters);
+        copy.include(shared.includes);
+        table.add(copy);
+        return copy;
     }
 
     private boolean start(AreaQuery query, boolean mayYield) {

@@ -21,6 +21,9 @@ final class Settlement {
     /** No query spends much longer than this on its polygons without a look at the budget. */
     static final int STEP_NANOS = 2_000_000;
 
+    /** The most that a member takes besides its set of tags and its list of field names. */
+    private static final int MEMBER_BYTES = 320;
+
     final RegionObjects fleet;
     final QueryTable table;
     /**
@@ -72,6 +75,12 @@ final class Settlement {
     boolean isOverlong(int row) {
         return writer.bytes() > PartialSink.SHORT_BYTES
                 && sentBytes + (long) writer.bytes() * subscribers(row) > settleBytes;
+    }
+
+    /** How many whole results of this many members one settle may send, and at least one. */
+    int resultsThatFit(int members) {
+        long resultBytes = (long) Math.min(members, fleet.size()) * (MEMBER_BYTES + 2L * fleet.labels.longestBytes());
+        return (int) Math.max(1, settleBytes / Math.max(1, resultBytes));
     }
 
     /** First results that find it so wait for the next settle. */

@@ -91,28 +91,40 @@ public final class GridChooser {
         long objects = 0;
         boolean allExist = true;
         int withoutGrids = 0;
+        long entries = 0;
         for (int condition : filter.alternatives) {
-            objects += objectsIfAvailable(selection, condition);
+            int own = objectsIfAvailable(selection, condition);
+            objects += own;
             Selection child = tree.child(selection, condition);
             allExist &= child != null;
-            withoutGrids += child != null && child.hasGrid(looksAhead) ? 0 : 1;
+            if (child == null || !child.hasGrid(looksAhead)) {
+                withoutGrids++;
+                entries += own;
+            }
         }
-        boolean fits = grids.hasRoomFor(withoutGrids * (looksAhead ? Grid.SPEED_CLASSES : 1));
+        boolean fits = grids.hasRoomFor(withoutGrids * (looksAhead ? Grid.SPEED_CLASSES : 1))
+                && grids.share.hasRoomFor(entries);
         return fits && (allExist || 4 * objects <= tree.objects(selection)) ? objects : UNAVAILABLE;
     }
 
     private int objectsIfAvailable(Selection selection, int condition) {
         Selection child = tree.child(selection, condition);
         if (child != null) {
-            return tree.objects(child);
+            int objects = tree.objects(child);
+            return child.hasGrid(looksAhead) || grids.share.hasRoomFor(objects) ? objects : UNAVAILABLE;
         } else if (Condition.isRange(condition)) {
             return UNAVAILABLE;
         }
         // One search for so rare a tag would read more objects than have it.
         long having = fleet.tagLists.count(Condition.tag(condition));
         boolean rare = (having + 4) * (having + 4) <= 4L * tree.objects(selection);
-        boolean sparesWidest = selection.parent == null && !selection.hasGrid(looksAhead) && having < fleet.size();
-        return Condition.isHaving(condition) && (rare || sparesWidest) ? (int) having : UNAVAILABLE;
+        boolean sparesWidest = selection.parent == null
+                && !selection.hasGrid(looksAhead)
+                && having < fleet.size()
+                && grids.share.staysUsualWith(having);
+        return Condition.isHaving(condition) && ((rare && grids.share.hasRoomFor(having)) || sparesWidest)
+                ? (int) having
+                : UNAVAILABLE;
     }
 
     private Selection child(Selection selection, int condition) {

@@ -11,6 +11,9 @@ import io.starling.index.store.Room;
 import io.starling.index.store.SearchBudget;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Makes the grids of selections, fills them, and drops those that no query has used for a while. */
 public final class Grids {
@@ -37,6 +40,8 @@ public final class Grids {
     private static final int BATCH = 256;
     private static final int NO_TAG = -1;
 
+    final GridShare share;
+
     private final RegionObjects fleet;
     private final LabelFetcher labelFetcher;
     private final Cells cells;
@@ -47,8 +52,7 @@ public final class Grids {
     private final GridFrame present;
     private final GridFrame ahead;
     private int count;
-    private long entries;
-    private long reviewedEntries;
+
     private int nextToReview;
     private boolean routesAreWrong;
 
@@ -61,6 +65,7 @@ public final class Grids {
         this.reshaper = reshaper;
         this.tree = tree;
         this.routes = routes;
+        share = new GridShare(fleet, tree, room);
         present = GridFrame.of(fleet.box);
         ahead = GridFrame.ahead(fleet.box);
     }
@@ -110,7 +115,6 @@ public final class Grids {
                 if (snapshot - grid.wantedAt >= LINGER_MICROS) {
                     drop(selection.grids.remove(i), selection);
                 } else {
-                    reviewedEntries += grid.objects;
                     reshaper.retile(grid);
                 }
             }
@@ -122,19 +126,26 @@ public final class Grids {
                 selection = selection.parent;
             }
         }
-        if (!isReviewing()) {
-            entries = reviewedEntries;
-            reviewedEntries = 0;
-        }
-        if (routesAreWrong) {
-            routesAreWrong = false;
-            routes.forgetAll();
-        }
+        mendRoutes();
     }
 
-    /** About how many objects all grids hold together. */
-    long entries() {
-        return entries;
+    /**
+     * Comes before the changes are matched, and drops the largest grids if all together would outgrow their {@link GridShare}.
+     *
+     * @param evict must take all queries out of those grids
+     */
+    public void keepToShare(boolean due, Consumer<Set<Grid>> evict) {
+        List<Selection> surplus = share.weigh(due);
+        if (surplus.isEmpty()) {
+            return;
+        }
+        evict.accept(surplus.stream().flatMap(each -> each.grids.stream()).collect(Collectors.toSet()));
+        routesAreWrong = true;
+        for (Selection selection : surplus) {
+            selection.grids.forEach(grid -> drop(grid, selection));
+            selection.grids.clear();
+        }
+        mendRoutes();
     }
 
     /** Whether there is room for this many that a query could do without. */
@@ -152,7 +163,15 @@ public final class Grids {
         }
         count++;
         room.charge(GRID_BYTES);
+        share.onAdded(selection, grid);
         return grid;
+    }
+
+    private void mendRoutes() {
+        if (routesAreWrong) {
+            routesAreWrong = false;
+            routes.forgetAll();
+        }
     }
 
     /** One pass over the table fills the grids of all speed classes. */
@@ -223,7 +242,6 @@ public final class Grids {
         }
         routes.onGridChanged();
         reshaper.insert(grid, slots);
-        entries += slots.size();
         budget.spend((long) NANOS_PER_OBJECT * slots.size());
     }
 

@@ -72,6 +72,11 @@ final class Selection {
         return hasSpaceTag && conditions.length == 1;
     }
 
+    /** Whether it has all objects of its space. */
+    boolean isWidest() {
+        return parent == null || isOtherSpace();
+    }
+
     boolean hasRanges() {
         return Arrays.stream(conditions).anyMatch(Condition::isRange);
     }

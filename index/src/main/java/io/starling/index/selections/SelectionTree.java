@@ -158,6 +158,15 @@ public final class SelectionTree {
         return (int) ((long) objects(parent) * Math.min(fleet.size(), meeting(condition)) / Math.max(1, fleet.size()));
     }
 
+    /** The same for one that exists, from the counts of tags alone. So it knows of changes that the grids still lack. */
+    int expectedObjects(Selection selection) {
+        if (selection.parent == null) {
+            return fleet.size();
+        }
+        double part = Math.min(1, (double) meeting(selection.lastCondition()) / Math.max(1, fleet.size()));
+        return (int) Math.round(expectedObjects(selection.parent) * part * selection.share);
+    }
+
     /** Returns at least the number of objects that such a child would have. */
     int mostObjects(Selection parent, int condition) {
         return Math.min(objects(parent), meeting(condition));

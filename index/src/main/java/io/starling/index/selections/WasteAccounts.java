@@ -27,9 +27,6 @@ public final class WasteAccounts {
     private static final int SLOTS_SCANNED_PER_UNIT = 3;
     private static final int PRICE_OF_A_GRID = 64;
 
-    /** Bounds the grids' memory: on average an object is in no more than this many. */
-    private static final int MOST_GRIDS_PER_OBJECT = 16;
-
     private static final double LEAST_SECONDS_APART = 0.25;
 
     /** A new set of tags is tested against each of them. */
@@ -96,7 +93,8 @@ public final class WasteAccounts {
         int slice = (int) (aheadSeconds / LEAST_SECONDS_APART) >> scale << 4 | scale;
         Selection selection = tree.of(grid);
         int price = 2 * UPKEEP_PER_OBJECT * grid.objects + filling(selection, fleet.size() / SLOTS_SCANNED_PER_UNIT);
-        if (pays(selection, ~(slice * Grid.SPEED_CLASSES + grid.speedClass), amount, price)) {
+        if (pays(selection, ~(slice * Grid.SPEED_CLASSES + grid.speedClass), amount, price)
+                && grids.share.hasRoomFor(grid.objects)) {
             grids.add(selection, grid.speedClass, aheadSeconds, snapshot);
         }
     }
@@ -134,7 +132,9 @@ public final class WasteAccounts {
     private boolean blame(Selection selection, int condition, int amount) {
         int filling = filling(selection, filling(condition));
         int price = UPKEEP_PER_OBJECT * tree.likelyObjects(selection, condition) + filling;
-        if (tree.child(selection, condition) != null || !pays(selection, condition, amount, price)) {
+        if (tree.child(selection, condition) != null
+                || !pays(selection, condition, amount, price)
+                || !grids.share.hasRoomFor(tree.mostObjects(selection, condition))) {
             return false;
         }
         tree.add(selection, condition, snapshot);
@@ -152,7 +152,9 @@ public final class WasteAccounts {
         int price = (int) (UPKEEP_PER_OBJECT * wider.share() * tree.objects(selection))
                 + filling(selection, filling(range));
         long account = Hashes.mix(Packed.of(selection.number, field), wider.ranks());
-        if ((value >= wider.min() && value <= wider.max()) || !pays(rangeAccounts, account, amount, price)) {
+        if ((value >= wider.min() && value <= wider.max())
+                || !pays(rangeAccounts, account, amount, price)
+                || !grids.share.hasRoomFor((long) (wider.share() * tree.objects(selection)))) {
             return false;
         }
         int condition = ranges.acquire(field, wider.min(), wider.max());
@@ -196,6 +198,6 @@ public final class WasteAccounts {
             return false;
         }
         book.remove(key);
-        return grids.hasRoomFor(1) && grids.entries() <= (long) MOST_GRIDS_PER_OBJECT * fleet.size();
+        return grids.hasRoomFor(1);
     }
 }

@@ -55,6 +55,9 @@ public enum RowRule {
 
     /** A report's refusal for memory tells whether its object is present. */
     REFUSALS_TELL_PRESENCE(6),
+    /** Without room, a release forgets the names that were dropped, and no long set is copied for each of its holders. */
+    WEIGHED_RELEASES(6),
+
     /** A report is refused once its space is deleted, even if its object has yet to be cleared away. */
     DELETED_AT_ONCE(6);
 

@@ -22,6 +22,9 @@ final class Growth {
     /** What keeps the present fleet working may pass the ceiling by this part of it. */
     private static final int OVERDRAFT_PARTS = 8;
 
+    /** They have as many subsets as {@link SetCopies} counts copies. */
+    private static final int FEW_MARKS = 5;
+
     private Growth() {}
 
     static int weightOfKey(int nameBytes) {
@@ -89,6 +92,24 @@ final class Growth {
     /** For the key of a release that frees nothing. There may be any number, so they leave half the overdraft alone. */
     static boolean allowsIdleRelease(Table table, Row row, long keyWeight) {
         return fits(table, row, keyWeight + GrowthLimit.ceilingBytes(row.limit) / OVERDRAFT_PARTS / 2, true);
+    }
+
+    /** For the labels that a release or renewal leaves, with the names of what it has dropped. */
+    static boolean allowsTraces(Table table, int found, Row row, LabelSet labels) {
+        long added = table.labelSets.weightOfChange(table.labelsNumber(found), labels);
+        return added <= 0 || allowsIdleRelease(table, row, added);
+    }
+
+    /**
+     * The same without those names. However full the table is, an object may change a set of its own or copy a short one, and
+     * releases may part a set in a few ways. Only what could give each holder its own copy of a long set must fit.
+     */
+    static boolean allowsParting(Table table, int found, Row row, LabelSet labels, boolean renews, int marksBefore) {
+        int before = table.labelsNumber(found);
+        return table.labelSets.hasOneHolder(before)
+                || labels.encoded().size() <= SLIGHT_BYTES
+                || (!renews && (marksBefore <= FEW_MARKS || !labels.hasMarks()))
+                || allowsRelease(table, row, table.labelSets.weightOfChange(before, labels));
     }
 
     /** Whether it has used up its overdraft too. */

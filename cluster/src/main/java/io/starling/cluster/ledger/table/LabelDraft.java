@@ -293,6 +293,13 @@ final class LabelDraft {
 
     private void noteDrops(List<String> names, Set<String> list) {
         if (drops == Drops.LISTED && list.addAll(names) && list.size() > Limits.TAGS) {
+            forgetDrops();
+        }
+    }
+
+    /** A restore will then doubt the marks that the object lacks. */
+    void forgetDrops() {
+        if (drops == Drops.LISTED) {
             dropped.clear();
             droppedFields.clear();
             drops = Drops.UNKNOWN;

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a mark means. Each method takes the slot of the row's id, or {@link IdIndex#ABSENT}. */
 final class MarkEffects {
+    /** Rounds a snapshot up. It is part of the disk format. */
+    private static final long ABOUT_AN_HOUR = (1L << 32) - 1;
+
     private final Exceptions exceptions;
     private final @Nullable ShardWatcher watcher;
 
@@ -39,12 +42,12 @@ final class MarkEffects {
         Mark mark = row.payload(bytes, Mark.parser());
         KeyedMark keyed = KeyedMark.of(table, row, bytes, mark);
         if (keyed == null) {
-            answer(table, mark, markOnce(table, found, row, bytes, mark, null), table.snapshot);
+            answer(table, mark, markOnce(table, found, row, bytes, mark, null, false), table.snapshot);
             return;
         }
         MarkKeys.FirstUse first = keyed.earlierUse();
         if (first == null) {
-            Verdict verdict = markOnce(table, found, row, bytes, mark, keyed.name);
+            Verdict verdict = markOnce(table, found, row, bytes, mark, keyed.name, false);
             if (verdict.outcome != Outcome.REFUSED) {
                 keyed.remember(verdict.outcome, verdict.reason, verdict.expires);
             }
@@ -77,8 +80,12 @@ final class MarkEffects {
         }
     }
 
-    /** Takes the name under which its key would be kept, if it has one. */
-    private Verdict markOnce(Table table, int found, Row row, byte[] bytes, Mark mark, byte @Nullable [] name) {
+    /**
+     * @param name under which its key would be kept, if it has one
+     * @param sparing whether its drops must leave nothing that would set its object's labels apart from others'
+     */
+    private Verdict markOnce(
+            Table table, int found, Row row, byte[] bytes, Mark mark, byte @Nullable [] name, boolean sparing) {
         int keyWeight = name == null ? 0 : Growth.weightOfKey(name.length);
         long keyRoom = name == null ? 0 : Growth.roomForKey(table, row, name);
         boolean present = table.isPresent(found);
@@ -94,14 +101,18 @@ final class MarkEffects {
                     : Verdict.of(Outcome.REFUSED);
         }
         int marksBefore = labels.markCount();
+        boolean drops = mark.getDropCount() + mark.getDropFieldsCount() > 0;
+        if (sparing) {
+            labels.forgetDrops();
+        }
         Set<String> unnoted = row.follows(RowRule.BACKUPS_JOIN)
                 ? labels.takeOver(mark, mark.getRenew() ? renewed(mark, labels) : mark.getAddList())
                 : Set.of();
         labels.spellOutVersions(table.versions.of(Versions.Part.MARKS, found));
-        if (mark.getDropCount() + mark.getDropFieldsCount() > 0) {
+        if (drops) {
             labels.noteFieldDrops(mark.getDropFieldsList());
             labels.drop(mark.getDropList(), mark.getHolder());
-            labels.keepFrom(present ? 0 : table.snapshot);
+            labels.keepFrom(present ? 0 : table.snapshot | (sparing ? ABOUT_AN_HOUR : 0));
         }
         boolean addsNothing = mark.getRenew() || (mark.getAddCount() == 0 && labels.markCount() < marksBefore);
         long due = expiry(row, table.markClock.timeAt(table.snapshot));
@@ -130,14 +141,21 @@ final class MarkEffects {
         }
         LabelSet after = labels.build();
         long fieldsWeight = table.fields.marked.weightOfChange(found, fields.values());
+        boolean fits = Growth.allows(table, found, row, after, keyRoom + fieldsWeight);
         // A release that frees a mark always has room for its key: there are no more of those than there were marks.
         boolean allowed = (name != null && WriteRules.isKeyedRelease(mark))
                 ? labels.markCount() < marksBefore
                         || (Growth.allows(table, found, row, after, 0) && Growth.allowsIdleRelease(table, row, keyRoom))
-                : Growth.allows(table, found, row, after, keyRoom + fieldsWeight)
-                        || (addsNothing && fieldsWeight == 0 && Growth.allowsRelease(table, row, keyWeight));
+                : fits || (addsNothing && fieldsWeight == 0 && Growth.allowsRelease(table, row, keyWeight));
         if (!allowed) {
             return Verdict.of(Outcome.REFUSED);
+        }
+        if (!fits && row.follows(RowRule.WEIGHED_RELEASES) && !Growth.allowsTraces(table, found, row, after)) {
+            if (drops && !sparing) {
+                return markOnce(table, found, row, bytes, mark, name, true);
+            } else if (!Growth.allowsParting(table, found, row, after, mark.getRenew(), marksBefore)) {
+                return Verdict.of(Outcome.REFUSED);
+            }
         }
         int slot = table.slotFor(found, row, bytes);
         boolean otherFields = FieldRules.changesFields(mark) && fields.saveTo(table.fields.marked, slot);

@@ -66,7 +66,7 @@ final class Batch implements Audience {
 
     void hold(long bytes) {
         heldBytes += bytes;
-        room().charge(bytes);
+        singles.hold(bytes);
     }
 
     void onFirstResult() {
@@ -78,9 +78,13 @@ final class Batch implements Audience {
         failure = reason + " Try again, or ask for less.";
     }
 
+    void onLeftBehind() {
+        failure = singles.lackOfMemory();
+    }
+
     @Override
     public boolean isReading() {
-        return true;
+        return singles.isReading();
     }
 
     @Override

@@ -107,6 +107,11 @@ final class BatchQuery extends Plan {
     }
 
     @Override
+    protected void onLeftBehind() {
+        batch.onLeftBehind();
+    }
+
+    @Override
     protected void onResting(String reason) {
         batch.onResting(reason);
     }

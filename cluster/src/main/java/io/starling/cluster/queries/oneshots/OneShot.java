@@ -78,6 +78,11 @@ final class OneShot extends Plan {
     }
 
     @Override
+    protected void onLeftBehind() {
+        all.onLeftBehind(this);
+    }
+
+    @Override
     protected void onResting(String reason) {
         failure = reason + " Try again, or ask for less.";
         all.onOutcome(this);

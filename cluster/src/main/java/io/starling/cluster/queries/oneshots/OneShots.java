@@ -50,6 +50,9 @@ public final class OneShots implements Audience {
     private final ArrayDeque<OneShot> awaitingBarrier = new ArrayDeque<>();
     private final ArrayDeque<OneShot> decided = new ArrayDeque<>();
 
+    /** What the unsent answers take, with those of batches. */
+    private long answerBytes;
+
     public OneShots(Env env, Timeline timeline, ReadBarrier barrier, Plans plans, long heapBytes) {
         this.env = env;
         this.timeline = timeline;
@@ -144,9 +147,10 @@ public final class OneShots implements Audience {
         return room;
     }
 
+    /** Plans are charged for the worst case, so a room that is overdrawn by them alone may still answer. */
     @Override
     public boolean isReading() {
-        return true;
+        return answerBytes <= room.limitBytes() / 2 || !room.isOverdrawn();
     }
 
     @Override
@@ -183,7 +187,17 @@ public final class OneShots implements Audience {
 
     void hold(OneShot shot, long bytes) {
         shot.heldBytes += bytes;
+        hold(bytes);
+    }
+
+    void hold(long bytes) {
+        answerBytes += bytes;
         room.charge(bytes);
+    }
+
+    /** By the next cut, the answers that took its room have been sent or refused. */
+    void onLeftBehind(OneShot shot) {
+        unstarted.add(shot);
     }
 
     String lackOfMemory() {
