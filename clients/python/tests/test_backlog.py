@@ -32,6 +32,8 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         if any(write["id"] == "lost" and write["seq"] == 1 for write in writes):
             self.held.set()
             return web.Response(status=502)
+        if writes[0]["id"] == "unheard" and writes[0].get("seq") == 1:
+            return web.Response(text=json.dumps({"id": "unheard", "outcome": "refused", "retryAfterMs": 1}) + "\n")
         full = {"new": {"outcome": "refused", "retryAfterMs": 1000}}
         full["retagged"] = {**full["new"], "laterMayFit": True}
         outcomes = [full[write["id"]] if write["id"] in full and not self.freed.is_set()
@@ -107,3 +109,40 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         first.cancel()
         await self.starling.write([report("lost", 2)])
         self.assertGreaterEqual(time.monotonic() - start, 1)
+
+    async def test_a_write_that_is_given_up_counts_until_others_make_all_of_it_good(self):
+        self.starling._nodes.retry_for, self.snapshot = 0, 9
+        await self.starling.write([{**report("unheard"), "tags": ["busy"]}])
+        await self.await_word(lambda ms: ms > 500)
+        await self.starling.write([report("unheard", 2)])
+        self.assertTrue(await self.is_stale())
+        await self.starling.write([{**report("unheard", 3), "tags": []}])
+        self.assertFalse(await self.is_stale())
+
+    async def test_so_does_one_that_was_never_sent_behind_it(self):
+        self.starling._nodes.retry_for, self.snapshot = 0, 9
+        ban = {"op": "mark", "id": "unheard", "add": ["banned"]}
+        await self.starling.write([report("unheard"), ban])
+        await self.starling.write([report("unheard", 2)])
+        await self.await_word(lambda ms: ms > 500)
+        self.assertTrue(await self.is_stale())
+        await self.starling.write([ban])
+        self.assertFalse(await self.is_stale())
+
+    async def test_calls_keep_their_order_however_they_are_awaited(self):
+        calls = [self.starling.write([report("car")]), self.starling.claim("car", "claimed", "ride", 600),
+                 self.starling.release("car", "claimed", "ride"), self.starling.write([report("car", 2)])]
+        self.starling.write([report("closed")]).close()
+        calls.append(self.starling.write([report("car", 3)]))
+        for call in reversed(calls):
+            await call
+        self.assertEqual([write.get("seq", "claim" if "add" in write else "release") for write in self.sent],
+                         [1, "claim", "release", 2, 3])
+
+    async def test_what_is_given_up_behind_a_new_id_without_room_makes_nothing_stale(self):
+        self.starling._nodes.retry_for, self.snapshot = 0, 9
+        await self.starling.write([report("new"), {"op": "mark", "id": "new", "add": ["banned"]}])
+        await self.starling.write([report("unheard")])
+        await self.await_word(lambda ms: ms > 500)
+        await self.starling.write([report("unheard", 2)])
+        self.assertFalse(await self.is_stale())

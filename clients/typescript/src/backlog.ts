@@ -8,8 +8,6 @@ export const FRESH_MS = 500;
 const WORTH_TELLING_MS = 100;
 const TELL_EVERY_MS = 50;
 const WORD_MS = 2000;
-/** As long as a node counts a write that nobody tries again. */
-const LAPSE_MS = 10_000;
 /** The node that the writes wait for may hear nothing, and so may its neighbour. */
 const LISTENERS = 3;
 
@@ -21,7 +19,6 @@ export class Backlog {
   readonly #counts = new Map<number, number>();
   readonly #visits = new Map<Address, Visit>();
   #told: Address[] = [];
-  #lost = { since: Infinity, until: -Infinity };
   #lateSnapshot = 0;
   #timer: NodeJS.Timeout | undefined;
 
@@ -43,23 +40,14 @@ export class Backlog {
     if (snapshot > this.#lateSnapshot && performance.now() - triedAt >= FRESH_MS) this.#lateSnapshot = snapshot;
   }
 
-  /** A write is given up, and no node may have seen it. */
-  onLost(triedAt: number): void {
-    this.#lost = { since: Math.min(triedAt, this.#lostSince), until: performance.now() + LAPSE_MS };
-  }
-
   /** From then on, this snapshot may lack a write that is late. */
   freshUntil(snapshot: number): number {
     return snapshot < this.#lateSnapshot ? -Infinity : this.#since + FRESH_MS;
   }
 
-  get #lostSince(): number {
-    return performance.now() < this.#lost.until ? this.#lost.since : Infinity;
-  }
-
   get #since(): number {
     const [oldest = Infinity] = this.#counts.keys();
-    return Math.min(oldest, this.#lostSince);
+    return oldest;
   }
 
   #tick(): void {

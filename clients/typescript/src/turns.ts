@@ -1,6 +1,7 @@
 // Keeps each object's writes in the order of the calls, also of calls that overlap.
 import type { Backlog } from './backlog.js';
 import { encode, faultOf, type Encoded } from './json.js';
+import { Losses } from './losses.js';
 import { isUnsettled, type Write, type WriteResult } from './messages.js';
 import { requests } from './order.js';
 
@@ -21,6 +22,7 @@ interface Entry {
   readonly write: Encoded;
   readonly id: string;
   isTaken: boolean;
+  isSkippedForRoom?: true;
   result?: WriteResult;
   /** From when it counts in the backlog, if it does. */
   triedAt?: number | undefined;
@@ -41,9 +43,11 @@ export class Turns {
   /** The objects whose reports find no room. The writes behind those would find none either. */
   readonly #withoutRoom = new Set<string>();
   readonly #backlog: Backlog;
+  readonly #losses: Losses;
 
   constructor(settle: Settle, backlog: Backlog) {
     this.#backlog = backlog;
+    this.#losses = new Losses(backlog);
     this.#settle = settle;
   }
 
@@ -82,10 +86,14 @@ export class Turns {
   }
 
   async #sendAll(entries: Entry[]): Promise<void> {
-    const failed = new Set<string>();
+    const failed = new Map<string, Entry>();
     const later = [...requests(entries.map(({ write }) => write))].map((places) => places.map((at) => entries[at]!));
     while (later.length > 0) {
       const request = later.shift()!;
+      for (const entry of request.filter(({ id }) => failed.has(id) && !laterMayFit(failed.get(id)!))) {
+        entry.isSkippedForRoom = true;
+        this.#count(entry, performance.now());
+      }
       const due = request.filter(({ id, call }) => !failed.has(id) && !call.hasThrown);
       const writes = due.map(({ write }) => write);
       const take = (results: WriteResult[]): void =>
@@ -96,7 +104,7 @@ export class Turns {
       };
       try {
         take(await this.#settle(entries[0]!.call.path, writes, beforeRetry));
-        for (const { id } of due.filter(hasFailed)) failed.add(id);
+        for (const entry of due.filter(hasFailed)) failed.set(entry.id, entry);
       } catch (failure) {
         for (const { call } of due) {
           call.hasThrown = true;
@@ -141,9 +149,11 @@ export class Turns {
   #finish(entry: Entry): Entry[] {
     if (this.#withoutRoom.has(entry.id)) this.#setRoom(entry, true);
     const { call, id, next, triedAt, result } = entry;
+    const isGivenUp = result ? hasFailed(entry) : !call.hasThrown;
+    if (result?.snapshot && !isGivenUp) this.#losses.onSettled(entry.write, result.snapshot);
     if (triedAt !== undefined) {
-      if (hasFailed(entry) && result?.retryAfterMs === undefined) this.#backlog.onLost(triedAt);
-      this.#backlog.remove(triedAt, result?.snapshot);
+      if (isGivenUp) this.#losses.add(entry.write, triedAt);
+      else this.#backlog.remove(triedAt, result?.snapshot);
     }
     if (--call.openWrites === 0) call.resolve();
     if (!next) this.#last.delete(id);
@@ -157,8 +167,8 @@ function hasFailed({ result }: Entry): boolean {
   return result !== undefined && isUnsettled(result);
 }
 
-function findsNoRoom({ result }: Entry): boolean {
-  return (result?.retryAfterMs ?? 0) >= NO_ROOM_MS;
+function findsNoRoom({ result, isSkippedForRoom }: Entry): boolean {
+  return isSkippedForRoom ?? (result?.retryAfterMs ?? 0) >= NO_ROOM_MS;
 }
 
 function laterMayFit(entry: Entry): boolean {

@@ -13,7 +13,7 @@ async function until(condition) {
   for (const start = performance.now(); !condition(); await sleep(5)) assert.ok(performance.now() - start < 20_000);
 }
 
-async function setUp(context) {
+async function setUp(context, retryForMs = 30_000) {
   const node = { sent: [], words: [], snapshot: 5, isFreed: false };
   const server = createServer(async (request, reply) => {
     const [{ pathname, searchParams }, body] = [new URL(request.url, 'http://node'), await text(request)];
@@ -22,6 +22,9 @@ async function setUp(context) {
     const writes = body.split('\n').map((line) => JSON.parse(line));
     node.sent.push(...writes);
     while (writes.some(({ id }) => id === 'slow') && !node.isFreed) await sleep(5);
+    if (writes[0].id === 'unheard' && writes[0].seq === 1) {
+      return reply.end(`${JSON.stringify({ id: 'unheard', outcome: 'refused', retryAfterMs: 1 })}\n`);
+    }
     const outcomeOf = ({ id }) =>
       ['new', 'retagged'].includes(id) && !node.isFreed
         ? { id, outcome: 'refused', retryAfterMs: 1000, ...(id === 'retagged' && { laterMayFit: true }) }
@@ -33,7 +36,7 @@ async function setUp(context) {
     node.isFreed = true;
     server.close();
   });
-  const starling = new Starling([`127.0.0.1:${server.address().port}`], { patienceMs: 60_000, retryForMs: 30_000 });
+  const starling = new Starling([`127.0.0.1:${server.address().port}`], { patienceMs: 60_000, retryForMs });
   return { node, starling, isStale: async () => (await starling.query({ ids: ['car'] })).stale };
 }
 
@@ -80,4 +83,37 @@ test('writes without room, and those that are not live, make nothing stale', asy
   assert.equal(await isStale(), false);
   node.isFreed = true;
   await Promise.all(calls);
+});
+
+test('a write that is given up counts until others make all of it good', async (context) => {
+  const { node, starling, isStale } = await setUp(context, 0);
+  node.snapshot = 9;
+  await starling.write([{ ...report('unheard'), tags: ['busy'] }]);
+  await until(() => node.words.some((ms) => ms > 500));
+  await starling.write([report('unheard', 2)]);
+  assert.equal(await isStale(), true);
+  await starling.write([{ ...report('unheard', 3), tags: [] }]);
+  assert.equal(await isStale(), false);
+});
+
+test('so does one that was never sent behind it', async (context) => {
+  const { node, starling, isStale } = await setUp(context, 0);
+  node.snapshot = 9;
+  const ban = { op: 'mark', id: 'unheard', add: ['banned'] };
+  await starling.write([report('unheard'), ban]);
+  await starling.write([report('unheard', 2)]);
+  await until(() => node.words.some((ms) => ms > 500));
+  assert.equal(await isStale(), true);
+  await starling.write([ban]);
+  assert.equal(await isStale(), false);
+});
+
+test('what is given up behind a new id without room makes nothing stale', async (context) => {
+  const { node, starling, isStale } = await setUp(context, 0);
+  node.snapshot = 9;
+  await starling.write([report('new'), { op: 'mark', id: 'new', add: ['banned'] }]);
+  await starling.write([report('unheard')]);
+  await until(() => node.words.some((ms) => ms > 500));
+  await starling.write([report('unheard', 2)]);
+  assert.equal(await isStale(), false);
 });

@@ -16,8 +16,6 @@ FRESH_SECONDS = 0.5
 WORTH_TELLING_SECONDS = 0.1
 TELL_EVERY_SECONDS = 0.05
 WORD_SECONDS = 2.0
-# As long as a node counts a write that nobody tries again.
-LAPSE_SECONDS = 10.0
 # The node that the writes wait for may hear nothing, and so may its neighbour.
 LISTENERS = 3
 
@@ -30,8 +28,6 @@ class Backlog:
         self._sender = secrets.randbits(62) + 1
         self._counts = collections.Counter[float]()  # By when they were first tried.
         self._oldest: float | None = None
-        self._lost_until = -math.inf
-        self._lost_since = math.inf
         self._late_snapshot = 0
         self._teller: asyncio.Task[None] | None = None
 
@@ -51,12 +47,6 @@ class Backlog:
         if snapshot > self._late_snapshot and time.monotonic() - tried_at >= FRESH_SECONDS:
             self._late_snapshot = snapshot
 
-    def on_lost(self, tried_at: float) -> None:
-        """A write is given up, and no node may have seen it."""
-        now = time.monotonic()
-        self._lost_since = min(tried_at, self._lost_since if now < self._lost_until else math.inf)
-        self._lost_until = now + LAPSE_SECONDS
-
     def fresh_until(self, snapshot: int) -> float:
         """From then on, this snapshot may lack a write that is late."""
         return -math.inf if snapshot < self._late_snapshot else self._since() + FRESH_SECONDS
@@ -69,7 +59,7 @@ class Backlog:
     def _since(self) -> float:
         if self._oldest is None:
             self._oldest = min(self._counts, default=math.inf)
-        return min(self._oldest, self._lost_since if time.monotonic() < self._lost_until else math.inf)
+        return self._oldest
 
     async def _keep_telling(self) -> None:
         while self._since() < math.inf:

@@ -7,6 +7,7 @@ from typing import Iterable
 
 from .backlog import Backlog
 from .delivery import Delivery
+from .losses import Losses
 from .messages import UNSETTLED, Write, WriteResult, to_line
 from .nodes import Nodes
 from .order import object_of, requests
@@ -22,6 +23,10 @@ class Call:
     open_writes: int
     ended: asyncio.Future[None] = field(default_factory=asyncio.Future)
 
+    @property
+    def has_raised(self) -> bool:
+        return self.ended.done() and not self.ended.cancelled() and self.ended.exception() is not None
+
 
 @dataclass(slots=True)
 class Entry:
@@ -29,6 +34,7 @@ class Entry:
     write: Write
     id: str
     is_taken: bool = False
+    is_skipped_for_room: bool = False
     result: WriteResult | None = None
     tried_at: float | None = None
     """From when it counts in the backlog, if it does."""
@@ -41,7 +47,7 @@ class Entry:
 
     @property
     def finds_no_room(self) -> bool:
-        return self.result is not None and self.result.get("retryAfterMs", 0) >= NO_ROOM_MS
+        return self.result.get("retryAfterMs", 0) >= NO_ROOM_MS if self.result else self.is_skipped_for_room
 
     @property
     def later_may_fit(self) -> bool:
@@ -54,6 +60,7 @@ class Turns:
     def __init__(self, nodes: Nodes, backlog: Backlog) -> None:
         self._nodes = nodes
         self._backlog = backlog
+        self._losses = Losses(backlog)
         # By object, the last write without an outcome.
         self._last: dict[str, Entry] = {}
         # The objects whose reports find no room. The writes behind those would find none either.
@@ -90,14 +97,18 @@ class Turns:
             sender.add_done_callback(self._senders.discard)
 
     async def _send_all(self, entries: list[Entry]) -> None:
-        failed: set[str] = set()
+        failed: dict[str, Entry] = {}
         later = collections.deque(
             [entries[place] for place in places] for places in requests([entry.write for entry in entries]))
         while later:
             request = later.popleft()
+            for entry in request:
+                if entry.id in failed and not failed[entry.id].later_may_fit:
+                    entry.is_skipped_for_room = True
+                    self._count(entry, time.monotonic())
             if due := [entry for entry in request if entry.id not in failed and not entry.call.ended.done()]:
                 await self._send(due, request, later)
-                failed.update(entry.id for entry in due if entry.is_unsettled and not entry.call.ended.done())
+                failed |= {entry.id: entry for entry in due if entry.is_unsettled and not entry.call.ended.done()}
             self._start([follower for entry in request for follower in self._finish(entry)])
 
     async def _send(self, due: list[Entry], request: list[Entry], later: Iterable[list[Entry]]) -> None:
@@ -154,10 +165,14 @@ class Turns:
         """Returns the writes whose turn has come."""
         if entry.id in self._without_room:
             self._set_room(entry, True)
-        if entry.tried_at is not None:
-            if entry.result and entry.is_unsettled and "error" in entry.result and "retryAfterMs" not in entry.result:
-                self._backlog.on_lost(entry.tried_at)
-            self._backlog.remove(entry.tried_at, entry.result.get("snapshot", 0) if entry.result else 0)
+        snapshot = entry.result.get("snapshot", 0) if entry.result else 0
+        is_given_up = entry.is_unsettled if entry.result else not entry.call.has_raised
+        if snapshot and not is_given_up:
+            self._losses.on_settled(entry.write, snapshot)
+        if entry.tried_at is not None and is_given_up:
+            self._losses.add(entry.write, entry.tried_at)
+        elif entry.tried_at is not None:
+            self._backlog.remove(entry.tried_at, snapshot)
         entry.call.open_writes -= 1
         if entry.call.open_writes == 0 and not entry.call.ended.done():
             entry.call.ended.set_result(None)
