@@ -25,4 +25,4 @@ To go on reading in the usual way failed `PassedBacklogTest`, since the intake d
 **What cannot be fixed.** Any bound can be passed, and beyond it the node cannot tell a write from further queries. `whileTheyWaitBehindMoreThanTheNodeReadsAhead` is expected to fail.
 To wait for unread bytes would let any slow reader of a node without tokens make all results stale.
 
-**Left.** An independent test, run by a model, found that a pipelined write is never read if its caller hangs up within those 100 ms. It never applies, and does not count. No fix was tried.
+**Hang-ups.** An independent test, run by a model, found that a pipelined write was never read if its caller hung up within those 100 ms. A connection that closes during a request now hands on its unread bytes first, so such a write leaves a ticket for 10 s (`whileTheyWaitUnreadAndTheirCallerHangsUp`).

@@ -16,6 +16,7 @@ If that came only later, it binds only those who could hear the cluster then. Th
 The rule holds in every space of every seed, and in a seed with an upgrade from the commit on. A request of the library does not count apart from its call.
 
 **What sweeps found then.** In seed 9811, a cut-off node had a way to the others only through one that had just joined, and its refusal went unmarked. limit-21 does not cover that, so the oracle does not excuse it.
+A node with old or failed tickets that hears no witness, or has lost its leader, now also tells all gateways and the last 16 other nodes that have called it (`UnheardFailuresTest.aRefusalCountsAtANodeThatReachesOnlyOne…`). It cannot tell one that it has never heard of. To tell every node would take a million messages a second when a zone of a large cluster is cut off.
 It is open, and no fix was tried: `UnheardFailuresTest.aRefusalCountsAtANodeThatReachesOnlyOneWhichJoinedSinceItsCut`. Such a node could also give its word to all that have sought the leader through it.
 Seed 9627 was a false alarm of `DeletionCheck`, which did not know a committed step that no ledger node had synced yet. It now takes the steps from the leader's messages too.
 

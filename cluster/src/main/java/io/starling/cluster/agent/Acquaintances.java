@@ -5,15 +5,20 @@ import io.starling.cluster.env.Env;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.tickets.Herald;
 import io.starling.cluster.wire.View;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Whom a node can give its word. It remembers them, so that it is heard after a restart before it has heard anybody. */
 final class Acquaintances implements Herald.Audience {
+    private static final int MOST_CALLERS = 16;
+    private static final long ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
     private final Env env;
     private final Border border;
     private final Leadership leadership;
@@ -21,11 +26,28 @@ final class Acquaintances implements Herald.Audience {
     /** The other ledger nodes, and this node if it is a gateway. */
     private final NamesFile file;
 
+    /** The last few nodes that have sent this one anything and are no witnesses, oldest first. */
+    private final ObjectLinkedOpenHashSet<String> callers = new ObjectLinkedOpenHashSet<>();
+
+    private List<String> gateways = List.of();
+    private long witnessedNanos;
+
     Acquaintances(Env env, Border border, Leadership leadership) {
         this.env = env;
         this.border = border;
         this.leadership = leadership;
         file = new NamesFile(env, "witnesses");
+        witnessedNanos = env.nanos();
+    }
+
+    void onHeard(String node) {
+        if (node.equals(env.self().node())) {
+            return;
+        } else if (file.names().contains(node) || leadership.known().anyMatch(node::equals)) {
+            witnessedNanos = env.nanos();
+        } else if (callers.addAndMoveToLast(node) && callers.size() > MOST_CALLERS) {
+            callers.removeFirst();
+        }
     }
 
     /** Only for a node with a public port. */
@@ -37,6 +59,9 @@ final class Acquaintances implements Herald.Audience {
             names.add(env.self().node());
         }
         file.save(List.copyOf(names));
+        gateways = view.getGatewaysList().stream()
+                .map(gateway -> gateway.getNode())
+                .toList();
     }
 
     /** A node that has never joined does not know its cluster's level. Release 0.6.0 ignores a word. */
@@ -61,5 +86,12 @@ final class Acquaintances implements Herald.Audience {
         return Stream.concat(leadership.known(), file.names().stream())
                 .distinct()
                 .toList();
+    }
+
+    @Override
+    public Collection<String> bystanders() {
+        return env.nanos() - witnessedNanos < ANSWER_NANOS && !leadership.isLost()
+                ? List.of()
+                : Stream.concat(gateways.stream(), callers.stream()).toList();
     }
 }

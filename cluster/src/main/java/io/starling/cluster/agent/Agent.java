@@ -177,6 +177,7 @@ public final class Agent implements Actor {
             rescue.onMessage(from, message);
             return;
         }
+        acquaintances.onHeard(from.node());
         if (message.hasWords() || message.hasDebts()) {
             onTestimony(from, message);
             return;

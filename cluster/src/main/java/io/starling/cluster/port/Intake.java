@@ -13,4 +13,12 @@ public interface Intake {
 
     /** Nothing that is handed over from now on leaves the gateway before this time, so it need not be hurried. */
     default void expectBeat(long nanos) {}
+
+    /** Whether it has any connection. Any thread may ask. */
+    default boolean hasCallers() {
+        return false;
+    }
+
+    /** Runs the task, which must not wait, whenever it has got further connections. */
+    default void whenCalled(Runnable task) {}
 }

@@ -11,13 +11,17 @@ import io.starling.cluster.wire.Envelope;
 import io.starling.cluster.wire.Word;
 import io.starling.cluster.wire.WordMessage;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Says a node's word while no beats are known to carry it: to the leader, and without that one's echo to every witness too.
  * It waits for no answer, so a node that hears nobody is still heard.
  *
- * <p>A node that is no gateway speaks only while it has had tickets of late. Among a thousand, some node is always late.
+ * <p>A node that is no gateway speaks only while it has had tickets of late, or is late with its callers' sockets.
+ * Among a thousand, some node is always late.
  */
 public final class Herald {
     static final long PERIOD_NANOS = MILLISECONDS.toNanos(40);
@@ -39,6 +43,9 @@ public final class Herald {
         Optional<String> leader();
 
         Collection<String> witnesses();
+
+        /** The further nodes that it may reach, if the witnesses seem to be of no use. */
+        Collection<String> bystanders();
     }
 
     private final Env env;
@@ -49,7 +56,11 @@ public final class Herald {
 
     private boolean awaited;
     private boolean looking;
+    private boolean toldOfSpaces;
     private long echoedNanos;
+    /** Since when a node that need not speak has had callers. Its intake has slept until then. */
+    private OptionalLong calledNanos = OptionalLong.empty();
+
     private String contact = "";
 
     public Herald(Env env, Voice voice, Audience audience) {
@@ -59,6 +70,7 @@ public final class Herald {
         timer = new Timer(env, this::tick);
         wake = () -> env.execute(this::review);
         echoedNanos = env.nanos() - ECHO_NANOS;
+        voice.whenCalled(wake);
         wake.run();
     }
 
@@ -101,10 +113,7 @@ public final class Herald {
         if (!audience.takesWords()) {
             return;
         } else if (!audience.isGateway() && voice.book.sleeps(wake)) {
-            if (awaited) {
-                say(voice.word(now).toBuilder().setLast(true).build());
-            }
-            awaited = false;
+            watchIntake(now);
             return;
         }
         awaited = true;
@@ -113,18 +122,47 @@ public final class Herald {
             return;
         }
         long handedNanos = voice.intake().handedNanos();
-        looking = !looking && now - handedNanos > ECHO_NANOS;
-        timer.setAt(now + (looking ? LOOK_NANOS : PERIOD_NANOS));
-        if (!looking) {
+        if (!awaitsLook(handedNanos, now)) {
             say(voice.word(handedNanos));
         }
+    }
+
+    private void watchIntake(long nowNanos) {
+        long handedNanos = nowNanos;
+        if (voice.intake().hasCallers()) {
+            long sinceNanos = calledNanos.orElse(nowNanos);
+            calledNanos = OptionalLong.of(sinceNanos);
+            handedNanos = sinceNanos + Math.max(0, voice.intake().handedNanos() - sinceNanos);
+            if (awaitsLook(handedNanos, nowNanos)) {
+                return;
+            }
+        } else {
+            calledNanos = OptionalLong.empty();
+        }
+        boolean late = nowNanos - handedNanos > TicketBook.GRACE_NANOS / 2;
+        if (late || awaited) {
+            say(voice.word(handedNanos).toBuilder().setLast(!late).build());
+        }
+        awaited = late;
+    }
+
+    /** Sets the timer either way. */
+    private boolean awaitsLook(long handedNanos, long nowNanos) {
+        looking = !looking && nowNanos - handedNanos > ECHO_NANOS;
+        timer.setAt(nowNanos + (looking ? LOOK_NANOS : PERIOD_NANOS));
+        return looking;
     }
 
     private void say(Word word) {
         var message = WordMessage.newBuilder().addWords(word);
         audience.leader().ifPresent(node -> Witness.send(env, new Address(node, Address.SEQUENCER), message));
         if (env.nanos() - echoedNanos >= ECHO_NANOS) {
-            audience.witnesses().forEach(node -> Witness.send(env, new Address(node, Address.AGENT), message));
+            Set<String> hearers = new LinkedHashSet<>(audience.witnesses());
+            if (word.getSpacesCount() > 0 || toldOfSpaces) {
+                hearers.addAll(audience.bystanders());
+            }
+            toldOfSpaces = word.getSpacesCount() > 0;
+            hearers.forEach(node -> Witness.send(env, new Address(node, Address.AGENT), message));
             if (Speakers.isOverdue(word)) {
                 warnGateways(env);
             }

@@ -13,6 +13,7 @@ public final class Voice {
 
     private final Env env;
     private volatile Intake intake;
+    private volatile Runnable onCalled = () -> {};
     private volatile long echoedUntilNanos;
 
     public Voice(Env env) {
@@ -24,6 +25,12 @@ public final class Voice {
 
     public void attach(Intake next) {
         intake = next;
+        next.whenCalled(() -> onCalled.run());
+    }
+
+    /** As {@link Intake#whenCalled}, for whichever is attached. */
+    void whenCalled(Runnable task) {
+        onCalled = task;
     }
 
     public Intake intake() {

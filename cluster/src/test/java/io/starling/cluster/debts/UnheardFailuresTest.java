@@ -15,6 +15,7 @@ import io.starling.api.v1.Write;
 import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Intake;
 import io.starling.cluster.port.Tickets;
 import io.starling.cluster.port.WritePort;
 import io.starling.cluster.wire.Word;
@@ -192,9 +193,6 @@ class UnheardFailuresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "late-3: a node gives its word only to the voters, seeds and ledger nodes that it knows",
-            withExceptions = AssertionError.class)
     void aRefusalCountsAtANodeThatReachesOnlyOneWhichJoinedSinceItsCut() {
         var senders = new Senders(3);
         senders.world.network().isolate(List.of(senders.victim));
@@ -202,6 +200,62 @@ class UnheardFailuresTest {
         senders.run(3000);
         senders.refuse(report("car", 1));
         assertThat(senders.run(1000)).endsWith(true);
+    }
+
+    @Test
+    void aRefusalCountsAtANodeThatReachesOnlyOneGatewayWhicheverThatIs() {
+        var senders = new Senders(8);
+        for (String reached :
+                others(senders).filter(node -> !senders.standsBy(node)).toList()) {
+            others(senders).filter(node -> !node.equals(reached)).forEach(node -> {
+                senders.world.network().cut(senders.victim, node);
+                senders.world.network().cut(node, senders.victim);
+            });
+            senders.refuse(report("car", 1));
+            senders.run(460);
+            assertThat(senders.run(1000)).as(reached).containsOnly(true);
+            senders.world.network().heal();
+            assertThat(senders.run(15_000)).endsWith(false);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unreadSocketsCountAtANodeThatStandsByOrHasYetToJoin(boolean isNew) {
+        var senders = new Senders(10);
+        String node = isNew
+                ? "new"
+                : senders.all.stream().filter(senders::standsBy).findFirst().orElseThrow();
+        if (isNew) {
+            senders.all.forEach(other -> senders.world.network().cut(other, node));
+            senders.nodes.start(node, senders.all.subList(0, 3));
+        }
+        WritePort port = senders.nodes.ports(node).writes();
+        var intake = new Intake() {
+            long readNanos = port.nanos() - millis(60_000);
+            Runnable onCalled = () -> {};
+
+            @Override
+            public long handedNanos() {
+                return readNanos;
+            }
+
+            @Override
+            public boolean hasCallers() {
+                return true;
+            }
+
+            @Override
+            public void whenCalled(Runnable task) {
+                onCalled = task;
+            }
+        };
+        port.attach(intake);
+        intake.onCalled.run();
+        assertThat(senders.run(300)).as("the sleep before the first caller").containsOnly(false);
+        senders.run(160);
+        assertThat(senders.run(1000)).containsOnly(true);
+        assertThat(senders.run(400, () -> intake.readNanos = port.nanos())).endsWith(false);
     }
 
     @Test

@@ -122,7 +122,7 @@ public final class ApiServer implements AutoCloseable {
                 });
         ports.writes().attach(loops);
         NettyServerBuilder builder = NettyServerBuilder.forAddress(setup.address())
-                .channelFactory(loops.listeners(() -> port.onCalled(loops.acceptor()), connection -> {
+                .channelFactory(loops.listeners(tls != null, () -> port.onCalled(loops.acceptor()), connection -> {
                     Holdings.install(connection, shares);
                     port.setUp(connection);
                 }))

@@ -168,12 +168,14 @@ class IntakeTest {
             assertThat(sent).isPositive();
             passTo(SECOND);
             assertThat(arrivals).hasSizeLessThan(sent).allMatch(arrival -> arrival.kind() == Kind.LIVE);
+            assertThat(cluster.tickets).containsExactly("default opened");
             int beforePause = arrivals.size();
 
             for (int i = 0; i < sent; i++) {
                 call.read();
             }
             assertThat(List.copyOf(arrivals).get(beforePause).kind()).isEqualTo(Kind.OBSTRUCTED);
+            assertThat(cluster.nextEndOfTicket()).isEqualTo("default closed");
             arrivals.clear();
             call.write(request(1));
             assertThat(arrivals.take().kind()).isEqualTo(Kind.LIVE);

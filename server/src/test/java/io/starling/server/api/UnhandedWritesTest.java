@@ -3,6 +3,7 @@ package io.starling.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.MetadataUtils;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,39 @@ class UnhandedWritesTest {
             send(caller, STATUS.repeat(4_000) + Served.rawPost("/v1/write", update(1)));
 
             assertThat(ports.tickets.poll(500, TimeUnit.MILLISECONDS)).isEqualTo("default opened");
+        }
+    }
+
+    @Test
+    void whileTheyWaitUnreadAndTheirCallerHangsUp() throws Exception {
+        var stopped = new CountDownLatch(1);
+        var resume = new CountDownLatch(1);
+        ports.onGet = () -> {
+            stopped.countDown();
+            Uninterruptibles.awaitUninterruptibly(resume);
+        };
+        try (var node = new Served(ports.ports())) {
+            try (Socket caller = node.connect()) {
+                caller.setTcpNoDelay(true);
+                caller.setSoLinger(true, 0);
+                send(caller, "GET /v1/objects/car HTTP/1.1\r\n\r\n" + STATUS);
+                stopped.await();
+                send(caller, Served.rawPost("/v1/write", update(1)));
+            }
+            resume.countDown();
+            assertThat(ports.nextEndOfTicket()).isEqualTo("default unread");
+        }
+    }
+
+    @Test
+    void whileTheyWaitBehindManyBadLines() throws Exception {
+        ports.onArrival = arrival -> ports.nowNanos.addAndGet(TimeUnit.SECONDS.toNanos(1));
+        ports.onWrite = (seq, arrival) -> ports.tickets.add("handed over");
+        try (var node = new Served(ports.ports())) {
+            node.raw(Served.rawPost("/v1/write", "x\n".repeat(600) + update(1)));
+            assertThat(ports.nextOfTickets()).isEqualTo("default opened");
+            assertThat(ports.nextOfTickets()).isEqualTo("handed over");
+            assertThat(ports.nextOfTickets()).isEqualTo("default closed");
         }
     }
 

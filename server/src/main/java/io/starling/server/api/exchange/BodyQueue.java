@@ -4,8 +4,12 @@ import io.starling.cluster.port.Arrival;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.intake.Backlog;
 import io.starling.server.api.intake.Connection;
+import io.starling.server.api.intake.OwnWait;
+import io.starling.server.api.intake.Writer;
 import io.starling.server.api.json.ByteBuilder;
 import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +39,10 @@ final class BodyQueue implements Backlog {
     /** Of the live chunks that wait or are in the lane's hands, oldest first. */
     private final ArrayDeque<Arrival> unhanded = new ArrayDeque<>();
 
+    /** For the live chunks that are bound to be refused, until they have been. */
+    private @Nullable OwnWait ownWait;
+
+    private int passedChunks;
     private int takenLive;
     private int bytes;
     private long weight;
@@ -49,6 +57,10 @@ final class BodyQueue implements Backlog {
         this.connection = connection;
         this.memory = memory;
         this.onRoom = onRoom;
+    }
+
+    synchronized void expectWrites(Writer writer) {
+        ownWait = writer.newWait();
     }
 
     /** For the event loop, as the bytes are read. */
@@ -66,6 +78,9 @@ final class BodyQueue implements Backlog {
             }
             unhanded.add(arrival);
             connection.track(this);
+        } else if (arrival != null && isPassed(arrival)) {
+            passedChunks++;
+            Objects.requireNonNull(ownWait).begin(arrival.earliestNanos());
         }
         chunks.add(new Chunk(piece, arrival, weightOf(piece)));
         weight += chunks.getLast().weight;
@@ -100,6 +115,7 @@ final class BodyQueue implements Backlog {
             memory.give((long) chunk.bytes.length + OVERHEAD_BYTES);
             weight -= chunk.weight;
             takenLive += isLive(chunk.arrival) ? 1 : 0;
+            passedChunks -= isPassed(chunk.arrival) ? 1 : 0;
             if (full && bytes < roomBytes) {
                 full = false;
                 connection.post(onRoom);
@@ -113,14 +129,19 @@ final class BodyQueue implements Backlog {
         for (; takenLive > 0; takenLive--) {
             unhanded.poll();
         }
+        if (ownWait != null && passedChunks == 0) {
+            ownWait.end();
+        }
     }
 
     /** As {@link Exchange#passOver}. */
-    synchronized boolean passOver(long beforeNanos) {
+    synchronized Optional<Arrival> passOver(long beforeNanos) {
         if (unhanded.isEmpty() || unhanded.element().earliestNanos() >= beforeNanos) {
-            return false;
+            return Optional.empty();
         }
-        var obstructed = new Arrival(beforeNanos, Arrival.Kind.OBSTRUCTED);
+        var obstructed = new Arrival(unhanded.element().earliestNanos(), Arrival.Kind.OBSTRUCTED);
+        Objects.requireNonNull(ownWait).begin(obstructed.earliestNanos());
+        passedChunks = chunks.size();
         for (int left = chunks.size(); left > 0; left--) {
             Chunk chunk = chunks.remove();
             chunks.add(new Chunk(chunk.bytes, obstructed, chunk.weight));
@@ -128,7 +149,7 @@ final class BodyQueue implements Backlog {
         unhanded.clear();
         takenLive = 0;
         heldBack = null;
-        return true;
+        return Optional.of(obstructed);
     }
 
     /** Nothing more will be taken. Each chunk that waits is handed over before its time stops counting. */
@@ -136,6 +157,8 @@ final class BodyQueue implements Backlog {
         chunks.forEach(onDropped);
         chunks.clear();
         unhanded.clear();
+        passedChunks = 0;
+        onHanded();
         if (full) {
             full = false;
             connection.post(onRoom);
@@ -151,5 +174,9 @@ final class BodyQueue implements Backlog {
 
     private static boolean isLive(@Nullable Arrival arrival) {
         return arrival != null && arrival.kind() == Arrival.Kind.LIVE;
+    }
+
+    private static boolean isPassed(@Nullable Arrival arrival) {
+        return arrival != null && arrival.isAwaited() && !isLive(arrival);
     }
 }

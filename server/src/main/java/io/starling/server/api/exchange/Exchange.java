@@ -10,6 +10,7 @@ import io.starling.cluster.port.Arrival;
 import io.starling.cluster.port.Copies;
 import io.starling.cluster.port.Ports;
 import io.starling.cluster.port.Reply;
+import io.starling.cluster.port.Tickets.Ticket;
 import io.starling.model.BadInput;
 import io.starling.server.api.guard.Budget;
 import io.starling.server.api.guard.OpenWrites;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -129,14 +131,13 @@ public final class Exchange implements Budget.Holder {
     }
 
     /**
-     * Stops counting the time of the body that has arrived, if that has waited since before this time. Its writes must
+     * Leaves only its own space waiting for the body that has arrived, if that has waited since before this time. Its writes must
      * then be refused: all that has not gone to the gateway, the present chunk's too.
      */
-    public boolean passOver(long beforeNanos) {
-        boolean passed = chunks.passOver(beforeNanos);
-        Writer closing = writer;
-        if (passed && closing != null) {
-            channel.post(closing::close);
+    public Optional<Arrival> passOver(long beforeNanos) {
+        Optional<Arrival> passed = chunks.passOver(beforeNanos);
+        if (passed.isPresent() && writer != null) {
+            writer.giveWay();
         }
         return passed;
     }
@@ -363,8 +364,9 @@ public final class Exchange implements Budget.Holder {
     }
 
     /** Call it before any of the body has come, and only for a caller who may write. */
-    public void expectWrites(boolean live) {
-        writer = new Writer(channel, live, Writer.ENDLESS_PATIENCE);
+    public void expectWrites(boolean live, LongFunction<Ticket> tickets) {
+        writer = new Writer(channel, live, Writer.ENDLESS_PATIENCE, tickets);
+        chunks.expectWrites(writer);
     }
 
     public void onContent(ByteBuf bytes, boolean last) {

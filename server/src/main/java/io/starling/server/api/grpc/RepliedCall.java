@@ -33,6 +33,12 @@ abstract class RepliedCall<T> extends Call<T> {
     /** Starts on what one message asks. */
     abstract void start(T message);
 
+    /** From now on messages may wait in gRPC's buffers. */
+    void onPaused() {}
+
+    /** All that waited there has been started on. */
+    void onCaughtUp() {}
+
     /** Why it must start on no further message, and end once the earlier ones have their replies. */
     Optional<String> stopped() {
         return scope.ports.writes().end();
@@ -59,6 +65,7 @@ abstract class RepliedCall<T> extends Call<T> {
                 paused = true;
                 pauses++;
                 lastPause = unanswered < mostUnanswered ? Pause.UNREAD : Pause.UNANSWERED;
+                onPaused();
                 return;
             }
         }
@@ -93,6 +100,7 @@ abstract class RepliedCall<T> extends Call<T> {
         requestNext();
         if (pauses == pausesBefore) {
             lastPause = Pause.NONE;
+            onCaughtUp();
         }
     }
 

@@ -17,6 +17,7 @@ import io.starling.server.api.guard.Authority;
 import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.guard.OpenWrites;
 import io.starling.server.api.guard.Role;
+import io.starling.server.api.intake.OwnWait;
 import io.starling.server.api.intake.Writer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,6 +46,7 @@ final class WriteCall extends RepliedCall<Writes> {
     private final WritePort writes;
     private final Set<Role> roles;
     private final Writer writer;
+    private final OwnWait inBuffers;
     private final LiveWriters writers;
     private final Copies copies;
     private final OpenWrites open;
@@ -55,7 +57,12 @@ final class WriteCall extends RepliedCall<Writes> {
         this.roles = roles;
         this.writers = writers;
         copies = copies();
-        writer = new Writer(connection(), isLive(start.headers()), patienceNanos(start.headers()));
+        writer = new Writer(
+                connection(),
+                isLive(start.headers()),
+                patienceNanos(start.headers()),
+                arrivedNanos -> writers.open(scope.space, arrivedNanos));
+        inBuffers = writer.newWait();
         open = answerBeforeHangUp(this::finishIfAnswered);
     }
 
@@ -69,6 +76,18 @@ final class WriteCall extends RepliedCall<Writes> {
         if (isAwaited()) {
             incoming.ifValid(request -> writers.onLost(scope.space, connection().earliestNanos(), request));
         }
+    }
+
+    @Override
+    void onPaused() {
+        if (isAwaited() && !isClosed()) {
+            inBuffers.begin(connection().earliestNanos());
+        }
+    }
+
+    @Override
+    void onCaughtUp() {
+        inBuffers.end();
     }
 
     private boolean isAwaited() {
@@ -122,6 +141,7 @@ final class WriteCall extends RepliedCall<Writes> {
         if (isPaused() && isAwaited()) {
             writers.open(scope.space, connection().earliestNanos()).fail();
         }
+        inBuffers.end();
         writer.close();
     }
 

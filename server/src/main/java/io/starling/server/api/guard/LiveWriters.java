@@ -77,6 +77,15 @@ public final class LiveWriters {
         }
     }
 
+    /** The same for a ticket that was opened before its writes had been read. */
+    public static void settle(Tickets.Ticket ticket, Writes lost) {
+        if (lost.count() > 0) {
+            ticket.fail(lost);
+        } else {
+            ticket.close();
+        }
+    }
+
     private Optional<String> allowed(String inUrl, Function<String, @Nullable String> headers, Channel connection) {
         Caller caller = authority.callerOf(headers.apply("authorization"), connection);
         String space = inUrl.isEmpty()

@@ -93,7 +93,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
             }
             ahead.add(part);
             aheadBytes += RequestDecoder.bytesOf(part);
-            advance(context);
+            if (channel.isOpen()) {
+                advance(context);
+            }
         } else {
             ReferenceCountUtil.release(message);
         }
@@ -178,6 +180,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Holdi
         Exchange present = exchange;
         slow = waits && Objects.equals(slow, present) ? slow : null;
         channel.setReadingAhead(slow != null);
+        channel.setRestBytes(present != null && present.isReceived() && !channel.isStranger() ? MOST_AHEAD_BYTES : 0);
         if (waits && slow == null && !lookDue) {
             lookDue = true;
             Runnable look = () -> {

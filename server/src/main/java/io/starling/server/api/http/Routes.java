@@ -138,7 +138,7 @@ final class Routes {
 
     private void expectWrites(Exchange exchange) {
         boolean live = WriteBody.isLive(exchange.request);
-        exchange.expectWrites(live);
+        exchange.expectWrites(live, arrivedNanos -> writers.open(exchange.scope().space, arrivedNanos));
         exchange.whenDropped(arrivedNanos -> {
             if (live && exchange.ports().writes().end().isEmpty()) {
                 writers.open(exchange.scope().space, arrivedNanos).fail();
@@ -150,8 +150,9 @@ final class Routes {
         long arrivedNanos = exchange.channel.earliestNanos();
         exchange.onAdmitted();
         exchange.whenDropped(unused -> writers.open(space, arrivedNanos).fail());
-        return () -> exchange.read(
-                new TurnedAwayWrites(exchange, refusal, lost -> writers.onLost(space, arrivedNanos, lost)));
+        Tickets.Ticket unread = writers.open(space, arrivedNanos);
+        var body = new TurnedAwayWrites(exchange, refusal, unread);
+        return () -> exchange.read(body);
     }
 
     private Route find(String path, HttpMethod method) throws IOException {

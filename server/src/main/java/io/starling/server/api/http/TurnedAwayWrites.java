@@ -1,13 +1,14 @@
 package io.starling.server.api.http;
 
-import io.starling.cluster.port.Writes;
+import io.starling.cluster.port.Tickets.Ticket;
 import io.starling.server.api.exchange.Body;
 import io.starling.server.api.exchange.Exchange;
 import io.starling.server.api.exchange.Refusal;
+import io.starling.server.api.guard.LiveWriters;
 import io.starling.server.api.json.ByteBuilder;
 import io.starling.server.api.json.WriteLines;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Live writes that get status 503, as when the node has no place for their connection or does not know their space. It reads
@@ -19,13 +20,13 @@ final class TurnedAwayWrites implements Body {
 
     private final Exchange exchange;
     private final Refusal refusal;
-    private final Consumer<Writes> onLost;
+    private @Nullable Ticket ticket;
     private final ByteBuilder lines = new ByteBuilder();
 
-    TurnedAwayWrites(Exchange exchange, Refusal refusal, Consumer<Writes> onLost) {
+    TurnedAwayWrites(Exchange exchange, Refusal refusal, Ticket ticket) {
         this.exchange = exchange;
         this.refusal = refusal;
-        this.onLost = onLost;
+        this.ticket = ticket;
         var timer =
                 exchange.channel.eventLoop().schedule(() -> exchange.run(this::end), MOST_MS, TimeUnit.MILLISECONDS);
         exchange.whenOver(() -> {
@@ -53,7 +54,10 @@ final class TurnedAwayWrites implements Body {
     }
 
     private void account() {
-        onLost.accept(WriteLines.encode(lines));
+        if (ticket != null) {
+            LiveWriters.settle(ticket, WriteLines.encode(lines));
+            ticket = null;
+        }
         lines.clear(0);
     }
 }

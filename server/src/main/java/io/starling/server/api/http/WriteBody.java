@@ -55,7 +55,7 @@ final class WriteBody implements Body, Lines.Taker {
     /** Half a million lines a second at 40 ms to an acknowledgement. */
     private static final int MOST_KEPT_LINES = 20_000;
 
-    /** Bad lines are slow to read. A body that is mostly those would otherwise make everybody's results stale. */
+    /** Bad lines are slow to read. A body that is mostly those would otherwise make other spaces stale. */
     private static final long MOST_WAIT_BEHIND_BAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private static final int BAD_LINES_BETWEEN_LOOKS = 256;
@@ -206,7 +206,7 @@ final class WriteBody implements Body, Lines.Taker {
         if (++badLines % BAD_LINES_BETWEEN_LOOKS == 0 && 2 * badLines > takenLines) {
             submit();
             long lateNanos = writes.nanos() - MOST_WAIT_BEHIND_BAD_NANOS;
-            arriving = exchange.passOver(lateNanos) ? new Arrival(lateNanos, Arrival.Kind.OBSTRUCTED) : arriving;
+            arriving = exchange.passOver(lateNanos).orElse(arriving);
         }
         if (line instanceof Line.Bad bad && bad.noRoom()) {
             submit();

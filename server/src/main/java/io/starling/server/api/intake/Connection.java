@@ -1,12 +1,14 @@
 package io.starling.server.api.intake;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.HashSet;
 import java.util.OptionalLong;
@@ -21,16 +23,14 @@ import org.jspecify.annotations.Nullable;
  * A caller's socket, which knows how long its bytes may have waited. Only its loop may call what it adds.
  *
  * <p>A backlog in it holds the intake's time back for as long as the most patient of its live writers waits. After that
- * the connection is <i>passed over</i>, and the live writes in that backlog are refused.
+ * the connection is <i>passed over</i>, and the live writes in that backlog are refused. Until they
+ * have been, their writers' own spaces wait. Without a writer, it is passed over only for its own traffic.
  *
  * <p>Until it has brought writes it is <i>paced</i>: what it sends cannot make its loop's turns long.
  */
 public final class Connection extends NioSocketChannel implements Backlog {
     /** Without a live writer. One may be about to start behind a burst of other traffic. */
     private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    /** For one that waits behind others' traffic, in line or on its way to a flooded loop. It may bring writes. */
-    static final long FLOOD_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private static final int CROWD_TASKS = 8;
 
@@ -54,7 +54,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
     private boolean givingWay;
     private boolean readsAhead;
     private boolean hasTurn;
-    private boolean crowdedOut;
+    private int restBytes;
     private boolean blocked;
     private boolean behindOtherTraffic;
 
@@ -123,6 +123,11 @@ public final class Connection extends NioSocketChannel implements Backlog {
             readsAhead = wanted;
             config().setAutoRead(wanted || reading);
         }
+    }
+
+    /** If it closes, its pipeline still gets so many of the bytes that are unread then. */
+    public void setRestBytes(int most) {
+        restBytes = most;
     }
 
     /** Until it closes, the gateway leaves time for writes that are on their way from a node that stands by. */
@@ -200,7 +205,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         postChore(() -> {
             if (isOpen()) {
                 passedOverNanos = loop().clock.getAsLong();
-                crowdedOut = false;
+
                 behindOtherTraffic = true;
                 config().setAutoRead(true);
                 chore.run();
@@ -219,22 +224,28 @@ public final class Connection extends NioSocketChannel implements Backlog {
             queue.onPolled();
         }
         if (queue.isKeptEmpty() || !isOpen()) {
+            pace.onEmpty();
+            liveWriters.forEach(Writer::onAwaited);
             return OptionalLong.empty();
         }
         if (reading) {
             loop().hurry();
         }
+        if (pace.awaitsHandshake()) {
+            return OptionalLong.of(polledNanos); // No write can have been sent yet.
+        }
         long sinceNanos = reading ? queue.emptyNanos() : earliestNanos;
         // Before its first poll it has had no chance to show a writer.
         boolean impatient = firstTurn < loop().turn() && polledNanos - sinceNanos > patienceNanos();
         if (impatient || sinceNanos < passedOverNanos) {
-            crowdedOut = sinceNanos < passedOverNanos ? crowdedOut : waitsForOthers();
+            liveWriters.forEach(writer -> writer.onPassedOver(sinceNanos));
             behindOtherTraffic = sinceNanos < passedOverNanos
                     ? behindOtherTraffic && !(blocked && hasLiveWriter())
                     : !hasLiveWriter();
             passedOverNanos = polledNanos;
             return OptionalLong.of(polledNanos);
         }
+        liveWriters.forEach(Writer::onAwaited);
         return OptionalLong.of(sinceNanos);
     }
 
@@ -272,6 +283,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
         int count = into.writeBytes(javaChannel(), room);
         pace.onRead(count);
         if (count < room) {
+            pace.onEmpty();
             queue.onEmptied(nowNanos, reading);
         } else {
             track(this);
@@ -311,6 +323,19 @@ public final class Connection extends NioSocketChannel implements Backlog {
         blocked = !unsent.isEmpty();
         if (blocked) {
             loop().hurry();
+        }
+    }
+
+    @Override
+    protected void doClose() throws Exception {
+        try {
+            if (restBytes > 0 && hasUnreadBytes()) {
+                ByteBuffer rest = ByteBuffer.allocate(Math.min(restBytes, unreadBytes()));
+                javaChannel().read(rest);
+                post(() -> pipeline().fireChannelRead(Unpooled.wrappedBuffer(rest.flip())));
+            }
+        } finally {
+            super.doClose();
         }
     }
 
@@ -354,17 +379,6 @@ public final class Connection extends NioSocketChannel implements Backlog {
         return stamps == null || behindOtherTraffic || stamps.hasCallerStalled();
     }
 
-    /** Nobody has waited for it until now. */
-    void crowdOut(long nowNanos) {
-        passedOverNanos = nowNanos;
-        crowdedOut = true;
-    }
-
-    /** Whether it was last passed over for others' traffic, and not for its own. */
-    boolean wasCrowdedOut() {
-        return crowdedOut;
-    }
-
     Set<Writer> liveWriters() {
         return liveWriters;
     }
@@ -381,13 +395,14 @@ public final class Connection extends NioSocketChannel implements Backlog {
     long patienceNanos() {
         // What waits behind a reply that the caller does not take is late by the caller's own doing.
         return liveWriters.stream()
-                .filter(writer -> !(blocked && writer.isWhole()))
+                .filter(writer -> !(blocked && writer.isWhole()) && !writer.hasGivenWay())
                 .mapToLong(Writer::patienceNanos)
                 .max()
-                .orElse(waitsForOthers() ? FLOOD_PATIENCE_NANOS : LEAST_PATIENCE_NANOS);
+                .orElse(waitsForOthers() ? Writer.ENDLESS_PATIENCE : LEAST_PATIENCE_NANOS);
     }
 
+    /** If so, its next bytes may be writes to any space, and only the node keeps them waiting. */
     private boolean waitsForOthers() {
-        return givingWay && !pace.isAhead();
+        return reading && !pace.hasOwnBacklog();
     }
 }

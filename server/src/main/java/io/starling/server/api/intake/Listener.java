@@ -4,10 +4,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +24,6 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         final Loop reader;
         private volatile @Nullable Connection connection;
 
-        /** By its loop, which takes it in time, or by the listener, which passes it over. */
-        private final AtomicBoolean decided = new AtomicBoolean();
-
         Handover(SocketChannel socket, long openedNanos, Loop reader) {
             this.socket = socket;
             this.openedNanos = openedNanos;
@@ -39,9 +34,6 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         @SuppressWarnings("FutureReturnValueIgnored") // A failure closes it.
         public void run() {
             var made = new Connection(Listener.this, socket, openedNanos);
-            if (decided.getAndSet(true)) {
-                made.crowdOut(reader.clock.getAsLong());
-            }
             connection = made;
             setUp.accept(made);
             reader.register(made);
@@ -56,12 +48,23 @@ final class Listener extends NioServerSocketChannel implements Backlog {
 
     private final Loop loop;
     private final Runnable onCalled;
+    private final Runnable onAccepted;
     private final KernelQueue queue;
     private final ArrayDeque<Handover> handingOver = new ArrayDeque<>();
     private final Supplier<Loop> readers;
     private final Consumer<Connection> setUp;
 
-    Listener(Loop loop, Supplier<Loop> readers, Runnable onCalled, Consumer<Connection> setUp) {
+    private final boolean handshakes;
+
+    Listener(
+            Loop loop,
+            Supplier<Loop> readers,
+            boolean handshakes,
+            Runnable onCalled,
+            Runnable onAccepted,
+            Consumer<Connection> setUp) {
+        this.onAccepted = onAccepted;
+        this.handshakes = handshakes;
         this.onCalled = onCalled;
         this.readers = readers;
         this.setUp = setUp;
@@ -79,6 +82,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
     protected int doReadMessages(List<Object> forBootstrap) throws IOException {
         queue.doubt();
         loop.track(this);
+
         onCalled.run();
         for (int count = 0; count < MOST_AT_ONCE; count++) {
             long nowNanos = loop.clock.getAsLong();
@@ -88,9 +92,12 @@ final class Listener extends NioServerSocketChannel implements Backlog {
                 break;
             }
             var handover = new Handover(socket, queue.emptyNanos(), readers.get());
-            handingOver.add(handover);
+            if (!handshakes) {
+                handingOver.add(handover);
+            }
             handover.reader.addNewcomer(handover);
         }
+        onAccepted.run();
         return 0;
     }
 
@@ -103,23 +110,12 @@ final class Listener extends NioServerSocketChannel implements Backlog {
         if (!queue.isKeptEmpty()) {
             loop.hurry();
         }
-        forgetSettled(polledNanos);
+        while (!handingOver.isEmpty() && handingOver.element().isAnsweredFor()) {
+            handingOver.remove();
+        }
         if (!handingOver.isEmpty()) {
             return OptionalLong.of(handingOver.element().openedNanos);
         }
         return queue.isKeptEmpty() || !isOpen() ? OptionalLong.empty() : OptionalLong.of(queue.emptyNanos());
-    }
-
-    /** Forgets the oldest as far as their loops answer for them, and passes over those that have waited out a flood. */
-    private void forgetSettled(long polledNanos) {
-        for (Iterator<Handover> each = handingOver.iterator(); each.hasNext(); ) {
-            Handover next = each.next();
-            boolean late = polledNanos - next.openedNanos > Connection.FLOOD_PATIENCE_NANOS;
-            if (next.isAnsweredFor() || (late && next.reader.isFlooded() && !next.decided.getAndSet(true))) {
-                each.remove();
-            } else if (!late) {
-                return;
-            }
-        }
     }
 }

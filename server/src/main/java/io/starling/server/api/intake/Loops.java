@@ -31,6 +31,7 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
     private final List<Loop> loops = new ArrayList<>();
     private final AtomicLong handedNanos;
     private final Allowance allowance;
+    private volatile Runnable onAccepted = () -> {};
 
     /** @param threads how many loops share the connections */
     public Loops(int threads, LongSupplier clock) {
@@ -54,10 +55,11 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
      * Makes listeners for a bootstrap that has {@link #acceptor} and this group. Their connections get their pipelines
      * from {@code setUp}, and reach the bootstrap only through {@link Connection#giveToBootstrap}.
      *
+     * @param handshakes whether callers can send no request before the node has answered their first bytes
      * @param onCalled runs on the accepting loop before it takes some connections
      */
-    public ChannelFactory<ServerChannel> listeners(Runnable onCalled, Consumer<Connection> setUp) {
-        return () -> new Listener(loops.get(0), this::loopForNext, onCalled, setUp);
+    public ChannelFactory<ServerChannel> listeners(boolean handshakes, Runnable onCalled, Consumer<Connection> setUp) {
+        return () -> new Listener(loops.get(0), this::loopForNext, handshakes, onCalled, () -> onAccepted.run(), setUp);
     }
 
     private Loop loopForNext() {
@@ -91,6 +93,16 @@ public final class Loops extends MultiThreadIoEventLoopGroup implements Intake {
         for (int i = 0; i < loops.size(); i++) {
             loops.get(i).expectBeat(nanos);
         }
+    }
+
+    @Override
+    public boolean hasCallers() {
+        return loops.stream().anyMatch(loop -> loop.connections() > 0);
+    }
+
+    @Override
+    public void whenCalled(Runnable task) {
+        onAccepted = task;
     }
 
     /** The clock of arrivals. */

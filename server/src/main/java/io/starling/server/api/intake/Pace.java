@@ -26,6 +26,7 @@ final class Pace {
     private long creditBytes = READ_BYTES;
     private long earnedNanos;
     private long readBytes;
+    private long backlogBytes;
     private boolean awaitsHandshake;
 
     Pace(long nowNanos) {
@@ -55,7 +56,21 @@ final class Pace {
         return Math.max(awaitsHandshake ? HANDSHAKE_BYTES : 0, Math.min(turnBytes(), waitingBytes));
     }
 
+    boolean awaitsHandshake() {
+        return awaitsHandshake;
+    }
+
+    /** Whether a whole read's worth has been taken since its socket was last empty. */
+    boolean hasOwnBacklog() {
+        return backlogBytes >= READ_BYTES;
+    }
+
+    void onEmpty() {
+        backlogBytes = 0;
+    }
+
     void onRead(int bytes) {
+        backlogBytes += bytes;
         readBytes += awaitsHandshake ? 0 : bytes;
         creditBytes = Math.max(-READ_BYTES, creditBytes - Math.max(LEAST_BYTES, bytes));
     }

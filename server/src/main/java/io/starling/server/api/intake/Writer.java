@@ -1,8 +1,10 @@
 package io.starling.server.api.intake;
 
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Tickets.Ticket;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request or gRPC call that brings writes, and has shown the role for them. Only its connection's loop may call. */
@@ -14,11 +16,19 @@ public final class Writer {
     private final Connection connection;
     private final boolean live;
     private final long patienceNanos;
+    private final LongFunction<Ticket> tickets;
+    private final OwnWait inSocket;
     private @Nullable Future<?> polling;
     private boolean whole;
+    private volatile boolean givenWay;
 
-    /** @param patienceNanos after this long, its sender sends a live request elsewhere */
-    public Writer(Connection connection, boolean live, long patienceNanos) {
+    /**
+     * @param patienceNanos after this long, its sender sends a live request elsewhere
+     * @param tickets opens one in its space, from the given time
+     */
+    public Writer(Connection connection, boolean live, long patienceNanos, LongFunction<Ticket> tickets) {
+        this.tickets = tickets;
+        inSocket = new OwnWait(tickets);
         this.connection = connection;
         this.live = live;
         this.patienceNanos = patienceNanos;
@@ -49,6 +59,33 @@ public final class Writer {
         whole = true;
     }
 
+    /** For a further place in which its live bytes can wait. */
+    public OwnWait newWait() {
+        return new OwnWait(tickets);
+    }
+
+    /** From now on only its own space waits for its socket. Any thread may call. */
+    public void giveWay() {
+        givenWay = true;
+    }
+
+    boolean hasGivenWay() {
+        return givenWay;
+    }
+
+    void onPassedOver(long sinceNanos) {
+        if (whole) {
+            inSocket.end();
+        } else {
+            inSocket.begin(sinceNanos);
+        }
+    }
+
+    /** The intake waits for whatever is in its socket. */
+    void onAwaited() {
+        inSocket.end();
+    }
+
     boolean isWhole() {
         return whole;
     }
@@ -56,6 +93,7 @@ public final class Writer {
     /** The connection no longer waits for its sake. */
     public void close() {
         connection.liveWriters().remove(this);
+        inSocket.end();
         if (polling != null) {
             polling.cancel(false);
         }
@@ -73,9 +111,7 @@ public final class Writer {
             return Arrival.Kind.OVERDUE;
         }
         if (connection.isPassedOver()) {
-            if (connection.wasCrowdedOut()) {
-                return Arrival.Kind.OVERDUE;
-            }
+
             return connection.answersForItsBacklog() ? Arrival.Kind.OBSTRUCTED : Arrival.Kind.DELAYED;
         }
         return connection.wasDelayedElsewhere() ? Arrival.Kind.DELAYED : Arrival.Kind.LIVE;

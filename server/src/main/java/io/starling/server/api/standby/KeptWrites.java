@@ -1,7 +1,9 @@
 package io.starling.server.api.standby;
 
+import com.google.common.collect.Lists;
 import io.starling.api.Cursor;
 import io.starling.cluster.port.Stamp;
+import io.starling.cluster.port.Tickets.Ticket;
 import io.starling.cluster.port.Writes;
 import io.starling.model.Limits;
 import io.starling.server.api.guard.Budget;
@@ -107,30 +109,36 @@ final class KeptWrites {
                 .filter(which)
                 .collect(Collectors.groupingBy(piece -> List.of(piece.space, piece.form)))
                 .values()
-                .forEach(alike -> parser.execute(() -> account(alike)));
+                .forEach(alike -> Lists.partition(alike, alike.get(0).form == Form.MESSAGE ? 1 : alike.size())
+                        .forEach(this::account));
         pieces.removeIf(which);
     }
 
+    /** The ticket does not wait for the parser, which may be starved. */
     private void account(List<Piece> alike) {
-        String space = alike.get(0).space;
         long arrivedNanos = alike.stream().mapToLong(Piece::arrivedNanos).min().orElseThrow();
+        Ticket ticket = writers.open(alike.get(0).space, arrivedNanos);
+        parser.execute(() -> settle(ticket, alike));
+    }
+
+    private void settle(Ticket ticket, List<Piece> alike) {
         alike.forEach(this::free);
         switch (alike.get(0).form) {
-            case UNREAD -> writers.open(space, arrivedNanos).fail();
-            case MESSAGE -> alike.forEach(this::accountMessage);
+            case UNREAD -> ticket.fail();
+            case MESSAGE -> settleMessage(ticket, alike.get(0).bytes);
             case LINES -> {
                 var lines = new ByteBuilder();
                 alike.forEach(piece -> lines.add(piece.bytes).add('\n'));
-                writers.onLost(space, arrivedNanos, WriteLines.encode(lines));
+                LiveWriters.settle(ticket, WriteLines.encode(lines));
             }
         }
     }
 
-    private void accountMessage(Piece piece) {
+    private static void settleMessage(Ticket ticket, byte[] message) {
         try {
-            writers.onLost(piece.space, piece.arrivedNanos, new Writes(piece.bytes, piece.bytes.length));
+            LiveWriters.settle(ticket, new Writes(message, message.length));
         } catch (Cursor.Broken invalid) {
-            // Invalid writes make nothing stale.
+            ticket.close(); // Invalid writes make nothing stale.
         }
     }
 

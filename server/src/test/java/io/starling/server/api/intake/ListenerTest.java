@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.starling.cluster.port.Arrival;
+import io.starling.cluster.port.Tickets;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -22,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A crowd connects and sends while the loop stands still. To take one of them then costs it 100 ms, and a read 30 ms. */
 @Timeout(60)
@@ -34,8 +36,25 @@ class ListenerTest {
     private final AtomicLong longestLagNanos = new AtomicLong();
     private final Semaphore readBytes = new Semaphore(0);
     private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+    private boolean handshakes;
 
     @Test
+    void aWriteAtTheEndOfAFloodOfNewConnectionsIsWaitedFor() throws Exception {
+        serveCrowd(CROWD - 1);
+        assertThat(arrivals).containsOnly(Arrival.live(0));
+    }
+
+    @Test
+    void aFloodOfHandshakesHoldsLittleTimeBack() throws Exception {
+        handshakes = true;
+        serveCrowd(CROWD);
+        assertThat(longestLagNanos).hasValueLessThan(MILLISECONDS.toNanos(1000));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "late-8: any unread connection may hold a write, so results wait for it",
+            withExceptions = AssertionError.class)
     void aFloodOfNewConnectionsHoldsLittleTimeBackAndAWriteAtItsEndIsRefused() throws Exception {
         serveCrowd(CROWD - 1);
 
@@ -57,7 +76,8 @@ class ListenerTest {
         try (Closer sockets = Closer.create()) {
             var address = (InetSocketAddress) new ServerBootstrap()
                     .group(loops.acceptor(), loops)
-                    .channelFactory(loops.listeners(() -> Uninterruptibles.awaitUninterruptibly(resume), this::setUp))
+                    .channelFactory(loops.listeners(
+                            handshakes, () -> Uninterruptibles.awaitUninterruptibly(resume), this::setUp))
                     .childHandler(new ChannelInboundHandlerAdapter())
                     .bind(InetAddress.getLoopbackAddress(), 0)
                     .sync()
@@ -79,11 +99,16 @@ class ListenerTest {
 
     private void setUp(Connection connection) {
         spend(100);
+        if (handshakes) {
+            connection.expectHandshake();
+        }
         connection.pipeline().addLast(new SimpleChannelInboundHandler<ByteBuf>() {
             @Override
             protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
                 if (bytes.getByte(0) == 'w') {
-                    arrivals.add(new Writer(connection, true, Writer.ENDLESS_PATIENCE).arrival());
+                    arrivals.add(
+                            new Writer(connection, true, Writer.ENDLESS_PATIENCE, nanos -> Tickets.NONE.open("", nanos))
+                                    .arrival());
                 }
                 spend(30);
                 readBytes.release(bytes.readableBytes());
