@@ -1,5 +1,6 @@
 package io.starling.cli;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.starling.server.net.Certificates;
@@ -47,11 +48,20 @@ final class CertsCommand implements Callable<Integer> {
                     "Two nodes have the same first name, which names a node's folder. Put each one's own name first.");
         }
         Certificates authority = Certificates.openAuthority(folder);
-        String tokens = tokens();
+        List<String> revoked = revokedRoles();
+        String tokens = tokens(ROLES);
         for (List<String> hosts : hostsByNode) {
             Path own = folderOf(hosts);
+            boolean lacksSome = !Files.exists(own) && !revoked.isEmpty();
             authority.issue(own, hosts, Duration.ofDays(days));
-            writeUnlessPresent(own.resolve("tokens"), tokens);
+            if (lacksSome) {
+                Secrets.write(own.resolve("tokens"), tokens(ROLES.stream().filter(role -> !revoked.contains(role)).toList()));
+                System.out.printf(
+                        "Left the token for %s out of %s, since another node's file lacks it. Add it unless it is revoked.%n",
+                        String.join(" and ", revoked), own.resolve("tokens"));
+            } else {
+                writeUnlessPresent(own.resolve("tokens"), tokens);
+            }
             System.out.printf("For %s: --tls %s --tokens %s%n", hosts.get(0), own, own.resolve("tokens"));
         }
         System.out.printf(
@@ -87,10 +97,42 @@ final class CertsCommand implements Callable<Integer> {
         return hosts;
     }
 
-    /** Returns the lines of a node's token file. A writer may read too, as a dispatcher must. */
-    private String tokens() throws IOException {
-        var lines = new StringBuilder();
+    /** Those whose line has been taken out of some node's file. */
+    private List<String> revokedRoles() throws IOException {
+        List<Path> files;
+        try (var all = Files.list(folder)) {
+            files = all.map(each -> each.resolve("tokens")).filter(Files::exists).toList();
+        }
+        List<String> revoked = new ArrayList<>();
         for (String role : ROLES) {
+            if (Files.exists(folder.resolve(role + ".token")) && !isInAll(tokenOf(role), files)) {
+                revoked.add(role);
+            }
+        }
+        return revoked;
+    }
+
+    private static boolean isInAll(String token, List<Path> files) throws IOException {
+        for (Path file : files) {
+            if (Files.readAllLines(file, ISO_8859_1).stream()
+                    .noneMatch(line -> line.contains(token) && !line.strip().startsWith("#"))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the lines of a node's token file. A writer may read too, as a dispatcher must. */
+    private String tokens(List<String> roles) throws IOException {
+        var lines = new StringBuilder();
+        for (String role : roles) {
+            lines.append(role.equals("write") ? "read,write" : role).append(' ');
+            lines.append(tokenOf(role)).append('\n');
+        }
+        return lines.toString();
+    }
+
+    private String tokenOf(String role) throws IOException {
             Path file = folder.resolve(role + ".token");
             if (!Files.exists(file)) {
                 Secrets.write(file, Secrets.newToken() + "\n");
@@ -100,9 +142,6 @@ final class CertsCommand implements Callable<Integer> {
                 throw new IllegalArgumentException(file
                         + " must hold one token in printable ASCII. Mend it, or delete it to have a new one made.");
             }
-            lines.append(role.equals("write") ? "read,write" : role).append(' ');
-            lines.append(token).append('\n');
-        }
-        return lines.toString();
+return token;
     }
 }

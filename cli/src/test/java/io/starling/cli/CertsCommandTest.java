@@ -27,6 +27,20 @@ class CertsCommandTest {
     }
 
     @Test
+    void anAddedNodeGetsNoTokenThatAnotherHasLost() throws Exception {
+        certs("a", "b");
+        Path edited = folder.resolve("a/tokens");
+        List<String> left = Files.readAllLines(edited).stream()
+                .filter(line -> !line.startsWith("read,write "))
+                .toList();
+        Files.writeString(edited, Files.readString(edited).replace("read,write ", "# read,write "));
+
+        certs("c");
+
+        assertThat(Files.readAllLines(folder.resolve("c/tokens"))).hasSize(2).isEqualTo(left);
+    }
+
+    @Test
     void aRenewalKeepsTokensWithACommentInLatin1() throws Exception {
         certs("a");
         String edited = "# For the café\nread a-new-token-0123456789";

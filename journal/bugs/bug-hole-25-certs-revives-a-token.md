@@ -1,0 +1,13 @@
+# `certs` gave an added node a revoked token
+
+**Found by** the independent test of the operator's tools, run by a model.
+
+**How it showed.** A token was taken out of every node's file. It worked again at the next node that was added.
+
+**Cause.** `certs` built each new file from the three `.token` files.
+
+**Fix.** A new node gets no token that another node's file in that folder lacks, and the command says so. It cannot see files that were edited only on the nodes.
+
+**Cost.** None.
+
+**Test.** `CertsCommandTest.anAddedNodeGetsNoTokenThatAnotherHasLost`.
