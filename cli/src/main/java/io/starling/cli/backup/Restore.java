@@ -66,6 +66,12 @@ public final class Restore {
         OTHER_FENCE(
                 "Kept the fence %s: the file has another of that name, which may be newer",
                 "Where two clusters have put one fence differently, check it, and put the right one."),
+        ENDED_SPACE(
+                "Left out the space %s: it may have been deleted after the backup",
+                "To restore a space that may have been deleted, make it if need be, and name it with --space."),
+        LACKING_SPACE(
+                "Kept the space %s: it is from an earlier backup, and this one lacks it, so it may have been deleted",
+                "Where the file lacks a space, delete that if it has ended. For a backup of default alone, give --space default."),
         DOUBTFUL_AGE(
                 "Restored %s, which may or may not have expired: the backup's cluster disagreed with its clocks",
                 "Where a backup's cluster disagreed with its clocks, all ages may be off by that gap. Have the objects report again."),

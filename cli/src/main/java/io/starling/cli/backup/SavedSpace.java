@@ -77,7 +77,7 @@ public final class SavedSpace {
         return all;
     }
 
-    private static String orDefault(String space) {
+    static String orDefault(String space) {
         return space.isEmpty() ? SpaceRules.DEFAULT : space;
     }
 }

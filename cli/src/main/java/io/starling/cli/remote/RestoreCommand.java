@@ -1,5 +1,6 @@
 package io.starling.cli.remote;
 
+import io.starling.cli.backup.EndedSpaces;
 import io.starling.api.v1.Space;
 import io.starling.cli.backup.BackupFile;
 import io.starling.cli.backup.Restore;
@@ -51,7 +52,7 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean addForgotten;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (!checkOnly && Files.exists(file) && !Files.isRegularFile(file)) {
             throw BadInput.of(
                     "%s is not an ordinary file, and a restore reads it more than once. Save it to one", file);
@@ -65,15 +66,30 @@ public final class RestoreCommand implements Callable<Integer> {
         }
 
         Map<String, SavedSpace> saved = SavedSpace.allIn(file);
-        SavedSpace first = saved.values().iterator().next();
-        if (server.space.isEmpty() && (saved.size() > 1 || SpaceRules.hasHadLimits(first.space))) {
-            return restoreAll(saved.values(), summary);
+        if (server.space.isEmpty() && summary.space().isEmpty()) {
+            return restoreCluster(saved, summary);
         }
-        SavedSpace chosen = saved.size() == 1 ? first : saved.get(server.space);
+        SavedSpace chosen = saved.size() == 1 ? saved.get(SpaceRules.DEFAULT) : saved.get(server.space);
         if (chosen == null) {
             throw BadInput.of("%s has no space %s, but only %s", file, server.space, String.join(", ", saved.keySet()));
         }
         return restore(server.space.isEmpty() ? server.in(summary.space()) : server, "Restored: ", chosen, summary);
+    }
+
+    private int restoreCluster(Map<String, SavedSpace> saved, BackupFile.Summary summary)
+            throws IOException, InterruptedException {
+        List<Restore.LeftOut> ended;
+        try (var admin = server.connect()) {
+            ended = EndedSpaces.find(admin, saved, summary);
+        }
+        SavedSpace first = saved.values().iterator().next();
+        List<SavedSpace> lasting = saved.values().stream()
+                .filter(each -> !ended.contains(new Restore.LeftOut(Restore.Cause.ENDED_SPACE, each.space.getName())))
+                .toList();
+        int exitCode = saved.size() > 1 || SpaceRules.hasHadLimits(first.space)
+                ? restoreAll(lasting, summary)
+                : restore(server, "Restored: ", first, summary);
+        return exitCode | printLeftOut(ended);
     }
 
     /** The limits come last, so that they hold nothing up, even in a repeat. */

@@ -1,0 +1,15 @@
+# A restore silently brought back a deleted space
+
+**Found by** the independent test of the operator's tools, run by a model.
+
+**How it showed.** A space was deleted between two backups. It was back after both were restored, in either order, with exit code 0. The cluster's own older backup also put the former tenant's drivers into the next space of that name.
+Apart from that, a later backup could not be restored into a space whose `maxIds` had no room for the ids of both.
+
+**Cause.** Backups hold no deletions of spaces, and `restore` went by name. It lifted limits only if the file's were newer.
+
+**Fix.** `EndedSpaces` compares the file with the backups that each space has taken in. A space that a later backup lacked is left out, and so is one whose name its own cluster has given to other data. One that the file lacks is kept. All are named, with exit code 1.
+The cluster's own backup still makes a deleted space again, which is how a mistaken deletion is undone. An unchanged `maxIds` is lifted while the restore runs.
+
+**Cost.** A restore that involves spaces first reads the whole cluster. One that was interrupted while it made its own cluster's space again must be finished with `--space`. Below level 6 nothing is named.
+
+**Test.** `RestoredSpacesTest`.
