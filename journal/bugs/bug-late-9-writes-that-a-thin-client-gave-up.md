@@ -10,6 +10,8 @@ With retries off, a write that a cut-off node had refused left results fresh for
 **Fix.** Every live write that ends without a final outcome stays in the backlog, unless it lacked room. That alone would make each refusal cost 10 s of stale results, even after the caller's own retry.
 So `Losses` takes a write out again once later ones have made all its effects good.
 
-**Cost.** A write that is given up or cancelled, and that only another client makes good, keeps its space stale for 10 s.
+The same test cut clients off from three of five nodes. A few had told only those three of their waits. They now tell three more every 100 ms, up to 15.
 
-**Tests.** In `test_backlog.py` and `backlog.test.js`: a write that is given up, one that was never sent, and one behind a new id without room.
+**Cost.** Up to 300 small requests a second while a write is late. A write that is given up or cancelled, and that only another client makes good, keeps its space stale for 10 s.
+
+**Tests.** In `test_backlog.py` and `backlog.test.js`: a write that is given up, one that was never sent, one behind a new id without room, and a long wait.

@@ -16,12 +16,16 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         self.sent, self.words, self.snapshot = [], asyncio.Queue(), 5
         self.held, self.freed = asyncio.Event(), asyncio.Event()
+        self.told = set()
+        self.starling = await self.enterAsyncContext(Starling(await self.serve(), patience=60, retry_for=600))
+
+    async def serve(self):
         app = web.Application()
         app.add_routes([web.post("/v1/write", self.write), web.post("/v1/waiting", self.waiting),
                         web.post("/v1/query", self.query)])
         server = await self.enterAsyncContext(test_utils.TestServer(app))
-        self.starling = await self.enterAsyncContext(Starling(str(server.make_url("")), patience=60, retry_for=600))
         self.addCleanup(self.freed.set)
+        return str(server.make_url(""))
 
     async def write(self, request):
         writes = [json.loads(line) for line in (await request.text()).splitlines()]
@@ -41,6 +45,7 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         return web.Response(text="".join(json.dumps({"id": "car", **outcome}) + "\n" for outcome in outcomes))
 
     async def waiting(self, request):
+        self.told.add(request.host)
         self.words.put_nowait(int(request.query["ms"]))
         return web.json_response({})
 
@@ -146,3 +151,11 @@ class BacklogTest(unittest.IsolatedAsyncioTestCase):
         await self.await_word(lambda ms: ms > 500)
         await self.starling.write([report("unheard", 2)])
         self.assertFalse(await self.is_stale())
+
+    async def test_a_long_wait_is_told_at_more_addresses(self):
+        servers = [await self.serve() for _ in range(5)]
+        async with Starling(*servers, patience=60) as starling:
+            call = asyncio.create_task(starling.write([report("slow")]))
+            await self.await_word(lambda _: len(self.told) == len(servers))
+            self.freed.set()
+            await call

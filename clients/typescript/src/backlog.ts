@@ -8,7 +8,7 @@ export const FRESH_MS = 500;
 const WORTH_TELLING_MS = 100;
 const TELL_EVERY_MS = 50;
 const WORD_MS = 2000;
-/** The node that the writes wait for may hear nothing, and so may its neighbour. */
+/** The node that the writes wait for may hear nothing, and so may its neighbours. So many more are told every 100 ms. */
 const LISTENERS = 3;
 
 /** Its words have connections of their own, since among the writes they would be latest when they matter most. */
@@ -53,7 +53,8 @@ export class Backlog {
   #tick(): void {
     const ageMs = performance.now() - this.#since;
     const isDue = ageMs >= WORTH_TELLING_MS && !this.#route.identity.conflict;
-    const listeners = isDue ? this.#route.addresses.queue.slice(0, LISTENERS) : [];
+    const rounds = isDue ? Math.floor(Math.min(ageMs, FRESH_MS) / WORTH_TELLING_MS) : 0;
+    const listeners = this.#route.addresses.queue.slice(0, rounds * LISTENERS);
     for (const address of new Set([...this.#told, ...listeners])) {
       this.#tell(address, listeners.includes(address) ? ageMs : 0);
     }

@@ -36,7 +36,8 @@ async function setUp(context, retryForMs = 30_000) {
     node.isFreed = true;
     server.close();
   });
-  const starling = new Starling([`127.0.0.1:${server.address().port}`], { patienceMs: 60_000, retryForMs });
+  node.address = `127.0.0.1:${server.address().port}`;
+  const starling = new Starling([node.address], { patienceMs: 60_000, retryForMs });
   return { node, starling, isStale: async () => (await starling.query({ ids: ['car'] })).stale };
 }
 
@@ -116,4 +117,13 @@ test('what is given up behind a new id without room makes nothing stale', async 
   await until(() => node.words.some((ms) => ms > 500));
   await starling.write([report('unheard', 2)]);
   assert.equal(await isStale(), false);
+});
+
+test('a long wait is told at more addresses', async (context) => {
+  const nodes = await Promise.all([1, 2, 3, 4, 5].map(async () => (await setUp(context)).node));
+  const servers = nodes.map(({ address }) => address);
+  const call = new Starling(servers, { patienceMs: 60_000 }).write([report('slow')]);
+  await until(() => nodes.every(({ words }) => words.length > 0));
+  for (const node of nodes) node.isFreed = true;
+  await call;
 });

@@ -16,7 +16,7 @@ FRESH_SECONDS = 0.5
 WORTH_TELLING_SECONDS = 0.1
 TELL_EVERY_SECONDS = 0.05
 WORD_SECONDS = 2.0
-# The node that the writes wait for may hear nothing, and so may its neighbour.
+# The node that the writes wait for may hear nothing, and so may its neighbours. So many more are told every 100 ms.
 LISTENERS = 3
 
 
@@ -71,7 +71,8 @@ class Backlog:
                     await asyncio.sleep(TELL_EVERY_SECONDS)
                     age = time.monotonic() - self._since()
                     is_due = age >= WORTH_TELLING_SECONDS and not self._route.identity.conflict
-                    listeners = self._route.addresses.queue[:LISTENERS] if is_due else []
+                    rounds = int(min(age, FRESH_SECONDS) / WORTH_TELLING_SECONDS) if is_due else 0
+                    listeners = self._route.addresses.queue[:rounds * LISTENERS]
                     words = [word for word in words if not word.done()]
                     for address in {*told, *listeners}:
                         if address not in visits:

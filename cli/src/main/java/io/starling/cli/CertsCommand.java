@@ -1,6 +1,5 @@
 package io.starling.cli;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.starling.server.net.Certificates;
@@ -10,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -55,7 +55,11 @@ final class CertsCommand implements Callable<Integer> {
             boolean lacksSome = !Files.exists(own) && !revoked.isEmpty();
             authority.issue(own, hosts, Duration.ofDays(days));
             if (lacksSome) {
-                Secrets.write(own.resolve("tokens"), tokens(ROLES.stream().filter(role -> !revoked.contains(role)).toList()));
+                Secrets.write(
+                        own.resolve("tokens"),
+                        tokens(ROLES.stream()
+                                .filter(role -> !revoked.contains(role))
+                                .toList()));
                 System.out.printf(
                         "Left the token for %s out of %s, since another node's file lacks it. Add it unless it is revoked.%n",
                         String.join(" and ", revoked), own.resolve("tokens"));
@@ -101,7 +105,9 @@ final class CertsCommand implements Callable<Integer> {
     private List<String> revokedRoles() throws IOException {
         List<Path> files;
         try (var all = Files.list(folder)) {
-            files = all.map(each -> each.resolve("tokens")).filter(Files::exists).toList();
+            files = all.map(each -> each.resolve("tokens"))
+                    .filter(Files::exists)
+                    .toList();
         }
         List<String> revoked = new ArrayList<>();
         for (String role : ROLES) {
@@ -133,15 +139,15 @@ final class CertsCommand implements Callable<Integer> {
     }
 
     private String tokenOf(String role) throws IOException {
-            Path file = folder.resolve(role + ".token");
-            if (!Files.exists(file)) {
-                Secrets.write(file, Secrets.newToken() + "\n");
-            }
-            String token = Files.readString(file, ISO_8859_1).strip();
-            if (!token.matches("[!-~]+")) {
-                throw new IllegalArgumentException(file
-                        + " must hold one token in printable ASCII. Mend it, or delete it to have a new one made.");
-            }
-return token;
+        Path file = folder.resolve(role + ".token");
+        if (!Files.exists(file)) {
+            Secrets.write(file, Secrets.newToken() + "\n");
+        }
+        String token = Files.readString(file, ISO_8859_1).strip();
+        if (!token.matches("[!-~]+")) {
+            throw new IllegalArgumentException(
+                    file + " must hold one token in printable ASCII. Mend it, or delete it to have a new one made.");
+        }
+        return token;
     }
 }

@@ -1,8 +1,8 @@
 package io.starling.cli.remote;
 
-import io.starling.cli.backup.EndedSpaces;
 import io.starling.api.v1.Space;
 import io.starling.cli.backup.BackupFile;
+import io.starling.cli.backup.EndedSpaces;
 import io.starling.cli.backup.Restore;
 import io.starling.cli.backup.RestoredLimits;
 import io.starling.cli.backup.SavedSpace;
