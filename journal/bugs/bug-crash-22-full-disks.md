@@ -32,11 +32,19 @@ It also noted, from reading, that `FullDisk` ran before a recovery was finished,
 |---|---|
 | Delete the log, and then save the tables from memory | All nodes would do so at once, and one power cut would lose everything. |
 | Borrow room outside the data folder | In a container that room is not durable, and elsewhere it is often the same disk. |
-| A file that holds room for the next start | The folders of 0.6.0 have none. |
+
+Three more ways were found by reading.
+
+| Way | Fix |
+|---|---|
+| A start copied all sound records behind the damage in a file of events, which took up to 16 MB. | It moves them from the end, and cuts off what is saved. Room for one record is enough. |
+| A step below level 6 spilled over 60 MiB of events without a look at the disk, and left it full. | It asks before each write. Without room it deletes its drafts, and the node stops with advice. A step cannot be undone, and its events must be kept, so only more room takes that copy further. |
+| Another program took the last byte. | The folder has a file `reserve` of 2 MB, which a start on a full disk deletes. |
 
 **Cost.** A disk needs the tables' size and the margin free, beside its checkpoints and events. A crowded disk writes more checkpoints. Where the quota of events does not fit, writes stop until it does.
 
-**What is left.** A disk may have no room for one record and one checkpoint, and hold no byte that can be spared. That takes 0.6.0, another program, or a step below level 6 that spills its events.
+**What is left.** A disk may have no room for one record and one checkpoint, and hold no byte that can be spared. That takes 0.6.0, which left no reserve, or a program that takes the reserve too.
 Every change then overwrites or drops a byte that a replay needs, and a power cut may tear that write, on all nodes alike. So no program can go on safely. The node stops and loses nothing, and a few free MB let it start.
 
 **Tests.** `SmallDiskTest`. `aBurstOfTheSameReportsNeverFillsIt`, `eventsThatFindNoRoomWaitThroughARestartAndNoneIsLost` and `aNodeIsNeitherDrainedNorSettledBesideAFullDisk` failed before, and `aDiskThatWasFilledBlindlyOpensWithEveryWriteThroughAPowerCut` fails without `FullDisk`. `aDiskWithoutOneFreeByteOpens` shows the rest, and is expected to fail.
+The three further ways have a test each in `EventLogTest`, `UnboundedStepsTest` and `DataFolderTest`.

@@ -1,5 +1,6 @@
 package io.starling.cli.formats;
 
+import io.starling.server.disk.Reserve;
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
@@ -52,7 +53,8 @@ public final class WriteFixture {
             Files.writeString(fixture.resolve(FormatsTest.CONTENTS), text);
             Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(node, object -> object));
         }
-        try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
+        Files.deleteIfExists(data.resolve(Reserve.FILE));
+try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
             for (Path file : files(data)) {
                 zip.putNextEntry(new ZipEntry(data.relativize(file).toString()));
                 Files.copy(file, zip);

@@ -72,7 +72,8 @@ public final class DataFolder implements AutoCloseable {
             } else {
                 opened.adoptFormat();
             }
-            var unused = opened.rereading.scheduleWithFixedDelay(
+            Reserve.atStart(top, top.freeBytes());
+var unused = opened.rereading.scheduleWithFixedDelay(
                     opened::mend, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
             return opened;
         } catch (IOException | RuntimeException e) {

@@ -1,5 +1,6 @@
 package io.starling.cluster.ledger.events;
 
+import java.util.List;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.ledger.fences.Spill;
 import io.starling.cluster.ledger.rows.DiskFormat;
@@ -12,7 +13,11 @@ import java.util.function.Consumer;
 
 /** Turns one step's events into a {@link PieceFile}, on the thread that takes the step. */
 final class DiskSpill implements Spill {
-    private final Disk disk;
+    // For the node's other files, which go on growing meanwhile.
+private static final long KEPT_FREE_BYTES = 32 << 20;
+private static final int KEPT_FREE_PARTS = 32;
+
+private final Disk disk;
     private final String aside;
     private final String kept;
     private final String finalName;
@@ -27,7 +32,7 @@ final class DiskSpill implements Spill {
         kept = PieceFile.UNFINISHED + shard + "-kept";
         finalName = PieceFile.nameOf(shard, head);
         pieces = new Pieces(
-                head.toBuilder().setFormat(DiskFormat.CURRENT).build(), piece -> PieceFile.append(disk, kept, piece));
+                head.toBuilder().setFormat(DiskFormat.CURRENT).build(), this::append);
     }
 
     @Override
@@ -41,7 +46,21 @@ final class DiskSpill implements Spill {
         }
     }
 
-    private void write() {
+    private void append(EventRecord piece) {
+demandRoom(piece.getSerializedSize());
+PieceFile.append(disk, kept, piece);
+}
+
+/** A step can neither pause nor go back. So without room the node stops, and leaves the disk as the step found it. */
+private void demandRoom(long bytes) {
+if (disk.freeBytes() - bytes < Math.min(KEPT_FREE_BYTES, disk.capacityBytes() / KEPT_FREE_PARTS)) {
+List.of(aside, kept).forEach(disk::delete);
+throw new IllegalStateException("The fence events of one step need more than the " + (disk.freeBytes() >> 20)
+ + " MB that this node's disk has free. No write is lost. Free some room, and start the node again.");
+}
+}
+
+private void write() { demandRoom(unwrittenBytes);
         try (Disk.File open = disk.open(aside)) {
             size = Records.append(open, size, ByteBuffer.wrap(unwritten.build().toByteArray()));
         }

@@ -317,7 +317,7 @@ public final class EventLog {
         List<EventFile> rest = new ArrayList<>();
         file.damage = OptionalLong.of(whole);
         close(file);
-        store.onLane(0, disk -> rest.addAll(file.copySoundRecords(disk, whole, through)), () -> {
+        store.onLane(0, disk -> rest.addAll(file.moveSoundRecords(disk, whole, through)), () -> {
             file.damage = OptionalLong.empty();
             rest.forEach(this::list);
             if (files.contains(file)) {

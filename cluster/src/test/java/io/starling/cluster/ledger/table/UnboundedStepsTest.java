@@ -1,5 +1,8 @@
 package io.starling.cluster.ledger.table;
 
+import io.starling.cluster.env.Address;
+import io.starling.cluster.sim.World;
+import io.starling.cluster.sim.SimNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,16 +34,29 @@ class UnboundedStepsTest {
     private final FencedTable table = new FencedTable();
     private final Step step = table.after(1000).setLevel(Level.FIVE).build();
 
-    @Test
-    void eventsThatGoByTheDiskAreTheSameWithTheSameDigest() throws InvalidProtocolBufferException {
-        List<FenceOp> fences = BoundedStepsTest.circles(500, fence -> {
+        private final List<FenceOp> fences = BoundedStepsTest.circles(500, fence -> {
             String channel = CHANNELS.get(Integer.parseInt(fence.getName()) % CHANNELS.size());
             fence.setCross(true).setChannel(channel).setName(channel.repeat(120) + fence.getName());
         });
-        List<Write> fixes = IntStream.range(0, 600)
+        private final List<Write> fixes = IntStream.range(0, 600)
                 .mapToObj(
                         seq -> TestTable.parse("id:'" + "x".repeat(64) + "' seq:" + seq + " lat:1 lon:" + seq % 2 * 2))
                 .toList();
+
+@Test
+void eventsThatFindNoRoomStopTheNodeBeforeTheDiskIsFullAndLeaveNothing() {
+SimNode node = new World(1).node("a");
+node.diskBytes(100 << 20);
+var store = new EventStore(node.disk(Address.LEDGER), Retention.DEFAULT);
+table.rows.table.fences.spillTo(head -> store.spill(0, head));
+
+assertThatThrownBy(() -> table.take(step, fences, fixes)).hasMessageContaining("more than the 100 MB");
+
+assertThat(node.usedBytes()).isZero();
+}
+
+    @Test
+    void eventsThatGoByTheDiskAreTheSameWithTheSameDigest() throws InvalidProtocolBufferException {
         var disk = new SimDisk();
         var store = new EventStore(disk, Retention.DEFAULT);
         var spilling = new FencedTable();
