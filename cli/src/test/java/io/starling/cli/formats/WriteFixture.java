@@ -1,6 +1,5 @@
 package io.starling.cli.formats;
 
-import io.starling.server.disk.Reserve;
 import com.google.protobuf.TextFormat;
 import io.starling.api.v1.Circle;
 import io.starling.api.v1.Fence;
@@ -15,6 +14,7 @@ import io.starling.client.SourceLag;
 import io.starling.client.StarlingClient;
 import io.starling.client.Writes;
 import io.starling.model.SpaceRules;
+import io.starling.server.disk.Reserve;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ public final class WriteFixture {
             Files.write(fixture.resolve(FormatsTest.FACTS), Facts.of(node, object -> object));
         }
         Files.deleteIfExists(data.resolve(Reserve.FILE));
-try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
+        try (var zip = new ZipOutputStream(Files.newOutputStream(fixture.resolve(FormatsTest.DATA)))) {
             for (Path file : files(data)) {
                 zip.putNextEntry(new ZipEntry(data.relativize(file).toString()));
                 Files.copy(file, zip);

@@ -73,7 +73,7 @@ public final class DataFolder implements AutoCloseable {
                 opened.adoptFormat();
             }
             Reserve.atStart(top, top.freeBytes());
-var unused = opened.rereading.scheduleWithFixedDelay(
+            var unused = opened.rereading.scheduleWithFixedDelay(
                     opened::mend, REREAD_SECONDS, REREAD_SECONDS, TimeUnit.SECONDS);
             return opened;
         } catch (IOException | RuntimeException e) {

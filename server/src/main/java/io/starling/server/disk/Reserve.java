@@ -14,7 +14,8 @@ public final class Reserve {
     private Reserve() {}
 
     /** Gives the room back if the disk is full, and takes it again once there is plenty. */
-    static void atStart(Disk disk, long freeBytes) { if (freeBytes < BYTES) {
+    static void atStart(Disk disk, long freeBytes) {
+        if (freeBytes < BYTES) {
             disk.delete(FILE);
         } else if (freeBytes >= AMPLE_BYTES) {
             try (Disk.File file = disk.open(FILE)) {

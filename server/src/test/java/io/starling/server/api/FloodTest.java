@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -126,6 +128,25 @@ class FloodTest {
     @Test
     void aFirstWriteIsTakenInAnyFlood() throws Exception {
         assertThat(writeBehind(1, 100).kind()).isEqualTo(Kind.LIVE);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aFirstWriteOvertakesAFloodOfShorterCallsFromAnotherAddress() throws Exception {
+        List<RawGrpc> crowd = connect(CROWD);
+        var writer = new RawGrpc(served.connectFromElsewhere());
+        callers.add(writer);
+        stopLoop(100);
+        BlockingQueue<Integer> lookupsBefore = new LinkedBlockingQueue<>();
+        cluster.onWrite = (seq, arrival) -> lookupsBefore.add(lookedUp.availablePermits());
+        for (RawGrpc caller : crowd) {
+            lookUp(caller, 1);
+        }
+        writer.call("Write", writes(10)).flush();
+
+        resume.countDown();
+
+        assertThat(lookupsBefore.take()).isLessThan(CROWD / 2);
     }
 
     @Test

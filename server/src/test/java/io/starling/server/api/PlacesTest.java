@@ -20,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,20 @@ class PlacesTest {
         assertThat(node.raw(get("/v1/status", OTHER))).contains("200 OK");
         assertThat(before).allMatch(socket -> isServed(socket, GREEDY));
         assertThat(ask(strangers.get(0), get("/readyz", ""))).isEmpty();
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void strangersFromOneAddressEndNoGreetingFromAnother() throws Exception {
+        Served node = start(false);
+        Socket slow = closer.register(node.connectFromElsewhere());
+        assertThat(ask(slow, get("/readyz", ""))).contains("200 OK");
+
+        for (int i = 0; i < 20 * MOST; i++) {
+            assertThat(ask(closer.register(node.connect()), get("/readyz", ""))).contains("200 OK");
+        }
+
+        assertThat(isServed(slow, OTHER)).isTrue();
     }
 
     @Test

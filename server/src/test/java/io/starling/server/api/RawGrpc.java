@@ -29,7 +29,11 @@ final class RawGrpc implements Closeable {
 
     /** It is silent until the first flush. */
     RawGrpc(Served served) throws IOException {
-        socket = served.connect();
+        this(served.connect());
+    }
+
+    RawGrpc(Socket socket) throws IOException {
+        this.socket = socket;
         socket.setSendBufferSize(1 << 20);
         socket.setTcpNoDelay(true);
         in = new DataInputStream(socket.getInputStream());

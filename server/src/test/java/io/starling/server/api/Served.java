@@ -86,7 +86,20 @@ final class Served implements AutoCloseable {
     }
 
     Socket connect() throws IOException {
-        var socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        return connectFrom(null);
+    }
+
+    /** From a second loopback address, which only Linux has by itself. */
+    Socket connectFromElsewhere() throws IOException {
+        return connectFrom(InetAddress.getByName("127.0.0.2"));
+    }
+
+    private Socket connectFrom(InetAddress own) throws IOException {
+        var socket = new Socket();
+        if (own != null) {
+            socket.bind(new InetSocketAddress(own, 0));
+        }
+        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         socket.setSoTimeout(PATIENCE_SECONDS * 1000);
         return socket;
     }

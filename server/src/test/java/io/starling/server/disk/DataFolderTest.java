@@ -62,21 +62,22 @@ class DataFolderTest {
     }
 
     @Test
-void aStartOnAFullDiskGetsTheRoomThatAnEarlierOneHasKept() throws IOException {
-DataFolder.open(folder, "ours", "a:1").close();
-Path reserve = folder.resolve(Reserve.FILE);
-assertThat(reserve).hasSize(2 << 20);
+    void aStartOnAFullDiskGetsTheRoomThatAnEarlierOneHasKept() throws IOException {
+        DataFolder.open(folder, "ours", "a:1").close();
+        Path reserve = folder.resolve(Reserve.FILE);
+        assertThat(reserve).hasSize(2 << 20);
 
-for (long freeBytes : List.of(0L, 3L << 20)) {
-Reserve.atStart(new FileDisk(folder), freeBytes);
-assertThat(reserve).doesNotExist();
-}
+        for (long freeBytes : List.of(0L, 3L << 20)) {
+            Reserve.atStart(new FileDisk(folder), freeBytes);
+            assertThat(reserve).doesNotExist();
+        }
 
-DataFolder.open(folder, "ours", "a:1").close();
-assertThat(reserve).hasSize(2 << 20);
-}
+        DataFolder.open(folder, "ours", "a:1").close();
+        assertThat(reserve).hasSize(2 << 20);
+    }
 
-@Test void aFolderServesOnlyItsOwnNode() throws IOException {
+    @Test
+    void aFolderServesOnlyItsOwnNode() throws IOException {
         DataFolder.open(folder, "ours", "a:1").close();
         assertThatThrownBy(() -> DataFolder.open(folder, "theirs", "a:1"))
                 .hasMessageContaining("of the cluster 'ours'");

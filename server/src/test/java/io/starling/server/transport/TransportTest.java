@@ -239,6 +239,41 @@ class TransportTest {
         assertRefused(start("test", Tls.load(folder.resolve("theirs/127.0.0.1"))), start("test", ours), "Turned away");
     }
 
+    /** Each round of restarts has nodes of two successive stages. */
+    @Test
+    void aRotationToANewAuthorityKeepsNodesTogetherAndEndsALeakedKey() throws Exception {
+        tls("old", "127.0.0.1");
+        tls("new", "127.0.0.1");
+        List<Tls> stages = List.of(
+                trusting("old", "old"),
+                trusting("old", "old", "new"),
+                trusting("new", "old", "new"),
+                trusting("new", "new"));
+
+        for (int stage = 1; stage < stages.size(); stage++) {
+            assertHeard(stages.get(stage - 1), stages.get(stage));
+            assertHeard(stages.get(stage), stages.get(stage - 1));
+        }
+
+        assertRefused(start("test", stages.get(1)), start("test", stages.get(3)), "Turned away");
+    }
+
+    private Tls trusting(String issuer, String... authorities) throws IOException {
+        var trusted = new StringBuilder();
+        for (String authority : authorities) {
+            trusted.append(Files.readString(folder.resolve(authority).resolve(Tls.AUTHORITY_FILE)));
+        }
+        Path own = folder.resolve(issuer).resolve("127.0.0.1");
+        Files.writeString(own.resolve(Tls.AUTHORITY_FILE), trusted);
+        return Tls.load(own);
+    }
+
+    private void assertHeard(Tls from, Tls to) throws Exception {
+        Probe receiver = start("test", to).spawn(Address.AGENT);
+        start("test", from).spawn(Address.AGENT).keepSending(receiver.env.self());
+        assertThat(receiver.inbox.take()).isNotNull();
+    }
+
     @Test
     void nothingIsSentToANodeWithAnotherAuthoritysCertificate() throws Exception {
         Tls ours = tls("ours", "127.0.0.1");

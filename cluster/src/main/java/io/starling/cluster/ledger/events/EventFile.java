@@ -1,7 +1,5 @@
 package io.starling.cluster.ledger.events;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -14,8 +12,10 @@ import io.starling.cluster.wire.EventRecord;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
@@ -53,11 +53,13 @@ final class EventFile {
     private WeakReference<EventRecord> large = new WeakReference<>(EventRecord.getDefaultInstance());
 
     /** Successive records: where they lie in the file, and between which snapshots. */
-private record Stretch(long start, long end, long after, long through) {
-boolean adjoins(Stretch next) { return end == next.start && through == next.after; }
-}
+    private record Stretch(long start, long end, long after, long through) {
+        boolean adjoins(Stretch next) {
+            return end == next.start && through == next.after;
+        }
+    }
 
-EventFile(int shard, long after) {
+    EventFile(int shard, long after) {
         this.shard = shard;
         this.after = after;
         through = after;
@@ -84,72 +86,75 @@ EventFile(int shard, long after) {
             file.through =
                     file.read(disk, file.after, Long.MAX_VALUE, record -> true).orElseThrow();
             found.addAll(file.moveSoundRecords(disk, file.through, Long.MAX_VALUE));
-            found.forEach(moved -> file.bytes -= moved.bytes); file.close(disk, file.through); }
+            found.forEach(moved -> file.bytes -= moved.bytes);
+            file.close(disk, file.through);
+        }
         if (file.through > file.after) {
             found.add(file);
         }
         return found;
     }
 
-/**
+    /**
      * Moves what is left between these snapshots to closed files, none of which spans any damage. It works from the end, and
      * cuts off what it has saved, so room for one record is enough.
      */
-List<EventFile> moveSoundRecords(Disk disk, long from, long to) {
-List<EventFile> copies = new ArrayList<>();
-Deque<Stretch> rest = findSoundRecords(disk, from, to);
-while (!rest.isEmpty()) {
-Stretch moved = rest.removeLast();
-long mostBytes = disk.freeBytes() / 4;
-while (!rest.isEmpty() && rest.getLast().adjoins(moved) && moved.end - rest.getLast().start <= mostBytes) {
-Stretch before = rest.removeLast();
-moved = new Stretch(before.start, moved.end, before.after, moved.through);
-}
-copies.add(copy(disk, moved));
-try (Disk.File open = disk.open(name)) {
-open.truncate(moved.start);
-open.sync();
-}
-}
-return copies;
-}
+    List<EventFile> moveSoundRecords(Disk disk, long from, long to) {
+        List<EventFile> copies = new ArrayList<>();
+        Deque<Stretch> rest = findSoundRecords(disk, from, to);
+        while (!rest.isEmpty()) {
+            Stretch moved = rest.removeLast();
+            long mostBytes = disk.freeBytes() / 4;
+            while (!rest.isEmpty() && rest.getLast().adjoins(moved) && moved.end - rest.getLast().start <= mostBytes) {
+                Stretch before = rest.removeLast();
+                moved = new Stretch(before.start, moved.end, before.after, moved.through);
+            }
+            copies.add(copy(disk, moved));
+            try (Disk.File open = disk.open(name)) {
+                open.truncate(moved.start);
+                open.sync();
+            }
+        }
+        return copies;
+    }
 
-private Deque<Stretch> findSoundRecords(Disk disk, long from, long to) {
-Deque<Stretch> found = new ArrayDeque<>();
-try (Disk.File open = disk.reread(name)) {
-var records = new Records.Reader(open, 0);
-long reached = from;
-for (ByteBuffer next = records.next(); next != null || records.skipDamage(); next = records.next()) {
-long start = records.offset() - (next == null ? 0 : Records.framedBytes(next));
-EventRecord record = parse(next);
-if (record.getAfter() > after && record.getAfter() >= reached && record.getThrough() <= to) {
-found.add(new Stretch(start, records.offset(), record.getAfter(), record.getThrough()));
-reached = record.getThrough();
-}
-}
-}
-return found;
-}
+    private Deque<Stretch> findSoundRecords(Disk disk, long from, long to) {
+        Deque<Stretch> found = new ArrayDeque<>();
+        try (Disk.File open = disk.reread(name)) {
+            var records = new Records.Reader(open, 0);
+            long reached = from;
+            for (ByteBuffer next = records.next(); next != null || records.skipDamage(); next = records.next()) {
+                long start = records.offset() - (next == null ? 0 : Records.framedBytes(next));
+                EventRecord record = parse(next);
+                if (record.getAfter() > after && record.getAfter() >= reached && record.getThrough() <= to) {
+                    found.add(new Stretch(start, records.offset(), record.getAfter(), record.getThrough()));
+                    reached = record.getThrough();
+                }
+            }
+        }
+        return found;
+    }
 
-private EventFile copy(Disk disk, Stretch stretch) {
-if (disk.freeBytes() < stretch.end - stretch.start) {
-// A power cut may have kept this copy from an earlier try, and undone the cut that followed it.
-disk.delete(closedName(shard, stretch.after, stretch.through));
-}
-var copy = new EventFile(shard, stretch.after);
-copy.name = PieceFile.UNFINISHED + copy.name;
-try (Disk.File open = disk.reread(name); Disk.File target = disk.open(copy.name)) {
-ByteBuffer piece = ByteBuffer.allocate((int) Math.min(Pieces.BYTES, stretch.end - stretch.start));
-for (long at = stretch.start; at < stretch.end; at += piece.capacity()) {
-open.read(at, piece.clear().limit((int) Math.min(piece.capacity(), stretch.end - at)));
-target.write(at - stretch.start, piece.flip());
-}
-}
-copy.through = stretch.through;
-copy.bytes = stretch.end - stretch.start;
-copy.close(disk, copy.through);
-return copy;
-}
+    private EventFile copy(Disk disk, Stretch stretch) {
+        if (disk.freeBytes() < stretch.end - stretch.start) {
+            // A power cut may have kept this copy from an earlier try, and undone the cut that followed it.
+            disk.delete(closedName(shard, stretch.after, stretch.through));
+        }
+        var copy = new EventFile(shard, stretch.after);
+        copy.name = PieceFile.UNFINISHED + copy.name;
+        try (Disk.File open = disk.reread(name);
+                Disk.File target = disk.open(copy.name)) {
+            ByteBuffer piece = ByteBuffer.allocate((int) Math.min(Pieces.BYTES, stretch.end - stretch.start));
+            for (long at = stretch.start; at < stretch.end; at += piece.capacity()) {
+                open.read(at, piece.clear().limit((int) Math.min(piece.capacity(), stretch.end - at)));
+                target.write(at - stretch.start, piece.flip());
+            }
+        }
+        copy.through = stretch.through;
+        copy.bytes = stretch.end - stretch.start;
+        copy.close(disk, copy.through);
+        return copy;
+    }
 
     static String closedName(int shard, long after, long through) {
         return String.format(Locale.ROOT, "events-%02d-%018d-%018d", shard, after, through);

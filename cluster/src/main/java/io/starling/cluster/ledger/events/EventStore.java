@@ -55,7 +55,10 @@ public final class EventStore {
         logs = IntStream.range(0, Shards.COUNT)
                 .mapToObj(shard -> new EventLog(this, shard))
                 .toList();
-        disk.list().stream().filter(name -> name.startsWith(PieceFile.UNFINISHED)).forEach(disk::delete); for (String name : disk.list()) {
+        disk.list().stream()
+                .filter(name -> name.startsWith(PieceFile.UNFINISHED))
+                .forEach(disk::delete);
+        for (String name : disk.list()) {
             recover(name);
             if (name.matches(FLOOR_FILE + "[0-9]{1,18}")) {
                 floor = Math.max(floor, Long.parseLong(name.substring(FLOOR_FILE.length())));

@@ -1,15 +1,15 @@
 package io.starling.cluster.ledger.events;
 
-import io.starling.cluster.env.Address;
-import io.starling.cluster.sim.World;
-import io.starling.cluster.sim.SimNode;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Disk;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.sim.SimDisk;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.EventRecord;
 import io.starling.cluster.wire.EventRun;
 import java.nio.ByteBuffer;
@@ -108,30 +108,30 @@ class EventLogTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
-void aDamagedOpenFileNeedsRoomForOneRecordAndSurvivesAPowerCut(int powerFailsAtSync) {
-SimNode node = new World(powerFailsAtSync).node("a");
-SimDisk disk = node.disk(Address.LEDGER);
-EventLog log = open(disk);
-for (long snapshot = 20; snapshot <= 60; snapshot += 10) {
-log.add(step(snapshot - 10, snapshot));
-log.sync();
-}
-try (Disk.File file = disk.open(disk.list().get(0))) {
-file.write(0, ByteBuffer.wrap(new byte[] {-1}));
-file.sync();
-}
-node.diskBytes(1 << 30, (1 << 30) - node.usedBytes() * 6 / 5);
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+    void aDamagedOpenFileNeedsRoomForOneRecordAndSurvivesAPowerCut(int powerFailsAtSync) {
+        SimNode node = new World(powerFailsAtSync).node("a");
+        SimDisk disk = node.disk(Address.LEDGER);
+        EventLog log = open(disk);
+        for (long snapshot = 20; snapshot <= 60; snapshot += 10) {
+            log.add(step(snapshot - 10, snapshot));
+            log.sync();
+        }
+        try (Disk.File file = disk.open(disk.list().get(0))) {
+            file.write(0, ByteBuffer.wrap(new byte[] {-1}));
+            file.sync();
+        }
+        node.diskBytes(1 << 30, (1 << 30) - node.usedBytes() * 6 / 5);
 
-disk.failPowerAtSync(powerFailsAtSync, () -> disk.losePower(new SplittableRandom(powerFailsAtSync)));
-if (powerFailsAtSync > 0) {
-assertThatThrownBy(() -> open(disk)).isInstanceOf(SimDisk.PowerFailure.class);
-}
+        disk.failPowerAtSync(powerFailsAtSync, () -> disk.losePower(new SplittableRandom(powerFailsAtSync)));
+        if (powerFailsAtSync > 0) {
+            assertThatThrownBy(() -> open(disk)).isInstanceOf(SimDisk.PowerFailure.class);
+        }
 
-assertThat(readable(open(disk))).containsExactly(30L, 40L, 50L, 60L);
-}
+        assertThat(readable(open(disk))).containsExactly(30L, 40L, 50L, 60L);
+    }
 
-private static List<Long> readable(EventLog log) {
+    private static List<Long> readable(EventLog log) {
         List<Long> snapshots = new ArrayList<>();
         for (long after = 10; after < 60; after += 10) {
             log.read(after, record -> !snapshots.add(record.getThrough()), () -> {});

@@ -1,8 +1,5 @@
 package io.starling.cluster.ledger.table;
 
-import io.starling.cluster.env.Address;
-import io.starling.cluster.sim.World;
-import io.starling.cluster.sim.SimNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.starling.api.v1.FenceEvent;
 import io.starling.api.v1.FenceOp;
 import io.starling.api.v1.Write;
+import io.starling.cluster.env.Address;
 import io.starling.cluster.env.Level;
 import io.starling.cluster.env.Retention;
 import io.starling.cluster.ledger.LoneCopy;
@@ -17,6 +15,8 @@ import io.starling.cluster.ledger.events.EventCopy;
 import io.starling.cluster.ledger.events.EventServer;
 import io.starling.cluster.ledger.events.EventStore;
 import io.starling.cluster.sim.SimDisk;
+import io.starling.cluster.sim.SimNode;
+import io.starling.cluster.sim.World;
 import io.starling.cluster.wire.EventList;
 import io.starling.cluster.wire.EventsAsk;
 import io.starling.cluster.wire.EventsFrom;
@@ -34,26 +34,25 @@ class UnboundedStepsTest {
     private final FencedTable table = new FencedTable();
     private final Step step = table.after(1000).setLevel(Level.FIVE).build();
 
-        private final List<FenceOp> fences = BoundedStepsTest.circles(500, fence -> {
-            String channel = CHANNELS.get(Integer.parseInt(fence.getName()) % CHANNELS.size());
-            fence.setCross(true).setChannel(channel).setName(channel.repeat(120) + fence.getName());
-        });
-        private final List<Write> fixes = IntStream.range(0, 600)
-                .mapToObj(
-                        seq -> TestTable.parse("id:'" + "x".repeat(64) + "' seq:" + seq + " lat:1 lon:" + seq % 2 * 2))
-                .toList();
+    private final List<FenceOp> fences = BoundedStepsTest.circles(500, fence -> {
+        String channel = CHANNELS.get(Integer.parseInt(fence.getName()) % CHANNELS.size());
+        fence.setCross(true).setChannel(channel).setName(channel.repeat(120) + fence.getName());
+    });
+    private final List<Write> fixes = IntStream.range(0, 600)
+            .mapToObj(seq -> TestTable.parse("id:'" + "x".repeat(64) + "' seq:" + seq + " lat:1 lon:" + seq % 2 * 2))
+            .toList();
 
-@Test
-void eventsThatFindNoRoomStopTheNodeBeforeTheDiskIsFullAndLeaveNothing() {
-SimNode node = new World(1).node("a");
-node.diskBytes(100 << 20);
-var store = new EventStore(node.disk(Address.LEDGER), Retention.DEFAULT);
-table.rows.table.fences.spillTo(head -> store.spill(0, head));
+    @Test
+    void eventsThatFindNoRoomStopTheNodeBeforeTheDiskIsFullAndLeaveNothing() {
+        SimNode node = new World(1).node("a");
+        node.diskBytes(100 << 20);
+        var store = new EventStore(node.disk(Address.LEDGER), Retention.DEFAULT);
+        table.rows.table.fences.spillTo(head -> store.spill(0, head));
 
-assertThatThrownBy(() -> table.take(step, fences, fixes)).hasMessageContaining("more than the 100 MB");
+        assertThatThrownBy(() -> table.take(step, fences, fixes)).hasMessageContaining("more than the 100 MB");
 
-assertThat(node.usedBytes()).isZero();
-}
+        assertThat(node.usedBytes()).isZero();
+    }
 
     @Test
     void eventsThatGoByTheDiskAreTheSameWithTheSameDigest() throws InvalidProtocolBufferException {

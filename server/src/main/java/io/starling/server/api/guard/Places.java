@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a limit of connections among the holders of tokens. Any thread may call, but for one connection only its loop.
  *
- * <p>A newcomer's token is not known yet, so it always gets in as a <i>stranger</i>, if need be for the oldest other one.
+ * <p>A newcomer's token is not known yet, so it always gets in as a <i>stranger</i>, if need be for the oldest other one
+ * from the network that has most.
  * Once it has shown a role it needs a place. If none is free, the holder who has most gives up its newest.
  */
 public final class Places {
@@ -33,6 +34,13 @@ public final class Places {
     private final NavigableSet<Guest> strangers = newGroup();
     private final NavigableSet<Guest> passed = newGroup();
     private final Map<String, NavigableSet<Guest>> byHolder = new HashMap<>();
+    private final Map<String, NavigableSet<Guest>> strangersByNetwork = new HashMap<>();
+
+    /** The same sets, largest first. */
+    private final NavigableSet<NavigableSet<Guest>> crowds =
+            new TreeSet<>(Comparator.<NavigableSet<Guest>>comparingInt(crowd -> -crowd.size())
+                    .thenComparingLong(crowd -> crowd.first().number));
+
     private int guests;
     private long entered;
 
@@ -67,7 +75,7 @@ public final class Places {
             return false;
         }
         if (guests >= most && strangers.size() >= spare) {
-            end(strangers.first());
+            end(crowds.first().first());
         }
         var guest = new Guest(connection);
         move(guest, strangers);
@@ -135,6 +143,9 @@ public final class Places {
     }
 
     private synchronized void move(Guest guest, @Nullable NavigableSet<Guest> to) {
+        if (guest.group == strangers || to == strangers) {
+            moveInCrowd(guest, to == strangers);
+        }
         if (guest.group != null) {
             guest.group.remove(guest);
             guests--;
@@ -143,6 +154,23 @@ public final class Places {
         if (to != null) {
             to.add(guest);
             guests++;
+        }
+    }
+
+    private void moveInCrowd(Guest guest, boolean joins) {
+        NavigableSet<Guest> crowd = strangersByNetwork.computeIfAbsent(guest.connection.network, unused -> newGroup());
+        if (!crowd.isEmpty()) {
+            crowds.remove(crowd);
+        }
+        if (joins) {
+            crowd.add(guest);
+        } else {
+            crowd.remove(guest);
+        }
+        if (crowd.isEmpty()) {
+            strangersByNetwork.remove(guest.connection.network);
+        } else {
+            crowds.add(crowd);
         }
     }
 

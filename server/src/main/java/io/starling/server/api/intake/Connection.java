@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandler;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.starling.server.net.Networks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
@@ -34,6 +35,9 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     private static final int CROWD_TASKS = 8;
 
+    /** That of its caller, from {@link Networks}. */
+    public final String network;
+
     /** The earliest at which it may have been made. */
     final long openedNanos;
 
@@ -60,6 +64,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
 
     Connection(Channel listener, SocketChannel socket, long openedNanos) {
         super(listener, socket);
+        network = Networks.of(socket.socket().getInetAddress());
         this.openedNanos = openedNanos;
         earliestNanos = openedNanos;
         passedOverNanos = openedNanos;
@@ -301,7 +306,7 @@ public final class Connection extends NioSocketChannel implements Backlog {
             givingWay = true;
             clearReadPending();
             track(this);
-            loop().waitInLine(pace.workBytes(waitingBytes), this::takeTurn);
+            loop().waitInLine(network, pace.workBytes(waitingBytes), this::takeTurn);
         }
         hasTurn = false;
         return givingWay;

@@ -27,6 +27,10 @@ final class Line {
         return places.isEmpty();
     }
 
+    int nextBytes() {
+        return places.element().bytes;
+    }
+
     Runnable remove() {
         Place first = places.remove();
         sharedBytes = places.isEmpty() ? 0 : sharedBytes + first.bytes / (places.size() + 1.0);

@@ -1,6 +1,7 @@
 package io.starling.server.api.intake;
 
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.starling.server.net.Networks;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
@@ -95,7 +96,7 @@ final class Listener extends NioServerSocketChannel implements Backlog {
             if (!handshakes) {
                 handingOver.add(handover);
             }
-            handover.reader.addNewcomer(handover);
+            handover.reader.addNewcomer(Networks.of(socket.socket().getInetAddress()), handover);
         }
         onAccepted.run();
         return 0;

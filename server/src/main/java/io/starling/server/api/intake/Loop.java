@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,8 +55,11 @@ final class Loop extends SingleThreadIoEventLoop {
     final Allowance allowance;
     private final Set<Backlog> backlogs = new LinkedHashSet<>();
     private final Queue<Runnable> chores = PlatformDependent.newMpscQueue();
-    private final Queue<Runnable> newcomers = PlatformDependent.newMpscQueue();
-    private final Line line = new Line();
+    /** Each puts a connection among the newcomers. */
+    private final Queue<Runnable> handedOver = PlatformDependent.newMpscQueue();
+
+    private final Lines newcomers = new Lines();
+    private final Lines line = new Lines();
     private final AtomicInteger connections = new AtomicInteger();
     private long turn;
     private long roundEndNanos;
@@ -143,15 +147,15 @@ final class Loop extends SingleThreadIoEventLoop {
     }
 
     /** The accepting loop hands a connection over. The tasks of older ones do not queue behind a crowd of these. */
-    void addNewcomer(Runnable setUp) {
+    void addNewcomer(String network, Runnable setUp) {
         connections.incrementAndGet();
-        newcomers.add(setUp);
+        handedOver.add(() -> newcomers.add(network, 1, setUp));
         wake();
     }
 
     /** The tasks and the new connections that wait. */
     int waitingWork() {
-        return pendingTasks() + newcomers.size();
+        return pendingTasks() + handedOver.size() + newcomers.size();
     }
 
     void onClosed() {
@@ -182,8 +186,8 @@ final class Loop extends SingleThreadIoEventLoop {
         lastReader = null;
     }
 
-    void waitInLine(int bytes, Runnable read) {
-        line.add(bytes, read);
+    void waitInLine(String network, int bytes, Runnable read) {
+        line.add(network, bytes, read);
     }
 
     private void serveLine() {
@@ -272,20 +276,28 @@ final class Loop extends SingleThreadIoEventLoop {
     /** Netty lets a poll sleep only when this is false. */
     @Override
     protected boolean hasTasks() {
-        return pollWanted || !chores.isEmpty() || !newcomers.isEmpty() || !line.isEmpty() || super.hasTasks();
+        return pollWanted
+                || !chores.isEmpty()
+                || !handedOver.isEmpty()
+                || !newcomers.isEmpty()
+                || !line.isEmpty()
+                || super.hasTasks();
     }
 
     @Override
     protected boolean runAllTasks(long timeoutNanos) {
         boolean ran = super.runAllTasks(Math.min(timeoutNanos, MOST_TASK_NANOS));
-        runFor(MOST_TASK_NANOS, newcomers);
-        runFor(MOST_CHORE_NANOS, chores);
+        for (int count = handedOver.size(); count > 0; count--) {
+            handedOver.remove().run();
+        }
+        runFor(MOST_TASK_NANOS, () -> newcomers.isEmpty() ? null : newcomers.remove());
+        runFor(MOST_CHORE_NANOS, chores::poll);
         return ran;
     }
 
-    private void runFor(long nanos, Queue<Runnable> work) {
+    private void runFor(long nanos, Supplier<@Nullable Runnable> work) {
         long endNanos = clock.getAsLong() + nanos;
-        for (Runnable next = work.poll(); next != null; next = clock.getAsLong() < endNanos ? work.poll() : null) {
+        for (Runnable next = work.get(); next != null; next = clock.getAsLong() < endNanos ? work.get() : null) {
             safeExecute(next);
         }
     }
